@@ -1,0 +1,1 @@
+//! Verified workloads and history checking for mounted directories.

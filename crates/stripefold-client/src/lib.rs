@@ -1,0 +1,1 @@
+//! File system client library.

@@ -1,0 +1,1 @@
+//! Cluster membership, failure detection and placement.

@@ -1,0 +1,1 @@
+//! Segment log, key-value store and local file access.

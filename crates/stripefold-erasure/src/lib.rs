@@ -1,0 +1,1 @@
+//! Reed-Solomon stripes with block checksums.

@@ -1,0 +1,1 @@
+//! Metadata node: namespace, extent maps, sessions, leases and locks.

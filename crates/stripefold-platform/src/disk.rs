@@ -1,0 +1,68 @@
+//! A node's data directory.
+//!
+//! All methods can block. The futures of the `sync` methods block while they are polled, so they
+//! belong in a task from [`crate::Runtime::spawn_thread`]; they are futures so that the simulator
+//! can let time pass and crash the process before they complete.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// A flat directory of files and key-value stores.
+pub trait Disk: Send + Sync + 'static {
+    /// Creates the file if it is absent.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// In ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes creations, renames and removals durable.
+    fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>>;
+    /// Creates the store if it is absent.
+    fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>>;
+    /// The store must not be open.
+    fn remove_store(&self, name: &str) -> io::Result<()>;
+    fn get_space(&self) -> io::Result<DiskSpace>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// After a crash, any part of the writes since the last sync can be missing.
+pub trait DiskFile: Send + Sync + 'static {
+    /// Fails with `UnexpectedEof` if the file ends within the range.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+    fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()>;
+    /// Reserves space and grows the file to at least `length`.
+    fn allocate(&self, length: u64) -> io::Result<()>;
+    fn truncate(&self, length: u64) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    /// After a failure the unsynced writes can be lost even if a later sync succeeds.
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+}
+
+/// Receives keys and values in ascending key order until it returns `Break`.
+pub type ScanVisitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+pub trait KeyValueReader: Send + Sync {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    /// Visits the keys in `start..end`.
+    fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()>;
+}
+
+/// Distinct keys with their new values. `None` deletes the key.
+pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
+
+/// An ordered store. A crash keeps a prefix of the batches that includes all synced ones.
+pub trait KeyValueStore: KeyValueReader + 'static {
+    /// Atomic, and visible on return.
+    fn write(&self, batch: WriteBatch) -> io::Result<()>;
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+    fn create_snapshot(&self) -> Box<dyn KeyValueReader>;
+}

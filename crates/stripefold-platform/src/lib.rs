@@ -1,0 +1,25 @@
+//! Interfaces to tasks, clocks, randomness, disks and the network.
+//!
+//! Node and client logic reaches the outside world only through these interfaces, so the same code
+//! runs in the seeded simulator. To keep a simulation repeatable, that logic also uses
+//! `tokio::select!` only with `biased;` and never iterates a map with a randomly seeded hasher.
+
+mod disk;
+mod network;
+mod runtime;
+mod system;
+
+use std::sync::Arc;
+
+pub use disk::*;
+pub use futures::future::BoxFuture;
+pub use network::*;
+pub use runtime::*;
+
+/// The platform of one metadata or storage node.
+#[derive(Clone)]
+pub struct NodePlatform {
+    pub runtime: Runtime,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+}

@@ -1,0 +1,153 @@
+//! Tasks, clocks and randomness.
+
+use std::ops::{Add, Sub};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, RemoteHandle, select};
+use stripefold_protocol::{Error, Result, Timestamp};
+
+/// A point on a process's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(pub Duration);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration))
+    }
+}
+
+/// Saturates at zero.
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// Implemented by the operating system and by the simulator. Used through [`Runtime`].
+pub trait Scheduler: Send + Sync + 'static {
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn spawn_thread(&self, name: &str, task: BoxFuture<'static, ()>);
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    fn now(&self) -> Instant;
+    fn read_wall_clock(&self) -> Timestamp;
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    fn generate_u64(&self) -> u64;
+    fn exit_process(&self, reason: &str);
+}
+
+/// The result of a spawned task. Dropping it cancels the task.
+pub type Task<T = ()> = RemoteHandle<T>;
+
+#[derive(Clone)]
+pub struct Runtime(Arc<dyn Scheduler>);
+
+impl Runtime {
+    pub fn new(scheduler: Arc<dyn Scheduler>) -> Self {
+        Self(scheduler)
+    }
+
+    /// Runs `task` until it ends or the process exits.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(task));
+    }
+
+    /// Runs `task` until it ends or the returned handle is dropped.
+    pub fn spawn_scoped<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, handle) = task.remote_handle();
+        self.spawn(task);
+        handle
+    }
+
+    /// Runs `task` on a thread of its own, where it may block on the disk.
+    pub fn spawn_thread(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn_thread(name, Box::pin(task));
+    }
+
+    /// Runs `job`, which may block on the disk, in a thread pool.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        self.0.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        match receiver.await {
+            Ok(result) => result,
+            // The job is dropped only when the process is exiting.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// Can jump and differs between machines: never use it for a timeout.
+    pub fn read_wall_clock(&self) -> Timestamp {
+        self.0.read_wall_clock()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(self.now() + duration)
+    }
+
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    /// Fails with [`Error::Timeout`] if `future` does not complete within `timeout`.
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        self.run_until(self.now() + timeout, future).await
+    }
+
+    /// Fails with [`Error::Timeout`] if `future` does not complete by `deadline`.
+    pub async fn run_until<T>(
+        &self,
+        deadline: Instant,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        let mut future = pin!(future);
+        // A future that is ready at once needs no timer.
+        if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return Ok(value);
+        }
+        match select(future, self.sleep_until(deadline)).await {
+            Either::Left((value, _)) => Ok(value),
+            Either::Right(_) => Err(Error::Timeout),
+        }
+    }
+
+    pub fn generate_u64(&self) -> u64 {
+        self.0.generate_u64()
+    }
+
+    /// A random index in `0..length`, or 0 if `length` is 0.
+    pub fn generate_index(&self, length: usize) -> usize {
+        ((u128::from(self.generate_u64()) * length as u128) >> 64) as usize
+    }
+
+    /// A random duration from half of `duration` to `duration`.
+    pub fn add_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + self.generate_index(1024) as f64 / 2048.0)
+    }
+
+    /// Ends the process after an unrecoverable error, such as a failed sync. In the simulator the
+    /// call returns, and the process ends at the caller's next suspension.
+    pub fn exit_process(&self, reason: &str) {
+        self.0.exit_process(reason);
+    }
+}

@@ -1,0 +1,119 @@
+//! Requests to the controller, and the cluster map request that every metadata node answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterMap, Node, NodeId, PlacementGroupId, Role, define_request};
+
+/// Answered by any metadata node from its cached map. `None` if it has no newer version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClusterMap {
+    pub known_version: u64,
+    /// Waits up to 10 s for a newer version.
+    pub should_wait: bool,
+}
+define_request!(1, GetClusterMap => Option<ClusterMapUpdate>, Role::ANY);
+
+/// The changes since a known version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterMapUpdate {
+    /// Holds only the changed `nodes` and `placement_groups`. The other fields are complete.
+    pub changes: ClusterMap,
+}
+
+/// Registers a storage node and reports its state, about once per second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorageHeartbeat {
+    pub node: NodeId,
+    pub name: String,
+    pub address: Address,
+    pub failure_domain: String,
+    /// Durable and increasing. A first heartbeat below the recorded value means a rollback (I8).
+    pub log_counter: u64,
+    /// Set until a heartbeat of this process is accepted. The node serves no writes until then.
+    pub is_starting: bool,
+    pub usage: StorageUsage,
+    pub completed_slots: Vec<SlotAssignment>,
+    /// Slots that the node holds as complete, but in which it found fragments missing.
+    pub damaged_slots: Vec<SlotAssignment>,
+}
+define_request!(2, StorageHeartbeat => HeartbeatVerdict, Role::NODE);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotAssignment {
+    pub group: PlacementGroupId,
+    pub slot: u8,
+    /// The group's epoch when the work started.
+    pub group_epoch: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeartbeatVerdict {
+    /// The node needs this map version before it acts on its slots. After a rollback, that version
+    /// marks all its slots incomplete.
+    Accepted { map_version: u64 },
+    /// The identity is retired.
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageUsage {
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+    /// Live fragments, parity included.
+    pub stored_bytes: u64,
+    pub fragment_count: u64,
+    /// Fragments that are known to be corrupt or missing and are not repaired yet.
+    pub damaged_fragment_count: u64,
+    /// Bytes rebuilt or copied since the process started.
+    pub rebuilt_bytes: u64,
+    pub rebuild_remaining_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClusterStatus;
+define_request!(3, GetClusterStatus => ClusterStatus, Role::ANY);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// All data is fully redundant on live nodes.
+    Ok,
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub health: Health,
+    /// Why `health` is not `Ok`.
+    pub problems: Vec<String>,
+    pub map_version: u64,
+    /// The sum over the live storage nodes.
+    pub usage: StorageUsage,
+    pub incomplete_slot_count: u64,
+    pub rebuild_bytes_per_second: u64,
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: Node,
+    pub usage: StorageUsage,
+    /// Slots of a storage node, or Raft replicas of a metadata node.
+    pub assignment_count: u32,
+    pub leader_count: u32,
+}
+
+/// An operator's change to the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Administer {
+    DrainNode(NodeId),
+    /// Cancels a drain.
+    ResumeNode(NodeId),
+    /// Refused while the node is the only source of some data.
+    RemoveNode(NodeId),
+    /// Raises the shard count.
+    SetShardCount(u16),
+    RevokeCertificate(u64),
+}
+define_request!(4, Administer => (), Role::ADMIN);

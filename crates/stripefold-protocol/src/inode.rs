@@ -1,0 +1,132 @@
+//! Inodes, directory entries and extents.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{InodeId, ShardId, Stripe};
+
+pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
+pub const MAX_LINK_COUNT: u32 = 65_000;
+pub const MAX_SYMLINK_LENGTH: usize = 4095;
+/// The limit of the `inline_limit` setting.
+pub const MAX_INLINE_LENGTH: usize = 64 << 10;
+/// The limit of the names and values of one inode's extended attributes, in total.
+pub const MAX_XATTR_BYTES: usize = 128 << 10;
+
+/// Nanoseconds since the Unix epoch.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Timestamp(pub i128);
+
+impl Timestamp {
+    pub fn saturating_add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_nanos() as i128))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    Regular,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharacterDevice,
+    BlockDevice,
+}
+
+/// The target of a name in a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub inode: InodeId,
+    pub kind: FileKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    pub id: InodeId,
+    pub kind: FileKind,
+    /// The shard's log index at the last change. The larger version is the newer state.
+    pub version: u64,
+    /// The shard's log index at the last change of the file's bytes or size. Compaction keeps it.
+    pub data_version: u64,
+    /// Permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// 0 after the last name is removed. For a directory, 2 plus its subdirectories.
+    pub link_count: u32,
+    pub size: u64,
+    /// The size without holes.
+    pub allocated_bytes: u64,
+    pub extent_count: u64,
+    pub device: u32,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+    pub has_xattrs: bool,
+    /// For a directory, its parent. Otherwise the directory whose lease covers this inode.
+    pub parent: InodeId,
+    /// Set while the file is being written and no lease covers it.
+    pub is_volatile: bool,
+    /// The shards of a split directory, in hash order. Otherwise empty. Set once.
+    pub partitions: Vec<ShardId>,
+    /// Empty unless the inode is a symlink.
+    pub symlink_target: Bytes,
+    /// The complete extent map, included if it is short.
+    pub extents: Option<Vec<Extent>>,
+}
+
+/// A range of a file. Ranges without an extent read as zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub data: ExtentData,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentData {
+    Inline(Bytes),
+    /// `length` bytes of the stripe's user data, from `offset`.
+    Stripe {
+        stripe: Stripe,
+        offset: u32,
+        length: u32,
+    },
+}
+
+impl ExtentData {
+    pub fn get_length(&self) -> u64 {
+        match self {
+            Self::Inline(bytes) => bytes.len() as u64,
+            Self::Stripe { length, .. } => u64::from(*length),
+        }
+    }
+}
+
+impl Extent {
+    pub fn get_end(&self) -> u64 {
+        self.offset + self.data.get_length()
+    }
+
+    /// The part of this extent within the file range `start..end`, if any.
+    pub fn intersect(&self, start: u64, end: u64) -> Option<Self> {
+        let (start, end) = (start.max(self.offset), end.min(self.get_end()));
+        if start >= end {
+            return None;
+        }
+        let (skipped, length) = ((start - self.offset) as u32, (end - start) as u32);
+        let data = match &self.data {
+            ExtentData::Inline(bytes) => {
+                ExtentData::Inline(bytes.slice(skipped as usize..(skipped + length) as usize))
+            }
+            ExtentData::Stripe { stripe, offset, .. } => {
+                ExtentData::Stripe { stripe: *stripe, offset: offset + skipped, length }
+            }
+        };
+        Some(Self { offset: start, data })
+    }
+}

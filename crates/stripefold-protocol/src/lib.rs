@@ -1,0 +1,32 @@
+//! Identifiers, messages, errors, settings and the cluster map.
+//!
+//! Types are encoded with postcard, on the wire and on disk. That encoding depends on the order of
+//! fields and variants, so a reordering is a format change.
+
+pub mod controller;
+pub mod metadata;
+pub mod storage;
+
+mod cluster_map;
+mod error;
+mod ids;
+mod inode;
+mod name;
+mod request;
+mod settings;
+mod stripe;
+
+pub use cluster_map::*;
+pub use error::*;
+pub use ids::*;
+pub use inode::*;
+pub use name::*;
+pub use request::*;
+pub use settings::*;
+pub use stripe::*;
+
+/// Sent in the connection handshake.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// Stored in every file that a node writes.
+pub const FORMAT_VERSION: u32 = 1;

@@ -1,0 +1,227 @@
+//! Mutations, which take effect exactly once (I6).
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::SessionHandle;
+use crate::{
+    CacheId, Entry, ExtentData, FileKind, Inode, InodeId, Name, Role, ShardId, Timestamp,
+    define_request,
+};
+
+/// `sequence - completed_below` must stay below this.
+pub const MAX_SEQUENCE_WINDOW: u64 = 65_536;
+/// The limit of inline bytes in one commit.
+pub const MAX_COMMIT_INLINE_BYTES: u64 = 1 << 20;
+
+/// Returns after the other caches that held a lease on the changed data have dropped it.
+///
+/// After a transient error the client sends the same `sequence` again, to any leader. Every other
+/// error means that this sequence had no effect, except for `SessionExpired` on a repeated attempt.
+/// A client that gives up on a mutation drops its leases and takes a new [`CacheId`], because the
+/// mutation can still take effect and would not revoke them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mutate {
+    pub session: SessionHandle,
+    pub cache: CacheId,
+    /// Counts from 0 in each session, without gaps.
+    pub sequence: u64,
+    /// The client retries no smaller sequence. The shard forgets their results and refuses them.
+    pub completed_below: u64,
+    /// No stripe with a smaller sequence is in a commit that is unanswered or still to be sent.
+    pub stripe_watermark: u64,
+    /// The largest `ctime` that the client has seen. Keeps times causal across skewed shards.
+    pub observed_time: Timestamp,
+    pub operation: Operation,
+}
+define_request!(120, Mutate => Effects, Role::ANY);
+
+/// An operation on a name goes to the shard of that entry (the source entry, for a rename). Any
+/// other operation goes to the shard of its inode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Fails with `Exists` if the name is present.
+    Create {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+    },
+    Link {
+        directory: InodeId,
+        name: Name,
+        target: Entry,
+    },
+    Unlink {
+        directory: InodeId,
+        name: Name,
+    },
+    RemoveDirectory {
+        directory: InodeId,
+        name: Name,
+    },
+    Rename(Rename),
+    /// Applies `changes` in order and then `attributes`, in one log entry (I3). Any change sets
+    /// mtime to the shard's time. Several changes can refer to one stripe, but a stripe appears in
+    /// only one commit. Fails with `Stale` if the inode no longer exists.
+    Commit {
+        inode: InodeId,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    },
+    /// Applies `Write` changes that hold the file's present bytes, and leaves the times alone.
+    /// Fails with `Conflict` if a commit after `data_version` changed any of those ranges.
+    Compact {
+        inode: InodeId,
+        data_version: u64,
+        changes: Vec<FileChange>,
+    },
+    /// A `value` of `None` removes the attribute.
+    SetXattr {
+        inode: InodeId,
+        name: Bytes,
+        value: Option<Bytes>,
+        condition: XattrCondition,
+    },
+    /// Fails with `WouldBlock` on a conflict. Returns the inode, for revalidation.
+    SetLock {
+        inode: InodeId,
+        lock: FileLock,
+    },
+    /// Keeps an inode after its last unlink, until it is unpinned or the session ends.
+    SetPinned {
+        inodes: Vec<InodeId>,
+        is_pinned: bool,
+    },
+    /// Only logs `completed_below` and `stripe_watermark`.
+    AdvanceWatermarks,
+}
+
+/// The shard applies the inheritance rules of a setgid directory only through these values, which
+/// the client derives from the directory's leased attributes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewInode {
+    pub kind: FileKind,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub device: u32,
+    pub symlink_target: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rename {
+    pub source_directory: InodeId,
+    pub source_name: Name,
+    pub target_directory: InodeId,
+    pub target_name: Name,
+    /// The shard of the target entry. If it is stale the result is `DirectorySplit`.
+    pub target_shard: ShardId,
+    pub mode: RenameMode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileChange {
+    Write {
+        offset: u64,
+        data: ExtentData,
+    },
+    /// Writes at the end of the file as the shard finds it.
+    Append {
+        data: ExtentData,
+    },
+    SetSize {
+        size: u64,
+    },
+    /// Grows the file to at least `size`.
+    Extend {
+        size: u64,
+    },
+    /// Keeps the size.
+    PunchHole {
+        offset: u64,
+        length: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub atime: Option<TimeChange>,
+    pub mtime: Option<TimeChange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeChange {
+    /// The shard's clock, so that the clocks of clients do not matter.
+    Now,
+    At(Timestamp),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrCondition {
+    None,
+    MustBeAbsent,
+    MustExist,
+}
+
+/// A lock of `owner` in the requesting session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    pub class: LockClass,
+    pub mode: LockMode,
+    pub owner: u64,
+    pub pid: u32,
+    pub start: u64,
+    /// Inclusive.
+    pub end: u64,
+}
+
+/// Locks of different classes do not conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockClass {
+    Flock,
+    /// POSIX and open file description locks.
+    Range,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+    Unlocked,
+}
+
+/// Everything that a mutation changed, so that the caller can update the cache that it keeps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Effects {
+    /// The new state of each changed inode, parent directories included unless they are split. A
+    /// removed directory has a `link_count` of 0. An inode can appear in several versions.
+    pub inodes: Vec<Inode>,
+    pub entries: Vec<EntryChange>,
+    /// The file offset of each `Append` change.
+    pub append_offsets: Vec<u64>,
+    /// The `data_version` before a commit. If the caller's cached bytes had this version, they are
+    /// current after it applies its own changes.
+    pub previous_data_version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryChange {
+    pub shard: ShardId,
+    /// The log index of the change in `shard`.
+    pub index: u64,
+    /// The directory's new mtime and ctime, which reach a split directory's inode with a delay.
+    pub time: Timestamp,
+    pub directory: InodeId,
+    pub name: Name,
+    pub entry: Option<Entry>,
+}

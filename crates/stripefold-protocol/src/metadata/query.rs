@@ -1,0 +1,150 @@
+//! Linearizable reads. They need no session.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{FileLock, SessionHandle};
+use crate::{Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, define_request};
+
+/// A value and the shard's applied log index at which it was read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versioned<T> {
+    pub index: u64,
+    pub value: T,
+}
+
+/// Returns `None` for an absent name, and `NotFound` if the directory is removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    pub name: Name,
+}
+define_request!(110, Lookup => Versioned<Option<FoundEntry>>, Role::ANY);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundEntry {
+    pub entry: Entry,
+    /// Included if the inode is in the same shard as the entry.
+    pub inode: Option<Inode>,
+}
+
+/// Returns `None` for an inode that no longer exists. At most [`MAX_PAGE_LENGTH`] inodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetInodes {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+}
+define_request!(111, GetInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
+
+/// The limit of inodes, extents or entries in one response.
+pub const MAX_PAGE_LENGTH: usize = 1024;
+
+/// Returns the extents that overlap `start..end`, or `Stale` if the inode no longer exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExtents {
+    pub inode: InodeId,
+    pub start: u64,
+    pub end: u64,
+}
+define_request!(112, GetExtents => Versioned<ExtentPage>, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtentPage {
+    pub inode: Inode,
+    /// In offset order, not clipped to the range.
+    pub extents: Vec<Extent>,
+    /// `extents` is complete for `start..covered_end`.
+    pub covered_end: u64,
+}
+
+/// Lists one partition in order of [`Name::compute_hash`], then name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDirectory {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    /// The caller's belief. A mismatch returns `DirectorySplit`, so that no partition is skipped.
+    pub is_split: bool,
+    pub start: DirectoryPosition,
+    pub should_include_inodes: bool,
+}
+define_request!(113, ReadDirectory => Versioned<DirectoryPage>, Role::ANY);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DirectoryPosition {
+    /// Starts with the first name whose hash is at least this.
+    AtHash(u64),
+    After(Name),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    /// Not empty unless `is_last`.
+    pub entries: Vec<(Name, FoundEntry)>,
+    /// True if the partition has no further entries.
+    pub is_last: bool,
+    /// The number of entries in the whole partition.
+    pub entry_count: u64,
+}
+
+/// Returns all extended attributes as names and values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetXattrs {
+    pub inode: InodeId,
+}
+define_request!(114, GetXattrs => Versioned<Vec<(Bytes, Bytes)>>, Role::ANY);
+
+/// Returns a lock that conflicts with `lock`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLockConflict {
+    pub session: SessionHandle,
+    pub inode: InodeId,
+    pub lock: FileLock,
+    /// Long poll: waits until there is no conflict.
+    pub should_wait: bool,
+}
+define_request!(115, FindLockConflict => Option<FileLock>, Role::ANY);
+
+/// Returns the state of each stripe, all owned by `shard`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStripeStates {
+    pub shard: ShardId,
+    pub stripes: Vec<StripeId>,
+}
+define_request!(116, GetStripeStates => Vec<StripeState>, Role::NODE_OR_ADMIN);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StripeState {
+    /// Committed. The shard sends `DeleteStripes` when it becomes garbage.
+    Committed,
+    /// Its session can still commit it.
+    Pending,
+    /// Unreferenced and can never be committed: its fragments may be deleted (I5).
+    Dead,
+}
+
+/// Lists a shard's inodes in id order. An empty result is the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanInodes {
+    pub shard: ShardId,
+    pub after: Option<InodeId>,
+}
+define_request!(117, ScanInodes => Versioned<Vec<Inode>>, Role::ADMIN);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetShardStatistics {
+    pub shard: ShardId,
+}
+define_request!(118, GetShardStatistics => ShardStatistics, Role::ANY);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatistics {
+    /// Includes unlinked inodes that are retained.
+    pub inode_count: u64,
+    /// Includes garbage stripes that are not deleted yet.
+    pub stripe_count: u64,
+    pub session_count: u64,
+    pub lease_count: u64,
+    /// Cross-shard operations that this shard coordinates and that have not finished.
+    pub transaction_count: u64,
+}

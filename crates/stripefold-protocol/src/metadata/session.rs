@@ -1,0 +1,128 @@
+//! Sessions and leases.
+//!
+//! A client may answer from its cache only under a granted lease, and only until `lease_term`
+//! after it *sent* the last successful [`KeepAlive`] or [`OpenSession`] for that shard. If that
+//! time passes before the next reply arrives, it drops all leases of the shard, because the shard
+//! stops reporting revocations that have timed out. It applies a reply's revocations before it
+//! extends the term.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CacheId, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, define_request};
+
+/// Grants beyond this count are refused until the session releases leases.
+pub const MAX_LEASES_PER_SESSION: usize = 32_768;
+/// The limit of each list in a request.
+pub const MAX_BATCH_LENGTH: usize = 4096;
+/// The longest time that a long poll waits before it returns an empty result.
+pub const LONG_POLL_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionHandle {
+    pub shard: ShardId,
+    pub id: SessionId,
+}
+
+/// Opens a session that only the caller's certificate can use. An unused duplicate just expires.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSession {
+    pub shard: ShardId,
+}
+define_request!(100, OpenSession => SessionTerms, Role::ANY);
+
+/// The shard's settings override the client's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionTerms {
+    pub session: SessionHandle,
+    pub lease_term: Duration,
+    pub session_timeout: Duration,
+    pub garbage_retention: Duration,
+}
+
+/// Releases the session's leases, locks and pins and fences its stripes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseSession {
+    pub session: SessionHandle,
+}
+define_request!(101, CloseSession => (), Role::ANY);
+
+/// Renews sessions in the shards that one node leads. Returns, per session, every revocation that
+/// is not acknowledged, or `NotLeader`, `SessionExpired` or another error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepAlive {
+    pub sessions: Vec<SessionHandle>,
+}
+define_request!(102, KeepAlive => Vec<Result<Vec<Revocation>>>, Role::ANY);
+
+/// Long poll. Returns when one of the sessions has an error or a revocation with a larger index
+/// than its cursor. The results are as for [`KeepAlive`], but nothing is renewed. A client resets
+/// a cursor to 0 after an error, since a new leader can have missed acknowledgements.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollRevocations {
+    pub cursors: Vec<(SessionHandle, u64)>,
+}
+define_request!(103, PollRevocations => Vec<Result<Vec<Revocation>>>, Role::ANY);
+
+/// Sent once no cache of the client, the kernel's included, answers from the revoked leases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcknowledgeRevocations {
+    pub session: SessionHandle,
+    pub revocations: Vec<Revocation>,
+}
+define_request!(104, AcknowledgeRevocations => (), Role::ANY);
+
+/// Returns `None` for a lease that is refused because other clients are changing its data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquireLeases {
+    pub session: SessionHandle,
+    pub cache: CacheId,
+    pub keys: Vec<LeaseKey>,
+}
+define_request!(105, AcquireLeases => Vec<Option<Grant>>, Role::ANY);
+
+/// Gives up leases that no cache uses any more. Each key is paired with its [`Grant::index`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseLeases {
+    pub session: SessionHandle,
+    pub leases: Vec<(LeaseKey, u64)>,
+}
+define_request!(106, ReleaseLeases => (), Role::ANY);
+
+/// What a lease covers within one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LeaseKey {
+    /// The directory's present and absent names in this shard, and everything about the shard's
+    /// non-directory inodes whose `parent` it is, unless they are volatile. For a directory that
+    /// is not split, also its times and link count.
+    Contents(InodeId),
+    /// The directory's own inode, in its home shard, except for changes of times and link count
+    /// that are caused by its entries.
+    Attributes(InodeId),
+}
+
+impl Inode {
+    /// The lease, in this inode's shard, under which it may be cached.
+    pub fn get_lease_key(&self) -> Option<LeaseKey> {
+        match self.kind {
+            FileKind::Directory => Some(LeaseKey::Attributes(self.id)),
+            _ => (!self.is_volatile).then_some(LeaseKey::Contents(self.parent)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The log index of the grant.
+    pub index: u64,
+    /// The grant validates the replies whose `index` is at least this.
+    pub unchanged_since: u64,
+}
+
+/// Ends the grants of `key` that have a smaller index. It can overtake the grant's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    pub index: u64,
+    pub key: LeaseKey,
+}

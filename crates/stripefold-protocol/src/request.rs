@@ -1,0 +1,68 @@
+//! The request trait, peer roles and the binary encoding.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// The role in a peer's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Node,
+    Admin,
+    Client,
+}
+
+impl Role {
+    pub const ANY: &[Role] = &[Role::Node, Role::Admin, Role::Client];
+    pub const NODE: &[Role] = &[Role::Node];
+    pub const ADMIN: &[Role] = &[Role::Admin];
+    pub const NODE_OR_ADMIN: &[Role] = &[Role::Node, Role::Admin];
+}
+
+/// An RPC method.
+///
+/// Method numbers: 1-99 controller, 100-199 metadata, 200-299 storage, 300-399 Raft.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+    const METHOD: u16;
+    const NAME: &'static str;
+    /// The roles that may call the method.
+    const ROLES: &'static [Role];
+}
+
+/// Implements [`Request`]: `define_request!(200, WriteFragment => (), Role::ANY);`
+#[macro_export]
+macro_rules! define_request {
+    ($method:literal, $request:ident => $response:ty, $roles:expr) => {
+        impl $crate::Request for $request {
+            type Response = $response;
+            const METHOD: u16 = $method;
+            const NAME: &'static str = stringify!($request);
+            const ROLES: &'static [$crate::Role] = $roles;
+        }
+    };
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(128)).expect("sequences have a known length")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let describe = |reason: &dyn std::fmt::Display| {
+        Error::Corrupt(format!("cannot decode {}: {reason}", std::any::type_name::<T>()))
+    };
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(describe(&format_args!("{} trailing bytes", rest.len()))),
+        Err(error) => Err(describe(&error)),
+    }
+}
+
+/// The authenticated identity at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub role: Role,
+    /// The certificate's serial number.
+    pub certificate_id: u64,
+}

@@ -1,0 +1,224 @@
+//! Cluster settings: the `[settings]` table of the cluster file.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, ClusterId, MAX_FRAGMENT_COUNT, MAX_FRAGMENT_LENGTH, MAX_INLINE_LENGTH,
+    MIN_PARITY_COUNT,
+};
+
+/// What every process needs to join a cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub cluster_id: ClusterId,
+    /// The metadata nodes that found the cluster. Any live one is enough to join it later.
+    pub metadata_addresses: Vec<Address>,
+    pub settings: Settings,
+}
+
+/// What distinguishes one metadata or storage node from the others.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub name: String,
+    pub listen_address: Address,
+    pub advertised_address: Address,
+    pub failure_domain: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    // Cluster layout.
+    /// Unset: 4+2 below 48 storage nodes and 8+3 from there.
+    pub erasure_code: Option<ErasureCode>,
+    /// Shards at founding. Unset: 2 per metadata node.
+    pub shard_count: Option<u16>,
+    /// Replicas per Raft group. Unset: 5 with at least 5 metadata nodes, otherwise 3.
+    pub metadata_replica_count: Option<u8>,
+    /// How long a node is down before its data is rebuilt elsewhere.
+    #[serde(with = "humantime_serde")]
+    pub node_out_timeout: Duration,
+
+    // Raft.
+    /// Silence of a leader after which its followers start an election.
+    #[serde(with = "humantime_serde")]
+    pub election_timeout: Duration,
+
+    // Metadata.
+    /// How long a client may use its cache without a renewal.
+    #[serde(with = "humantime_serde")]
+    pub lease_term: Duration,
+    /// Silence of a client after which it loses its locks, pins and uncommitted stripes.
+    #[serde(with = "humantime_serde")]
+    pub session_timeout: Duration,
+    /// How long unlinked inodes and overwritten stripes stay readable.
+    #[serde(with = "humantime_serde")]
+    pub garbage_retention: Duration,
+    /// The entry count at which a directory splits over all shards.
+    pub directory_split_entries: u64,
+
+    // Storage.
+    /// Limits the bytes that a storage node uses. Unset: the size of its file system.
+    pub storage_capacity: Option<ByteSize>,
+    pub segment_size: ByteSize,
+    /// The time in which a storage node verifies all its fragments once.
+    #[serde(with = "humantime_serde")]
+    pub scrub_interval: Duration,
+
+    // Client data path.
+    /// Data up to this length is stored in the extent map.
+    pub inline_limit: ByteSize,
+    /// A short stripe uses a smaller k so that its fragments have at least this length.
+    pub min_fragment_size: ByteSize,
+    /// Limits a client's written but uncommitted bytes.
+    pub write_buffer_size: ByteSize,
+
+    // Client namespace.
+    /// Limits a client's cached names, attributes and extent maps.
+    pub metadata_cache_size: ByteSize,
+    /// How long a file system call retries before it fails with `EIO`.
+    #[serde(with = "humantime_serde")]
+    pub request_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            erasure_code: None,
+            shard_count: None,
+            metadata_replica_count: None,
+            node_out_timeout: Duration::from_secs(60),
+
+            election_timeout: Duration::from_millis(500),
+
+            lease_term: Duration::from_secs(5),
+            session_timeout: Duration::from_secs(30),
+            garbage_retention: Duration::from_secs(60),
+            directory_split_entries: 8192,
+
+            storage_capacity: None,
+            segment_size: ByteSize::mib(64),
+            scrub_interval: Duration::from_secs(14 * 24 * 3600),
+
+            inline_limit: ByteSize::kib(1),
+            min_fragment_size: ByteSize::kib(32),
+            write_buffer_size: ByteSize::mib(128),
+
+            metadata_cache_size: ByteSize::mib(128),
+            request_timeout: Duration::from_secs(20),
+        }
+    }
+}
+
+impl Settings {
+    /// Returns a message that names the first setting with an unusable value.
+    pub fn validate(&self) -> Result<(), String> {
+        let durations = [
+            ("node_out_timeout", self.node_out_timeout),
+            ("election_timeout", self.election_timeout),
+            ("lease_term", self.lease_term),
+            ("session_timeout", self.session_timeout),
+            ("garbage_retention", self.garbage_retention),
+            ("scrub_interval", self.scrub_interval),
+            ("request_timeout", self.request_timeout),
+        ];
+        for (name, value) in durations {
+            check_range(name, value, Duration::from_millis(50), Duration::from_secs(1 << 25))?;
+        }
+        check_range("shard_count", self.shard_count.unwrap_or(2), 2, 1024)?;
+        check_range("metadata_replica_count", self.metadata_replica_count.unwrap_or(3), 1, 7)?;
+        check_range("directory_split_entries", self.directory_split_entries, 2, 16_384)?;
+        check_range("segment_size", self.segment_size, ByteSize::mib(2), ByteSize::gib(1))?;
+        check_range(
+            "inline_limit",
+            self.inline_limit,
+            ByteSize(0),
+            ByteSize(MAX_INLINE_LENGTH as u64),
+        )?;
+        check_range(
+            "min_fragment_size",
+            self.min_fragment_size,
+            ByteSize(1),
+            ByteSize(MAX_FRAGMENT_LENGTH.into()),
+        )?;
+        check_range("write_buffer_size", self.write_buffer_size, ByteSize::mib(1), ByteSize::tib(1))
+    }
+
+    /// A lease never outlasts its session.
+    pub fn get_effective_lease_term(&self) -> Duration {
+        self.lease_term.min(self.session_timeout)
+    }
+}
+
+fn check_range<T: PartialOrd + fmt::Debug>(
+    name: &str,
+    value: T,
+    min: T,
+    max: T,
+) -> Result<(), String> {
+    if value < min || value > max {
+        return Err(format!("setting {name} is {value:?}, but must be from {min:?} to {max:?}"));
+    }
+    Ok(())
+}
+
+/// k data and m parity fragments, written as `4+2`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ErasureCode {
+    pub data_count: u8,
+    pub parity_count: u8,
+}
+
+impl ErasureCode {
+    pub fn get_width(self) -> usize {
+        usize::from(self.data_count) + usize::from(self.parity_count)
+    }
+}
+
+impl FromStr for ErasureCode {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (data, parity) = text.split_once('+')?;
+            Some(Self {
+                data_count: data.trim().parse().ok()?,
+                parity_count: parity.trim().parse().ok()?,
+            })
+        };
+        let is_valid = |code: &Self| {
+            code.data_count >= 1
+                && code.parity_count >= MIN_PARITY_COUNT
+                && code.get_width() <= MAX_FRAGMENT_COUNT
+        };
+        parse().filter(is_valid).ok_or_else(|| {
+            format!("erasure code {text:?} must be k+m with k >= 1, m >= {MIN_PARITY_COUNT} and k + m <= {MAX_FRAGMENT_COUNT}")
+        })
+    }
+}
+
+impl TryFrom<String> for ErasureCode {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<ErasureCode> for String {
+    fn from(code: ErasureCode) -> Self {
+        code.to_string()
+    }
+}
+
+impl fmt::Display for ErasureCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}+{}", self.data_count, self.parity_count)
+    }
+}

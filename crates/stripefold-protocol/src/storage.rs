@@ -1,0 +1,52 @@
+//! Requests to storage nodes.
+//!
+//! A checksum table is block-major: for each block, the little-endian 32-bit checksums of that
+//! block in all k + m fragments. The checksums of a block range are therefore contiguous.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, PlacementGroupId, Role, Stripe, StripeId, define_request};
+
+/// Returns when the fragment is durable. Request payload: the checksum table, then the fragment.
+///
+/// All fragments of a stripe use one `group_epoch`. After `StaleEpoch` the client writes a new
+/// stripe, because a rebuild's listing can have missed this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteFragment {
+    pub node: NodeId,
+    pub stripe: Stripe,
+    pub fragment_index: u8,
+    pub group_epoch: u64,
+}
+define_request!(200, WriteFragment => (), Role::ANY);
+
+/// Response payload: the checksum table rows of the blocks, then the blocks. Never fenced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFragment {
+    pub stripe: Stripe,
+    pub fragment_index: u8,
+    pub first_block: u32,
+    pub block_count: u32,
+}
+define_request!(201, ReadFragment => (), Role::ANY);
+
+/// Asks a slot's holder to verify its fragment, and to repair it if it is corrupt or missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairFragment {
+    pub stripe: Stripe,
+    pub fragment_index: u8,
+}
+define_request!(202, RepairFragment => (), Role::ANY);
+
+/// Deletes the node's fragments of stripes that their shard has logged as garbage (I5).
+/// Idempotent. Returns when the deletion is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteStripes {
+    pub stripes: Vec<(PlacementGroupId, StripeId)>,
+}
+define_request!(203, DeleteStripes => (), Role::NODE);
+
+/// Probes a node that the caller suspects. Returns the node's identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeStorage;
+define_request!(204, ProbeStorage => NodeId, Role::ANY);

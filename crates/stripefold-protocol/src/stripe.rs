@@ -1,0 +1,75 @@
+//! Stripe geometry.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, PlacementGroupId, Result, StripeId};
+
+/// The unit of checksums and range reads within a fragment.
+pub const BLOCK_SIZE: u32 = 4096;
+pub const MAX_FRAGMENT_LENGTH: u32 = 1 << 20;
+/// The limit of k + m.
+pub const MAX_FRAGMENT_COUNT: usize = 32;
+pub const MIN_PARITY_COUNT: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Codec {
+    /// Reed-Solomon over GF(2^8) with a Cauchy matrix, and CRC-32C block checksums.
+    CauchyReedSolomon,
+}
+
+/// Describes an immutable stripe. Stored in extents and in each fragment's header.
+///
+/// Data fragment `i` holds bytes `i * fragment_length..` of the stripe. All fragments have the same
+/// length; the data is padded with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stripe {
+    pub id: StripeId,
+    pub group: PlacementGroupId,
+    pub codec: Codec,
+    /// k.
+    pub data_count: u8,
+    /// m.
+    pub parity_count: u8,
+    /// Bit `s` is set if slot `s` of the group holds a fragment.
+    pub slot_mask: u32,
+    /// Fragment `i` is in the set slot of rank `(i + rotation) % (k + m)`, which spreads reads.
+    pub rotation: u8,
+    /// Length of the user data.
+    pub length: u32,
+}
+
+impl Stripe {
+    /// The other methods require a valid stripe.
+    pub fn validate(&self) -> Result<()> {
+        let is_valid = self.data_count >= 1
+            && self.parity_count >= MIN_PARITY_COUNT
+            && self.slot_mask.count_ones() as usize == self.get_fragment_count()
+            && self.length >= 1
+            && self.length <= u32::from(self.data_count) * MAX_FRAGMENT_LENGTH;
+        if is_valid { Ok(()) } else { Err(Error::Invalid(format!("invalid geometry in {self:?}"))) }
+    }
+
+    pub fn get_fragment_count(&self) -> usize {
+        usize::from(self.data_count) + usize::from(self.parity_count)
+    }
+
+    pub fn get_fragment_length(&self) -> u32 {
+        self.length.div_ceil(u32::from(self.data_count))
+    }
+
+    /// Blocks per fragment. The last block can be short.
+    pub fn get_block_count(&self) -> u32 {
+        self.get_fragment_length().div_ceil(BLOCK_SIZE)
+    }
+
+    /// The slots of the fragments, in order of fragment index.
+    pub fn iterate_slots(&self) -> impl Iterator<Item = usize> + use<> {
+        let slot_mask = self.slot_mask;
+        let slots = (0..MAX_FRAGMENT_COUNT).filter(move |slot| slot_mask >> slot & 1 == 1);
+        slots.cycle().skip(usize::from(self.rotation)).take(self.get_fragment_count())
+    }
+
+    pub fn find_fragment_index(&self, slot: usize) -> Option<usize> {
+        self.iterate_slots().position(|candidate| candidate == slot)
+    }
+}

@@ -1,0 +1,1 @@
+//! Multiplexed RPC over mutual TLS, and request routing in a cluster.

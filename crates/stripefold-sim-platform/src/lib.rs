@@ -1,0 +1,1 @@
+//! Seeded in-memory implementation of the platform interfaces.

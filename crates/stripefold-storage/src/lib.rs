@@ -1,0 +1,1 @@
+//! Storage node: fragment store, rebuild, scrub and garbage sweep.

@@ -1,0 +1,3 @@
+//! The `stripefold` command.
+
+fn main() {}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::controller::ClusterMapUpdate;
 use crate::{ErasureCode, NodeId, PlacementGroupId, RaftGroupId};
 
 /// `host:port`.
@@ -39,6 +40,8 @@ pub struct Node {
     pub is_up: bool,
     /// Used share of the disk, coarsely rounded so that it rarely changes the map.
     pub used_percent: u8,
+    /// The map version at the last change of this entry.
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,5 +90,44 @@ impl ClusterMap {
 
     pub fn get_replicas(&self, group: RaftGroupId) -> &[NodeId] {
         self.raft_groups.get(group.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the update that turns any map from `known_version` onwards into this one.
+    pub fn create_update(&self, known_version: u64) -> ClusterMapUpdate {
+        let nodes = self.nodes.values().filter(|node| node.version > known_version);
+        let groups = self.placement_groups.iter().filter(|group| group.version > known_version);
+        let changes = Self {
+            version: self.version,
+            nodes: nodes.map(|node| (node.id, node.clone())).collect(),
+            raft_groups: self.raft_groups.clone(),
+            shard_count: self.shard_count,
+            placement_groups: groups.cloned().collect(),
+            revoked_certificates: self.revoked_certificates.clone(),
+        };
+        ClusterMapUpdate { changes }
+    }
+
+    /// Applies an update that was created for this map's version or an older one. Ignores an update
+    /// that is not newer, and keeps a placement group that is ahead of the update.
+    pub fn apply_update(&mut self, update: ClusterMapUpdate) {
+        let changes = update.changes;
+        if changes.version <= self.version {
+            return;
+        }
+        self.version = changes.version;
+        self.nodes.extend(changes.nodes);
+        self.raft_groups = changes.raft_groups;
+        self.shard_count = changes.shard_count;
+        self.revoked_certificates = changes.revoked_certificates;
+        for group in changes.placement_groups {
+            let index = group.id.0 as usize;
+            if index == self.placement_groups.len() {
+                self.placement_groups.push(group);
+            } else if let Some(entry) = self.placement_groups.get_mut(index)
+                && entry.version < group.version
+            {
+                *entry = group;
+            }
+        }
     }
 }

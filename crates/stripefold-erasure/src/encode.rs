@@ -1,0 +1,90 @@
+//! Encoding of a stripe into fragments.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use stripefold_protocol::{BLOCK_SIZE, Error, MAX_FRAGMENT_COUNT, Result, Stripe};
+
+use crate::checksum::{CHECKSUM_LENGTH, compute_checksum, get_row_length};
+use crate::coder::get_coder;
+
+/// Parity and checksums are computed for this many bytes of each fragment at a time, so that the
+/// checksum pass reads from the CPU cache.
+const CHUNK_LENGTH: usize = 4 * BLOCK_SIZE as usize;
+
+/// A stripe has fewer than k bytes of padding.
+static PADDING: [u8; MAX_FRAGMENT_COUNT] = [0; MAX_FRAGMENT_COUNT];
+
+/// All fragments of a stripe. Data fragments are slices of the user data.
+#[derive(Clone, Debug)]
+pub struct EncodedStripe {
+    stripe: Stripe,
+    checksums: Bytes,
+    data: Bytes,
+    parity: Bytes,
+}
+
+impl EncodedStripe {
+    /// Fails if `stripe` is invalid or its length is not that of `data`.
+    pub fn encode(stripe: &Stripe, data: Bytes) -> Result<Self> {
+        stripe.validate()?;
+        if data.len() != stripe.length as usize {
+            let length = data.len();
+            return Err(Error::Invalid(format!("data of {length} bytes does not fit {stripe:?}")));
+        }
+        let fragment_length = stripe.get_fragment_length() as usize;
+        let row_length = get_row_length(stripe);
+        let mut parity = vec![0; fragment_length * usize::from(stripe.parity_count)];
+        let mut checksums = vec![0; row_length * stripe.get_block_count() as usize];
+        for start in (0..fragment_length).step_by(CHUNK_LENGTH) {
+            let end = fragment_length.min(start + CHUNK_LENGTH);
+            let padded_chunks: Vec<_> = (0..usize::from(stripe.data_count))
+                .map(|index| index * fragment_length)
+                .map(|base| get_padded_slice(&data, base + start..base + end))
+                .collect();
+            let data_chunks: Vec<&[u8]> = padded_chunks.iter().map(AsRef::as_ref).collect();
+            let mut parity_chunks: Vec<_> =
+                parity.chunks_mut(fragment_length).map(|bytes| &mut bytes[start..end]).collect();
+            get_coder(stripe)
+                .encode(&data_chunks, &mut parity_chunks)
+                .expect("there are k + m chunks of equal length");
+
+            let chunks = data_chunks.into_iter().chain(parity_chunks.iter().map(|chunk| &**chunk));
+            for (fragment_index, chunk) in (0..).zip(chunks) {
+                let first_block = start as u32 / BLOCK_SIZE;
+                for (block_index, block) in (first_block..).zip(chunk.chunks(BLOCK_SIZE as usize)) {
+                    let row = &mut checksums[block_index as usize * row_length..];
+                    row.as_chunks_mut::<CHECKSUM_LENGTH>().0[usize::from(fragment_index)] =
+                        compute_checksum(stripe, fragment_index, block_index, block);
+                }
+            }
+        }
+        Ok(Self { stripe: *stripe, checksums: checksums.into(), data, parity: parity.into() })
+    }
+
+    /// The payload of `WriteFragment`, without a copy. Requires `fragment_index < k + m`.
+    pub fn get_payload(&self, fragment_index: u8) -> Vec<Bytes> {
+        let fragment_length = self.stripe.get_fragment_length() as usize;
+        let (bytes, index) = match fragment_index.checked_sub(self.stripe.data_count) {
+            None => (&self.data, fragment_index),
+            Some(parity_index) => (&self.parity, parity_index),
+        };
+        let start = bytes.len().min(usize::from(index) * fragment_length);
+        let fragment = bytes.slice(start..bytes.len().min(start + fragment_length));
+        let padding = Bytes::from_static(&PADDING[..fragment_length - fragment.len()]);
+        let mut payload = vec![self.checksums.clone(), fragment, padding];
+        payload.retain(|part| !part.is_empty());
+        payload
+    }
+}
+
+fn get_padded_slice(data: &[u8], range: Range<usize>) -> Cow<'_, [u8]> {
+    if let Some(slice) = data.get(range.clone()) {
+        return Cow::Borrowed(slice);
+    }
+    let mut padded = Vec::with_capacity(range.len());
+    padded.extend_from_slice(data.get(range.start..).unwrap_or_default());
+    padded.resize(range.len(), 0);
+    Cow::Owned(padded)
+}

@@ -1,1 +1,13 @@
 //! Segment log, key-value store and local file access.
+//!
+//! Everything here can block on the disk, so it belongs on a thread from `Runtime::spawn_thread`
+//! or in `Runtime::run_blocking`.
+
+mod log;
+mod record_file;
+mod store;
+mod system_disk;
+
+pub use log::*;
+pub use record_file::{read_record_file, write_record_file};
+pub use system_disk::SystemDisk;

@@ -1,0 +1,147 @@
+//! The segment files of a log, shared between its writer and its readers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stripefold_platform::{Disk, DiskFile, Runtime};
+use stripefold_protocol::{Error, Result};
+
+use super::format::{RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
+use super::spare::Spare;
+use super::{LogOptions, LogPosition, SegmentScanner};
+
+const OPEN_FILE_LIMIT: usize = 256;
+
+/// Reads and removes segments from any thread. A read of a removed segment returns `Corrupt`.
+#[derive(Clone)]
+pub struct Segments {
+    disk: Arc<dyn Disk>,
+    log_name: &'static str,
+    table: Arc<Mutex<SegmentTable>>,
+    pub(super) spare: Spare,
+}
+
+#[derive(Default)]
+struct SegmentTable {
+    segments: BTreeMap<u64, Segment>,
+    /// The segments with an open file, oldest opening first.
+    open_numbers: VecDeque<u64>,
+}
+
+struct Segment {
+    identity: SegmentIdentity,
+    file: Option<Arc<dyn DiskFile>>,
+}
+
+impl Segments {
+    pub(super) fn load(
+        runtime: &Runtime,
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+    ) -> Result<Self> {
+        let spare = Spare::new(runtime.clone(), disk.clone(), options);
+        let segments = Self { disk, log_name: options.name, table: Arc::default(), spare };
+        for file_name in segments.disk.list_files()? {
+            if segments.spare.is_spare_name(&file_name) {
+                segments.disk.remove_file(&file_name)?;
+            } else if let Some(identity) =
+                SegmentIdentity::parse_file_name(options.name, &file_name)?
+            {
+                segments.insert_segment(identity);
+            }
+        }
+        Ok(segments)
+    }
+
+    /// In ascending order. The last segment receives the appends.
+    pub fn list_numbers(&self) -> Vec<u64> {
+        self.table.lock().segments.keys().copied().collect()
+    }
+
+    pub fn get_file_length(&self, number: u64) -> Result<u64> {
+        Ok(self.open_segment(number)?.1.get_length()?)
+    }
+
+    /// Returns the payload of a record after verifying its checksum.
+    pub fn read_record(&self, position: LogPosition) -> Result<Bytes> {
+        let identity = self.open_segment(position.segment)?.0;
+        let header = self.read_file(position, 0, RECORD_HEADER_LENGTH as usize)?;
+        if let Some(header) = RecordHeader::decode(&header, identity, position.offset) {
+            let payload = self.read_range(position, 0, header.get_payload_length() as usize)?;
+            if !header.is_seal() && header.matches_payload(&payload) {
+                return Ok(payload);
+            }
+        }
+        Err(Error::Corrupt(format!("log record at {position:?} has a wrong checksum")))
+    }
+
+    /// Returns `length` bytes from `offset` of a record's payload. The caller verifies them.
+    pub fn read_range(&self, position: LogPosition, offset: u32, length: usize) -> Result<Bytes> {
+        self.read_file(position, u64::from(RECORD_HEADER_LENGTH) + u64::from(offset), length)
+    }
+
+    /// Scans from `start` to the end of its segment, which must not be the last one.
+    pub fn scan_segment(&self, start: LogPosition) -> Result<SegmentScanner> {
+        let (identity, file) = self.open_segment(start.segment)?;
+        SegmentScanner::new(file, identity, start.offset, false)
+    }
+
+    /// Durable on return. An absent segment is ignored, and the last one is refused.
+    pub async fn remove_segment(&self, number: u64) -> Result<()> {
+        let segment = {
+            let mut table = self.table.lock();
+            if table.segments.keys().next_back() == Some(&number) {
+                return Err(Error::Invalid(format!("log segment {number} receives appends")));
+            }
+            table.segments.remove(&number)
+        };
+        let Some(segment) = segment else { return Ok(()) };
+        self.spare.recycle_file(&segment.identity.format_file_name(self.log_name)).await
+    }
+
+    pub(super) fn insert_segment(&self, identity: SegmentIdentity) {
+        self.table.lock().segments.insert(identity.number, Segment { identity, file: None });
+    }
+
+    pub(super) fn open_segment(&self, number: u64) -> Result<(SegmentIdentity, Arc<dyn DiskFile>)> {
+        // The lock excludes a removal, after which opening would create the file again.
+        let table = &mut *self.table.lock();
+        let segment = table.segments.get_mut(&number).ok_or_else(|| describe_absence(number))?;
+        let identity = segment.identity;
+        if let Some(file) = &segment.file {
+            return Ok((identity, file.clone()));
+        }
+        let file = self.disk.open_file(&identity.format_file_name(self.log_name))?;
+        segment.file = Some(file.clone());
+        table.open_numbers.push_back(number);
+        if table.open_numbers.len() > OPEN_FILE_LIMIT
+            && let Some(oldest) = table.open_numbers.pop_front()
+            && let Some(segment) = table.segments.get_mut(&oldest)
+        {
+            segment.file = None;
+        }
+        Ok((identity, file))
+    }
+
+    fn read_file(&self, position: LogPosition, offset: u64, length: usize) -> Result<Bytes> {
+        let file = self.open_segment(position.segment)?.1;
+        let result = file.read_at(u64::from(position.offset) + offset, length);
+        // The file can have been recycled during the read.
+        if !self.table.lock().segments.contains_key(&position.segment) {
+            return Err(describe_absence(position.segment));
+        }
+        result.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => {
+                Error::Corrupt(format!("log segment ends within the record at {position:?}"))
+            }
+            _ => error.into(),
+        })
+    }
+}
+
+fn describe_absence(number: u64) -> Error {
+    Error::Corrupt(format!("log segment {number} does not exist"))
+}

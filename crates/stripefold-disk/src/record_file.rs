@@ -1,0 +1,47 @@
+//! Small files that hold one value: the format version, the encoded value and a checksum.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stripefold_platform::Disk;
+use stripefold_protocol::{Error, FORMAT_VERSION, Result, decode, encode};
+
+const MAX_FILE_LENGTH: u64 = 16 << 20;
+
+/// Returns `None` if the file is absent, and `Corrupt` if its checksum is wrong.
+pub fn read_record_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    if !disk.list_files()?.iter().any(|file_name| file_name == name) {
+        return Ok(None);
+    }
+    let file = disk.open_file(name)?;
+    let content = file.read_at(0, file.get_length()?.min(MAX_FILE_LENGTH) as usize)?;
+    let (version, value) = content
+        .split_last_chunk()
+        .filter(|(body, checksum)| crc_fast::crc32_iscsi(body).to_le_bytes() == **checksum)
+        .and_then(|(body, _)| body.split_first_chunk())
+        .ok_or_else(|| Error::Corrupt(format!("file {name} has a wrong checksum")))?;
+    check_format_version(name, u32::from_le_bytes(*version))?;
+    decode(value).map(Some)
+}
+
+/// Atomic, and durable on return.
+pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
+    let mut content = FORMAT_VERSION.to_le_bytes().to_vec();
+    content.extend(encode(value));
+    content.extend(crc_fast::crc32_iscsi(&content).to_le_bytes());
+    let temporary_name = format!("{name}.tmp");
+    let file = disk.open_file(&temporary_name)?;
+    file.truncate(0)?;
+    file.write_at(0, &[content.into()])?;
+    file.sync().await?;
+    disk.rename_file(&temporary_name, name)?;
+    Ok(disk.sync_directory().await?)
+}
+
+pub(crate) fn check_format_version(file_name: &str, version: u32) -> Result<()> {
+    if version == FORMAT_VERSION {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "file {file_name} has format version {version}, but this program reads {FORMAT_VERSION}"
+    )))
+}

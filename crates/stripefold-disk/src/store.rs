@@ -1,0 +1,105 @@
+//! [`KeyValueStore`] on fjall.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use futures::future::BoxFuture;
+use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
+
+const CACHE_BYTES: u64 = 64 << 20;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+/// Bounds the replay at start.
+const JOURNAL_BYTES: u64 = 128 << 20;
+const WORKER_THREAD_COUNT: usize = 2;
+const OPEN_TABLE_LIMIT: usize = 256;
+
+pub(crate) struct FjallStore {
+    database: Database,
+    keyspace: Keyspace,
+}
+
+struct FjallSnapshot {
+    snapshot: Snapshot,
+    keyspace: Keyspace,
+}
+
+impl FjallStore {
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        let database = Database::builder(path)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .max_cached_files(Some(OPEN_TABLE_LIMIT))
+            .worker_threads(WORKER_THREAD_COUNT)
+            .manual_journal_persist(true)
+            .open()
+            .map_err(convert_error)?;
+        let create_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
+        Ok(Self { database, keyspace })
+    }
+
+    fn open_snapshot(&self) -> FjallSnapshot {
+        FjallSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() }
+    }
+}
+
+impl KeyValueReader for FjallStore {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.keyspace.get(key).map_err(convert_error)?.map(Bytes::from_owner))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
+        self.open_snapshot().scan(start, end, visitor)
+    }
+}
+
+impl KeyValueStore for FjallStore {
+    fn write(&self, batch: WriteBatch) -> io::Result<()> {
+        let mut transaction = self.database.batch();
+        for (key, value) in batch {
+            match value {
+                Some(value) => transaction.insert(&self.keyspace, &*key, &*value),
+                None => transaction.remove(&self.keyspace, &*key),
+            }
+        }
+        transaction.commit().map_err(convert_error)
+    }
+
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { self.database.persist(PersistMode::SyncData).map_err(convert_error) })
+    }
+
+    fn create_snapshot(&self) -> Box<dyn KeyValueReader> {
+        Box::new(self.open_snapshot())
+    }
+}
+
+impl KeyValueReader for FjallSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.snapshot.get(&self.keyspace, key).map_err(convert_error)?.map(Bytes::from_owner))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
+        if start >= end {
+            return Ok(());
+        }
+        for item in self.snapshot.range(&self.keyspace, start..end) {
+            let (key, value) = item.into_inner().map_err(convert_error)?;
+            if visitor(&key, &value).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Damaged content has the kind `InvalidData`.
+fn convert_error(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
+        fjall::Error::Locked | fjall::Error::Poisoned => io::Error::other(error),
+        _ => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
+}

@@ -1,0 +1,186 @@
+//! [`Disk`] on a directory of the local file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, IoSlice};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rustix::buffer::spare_capacity;
+use rustix::fs::FallocateFlags;
+use rustix::io::retry_on_intr;
+use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore};
+use stripefold_protocol::FORMAT_VERSION;
+
+use crate::record_file::check_format_version;
+use crate::store::FjallStore;
+
+/// An empty file with this prefix and the version as its name marks the directory's format.
+const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
+
+pub struct SystemDisk {
+    path: PathBuf,
+    /// Holds the exclusive lock.
+    directory: File,
+}
+
+struct SystemFile(File);
+
+impl SystemDisk {
+    /// Creates the directory if it is absent. Fails if another process uses it, or if it has
+    /// another format version.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Arc<dyn Disk>> {
+        let path = path.as_ref();
+        match Self::lock_directory(path) {
+            Ok(disk) => Ok(Arc::new(disk)),
+            Err(error) => Err(io::Error::new(
+                error.kind(),
+                format!("cannot open data directory {}: {error}", path.display()),
+            )),
+        }
+    }
+
+    fn lock_directory(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let disk = Self { path: path.canonicalize()?, directory: File::open(path)? };
+        disk.directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        let names = disk.list_names()?;
+        match names.iter().find_map(|name| Some((name, name.strip_prefix(FORMAT_MARKER_PREFIX)?))) {
+            Some((name, version)) => check_format_version(name, version.parse().unwrap_or(0))
+                .map_err(io::Error::other)?,
+            None => {
+                File::create(disk.path.join(format!("{FORMAT_MARKER_PREFIX}{FORMAT_VERSION}")))?;
+                disk.directory.sync_all()?;
+                File::open(disk.path.join(".."))?.sync_all()?;
+            }
+        }
+        Ok(disk)
+    }
+
+    fn list_names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+}
+
+impl Disk for SystemDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        Ok(Arc::new(SystemFile(options.open(self.path.join(name))?)))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = self.list_names()?;
+        names.retain(|name| !name.starts_with(FORMAT_MARKER_PREFIX));
+        Ok(names)
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        fs::rename(self.path.join(source), self.path.join(target))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { self.directory.sync_all() })
+    }
+
+    fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
+        let path = self.path.join(name);
+        if !path.try_exists()? {
+            // Created under another name, so that a crash leaves no partial store.
+            let temporary_path = self.path.join(format!("{name}.tmp"));
+            remove_directory(&temporary_path)?;
+            drop(FjallStore::open(&temporary_path)?);
+            fs::rename(&temporary_path, &path)?;
+            self.directory.sync_all()?;
+        }
+        Ok(Arc::new(FjallStore::open(&path)?))
+    }
+
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        let (path, temporary_path) = (self.path.join(name), self.path.join(format!("{name}.tmp")));
+        remove_directory(&temporary_path)?;
+        if path.try_exists()? {
+            fs::rename(&path, &temporary_path)?;
+            self.directory.sync_all()?;
+        }
+        remove_directory(&temporary_path)
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(DiskSpace {
+            capacity_bytes: statistics.f_blocks * statistics.f_frsize,
+            available_bytes: statistics.f_bavail * statistics.f_frsize,
+        })
+    }
+}
+
+fn remove_directory(path: &Path) -> io::Result<()> {
+    if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
+}
+
+impl DiskFile for SystemFile {
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        // Reading into spare capacity avoids a pass that fills the buffer with zeros.
+        let mut buffer = Vec::with_capacity(length);
+        while buffer.len() < length {
+            let position = offset + buffer.len() as u64;
+            let read = || rustix::io::pread(&self.0, spare_capacity(&mut buffer), position);
+            if retry_on_intr(read)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        buffer.truncate(length);
+        Ok(buffer.into())
+    }
+
+    fn write_at(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+        let buffers = buffers.iter().filter(|buffer| !buffer.is_empty());
+        let mut slices: Vec<_> = buffers.map(|buffer| IoSlice::new(buffer)).collect();
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            // rustix passes at most IOV_MAX slices.
+            let length = retry_on_intr(|| rustix::io::pwritev(&self.0, remaining, offset))?;
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            offset += length as u64;
+            IoSlice::advance_slices(&mut remaining, length);
+        }
+        Ok(())
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        Ok(retry_on_intr(|| rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length))?)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { self.0.sync_data() })
+    }
+}

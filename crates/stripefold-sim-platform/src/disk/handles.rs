@@ -1,0 +1,278 @@
+//! A process's view of its disk. Every call fails once the process is dead.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{MappedMutexGuard, MutexGuard};
+use rand::Rng;
+use stripefold_platform::{
+    Disk, DiskFile, DiskSpace, KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch,
+};
+
+use super::file::{Change, File};
+use super::store::Store;
+use super::{DiskState, SimulatedDisk};
+use crate::process::{Process, Sleep};
+
+#[derive(Clone)]
+pub(super) struct DiskHandle {
+    pub disk: SimulatedDisk,
+    pub process: Arc<Process>,
+}
+
+impl DiskHandle {
+    fn lock_state(&self) -> io::Result<MutexGuard<'_, DiskState>> {
+        if !self.process.is_alive() {
+            return Err(io::Error::other("the process has ended"));
+        }
+        let state = self.disk.state.lock();
+        if state.is_failing { Err(create_device_error()) } else { Ok(state) }
+    }
+
+    /// Numbers a modifying operation, or crashes the process if that was scheduled.
+    fn begin_operation(&self) -> io::Result<MutexGuard<'_, DiskState>> {
+        let mut state = self.lock_state()?;
+        state.operation_count += 1;
+        let count = state.operation_count;
+        if let Some((_, kind)) = state.scheduled_crash.take_if(|(number, _)| *number <= count) {
+            drop(state);
+            self.process.end_from_within(kind, None);
+            return self.lock_state();
+        }
+        Ok(state)
+    }
+
+    /// Returns the number of the last operation that the sync covers, and whether it succeeds.
+    async fn wait_for_sync(&self) -> io::Result<(u64, bool)> {
+        let executor = &self.process.executor;
+        let (operation_number, deadline) = {
+            let state = self.begin_operation()?;
+            let start = executor.now().max(state.stall_end);
+            (state.operation_count, start + executor.generate_duration(&state.sync_latency))
+        };
+        Sleep::until(executor, deadline).await;
+        let mut state = self.begin_operation()?;
+        state.sync_count += 1;
+        Ok((operation_number, !std::mem::take(&mut state.fails_next_sync)))
+    }
+}
+
+fn create_device_error() -> io::Error {
+    io::Error::other("injected input/output error")
+}
+
+fn convert_sync_outcome(is_successful: bool) -> io::Result<()> {
+    if is_successful { Ok(()) } else { Err(create_device_error()) }
+}
+
+impl Disk for DiskHandle {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let existing_id = self.lock_state()?.image.directory.get(name).copied();
+        let id = match existing_id {
+            Some(id) => id,
+            None => {
+                let mut state = self.begin_operation()?;
+                let id = state.operation_count;
+                state.image.files.insert(id, File::default());
+                state.change_directory(|directory| directory.insert(name.to_owned(), id));
+                id
+            }
+        };
+        *self.lock_state()?.open_counts.entry(id).or_default() += 1;
+        Ok(Arc::new(FileHandle { disk: self.clone(), id }))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        Ok(self.lock_state()?.image.directory.keys().cloned().collect())
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.begin_operation()?.change_directory(|directory| {
+            let id = directory.remove(source).ok_or(ErrorKind::NotFound)?;
+            directory.insert(target.to_owned(), id);
+            Ok(())
+        })
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let id = self.begin_operation()?.change_directory(|directory| directory.remove(name));
+        Ok(id.map(drop).ok_or(ErrorKind::NotFound)?)
+    }
+
+    fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async {
+            let (operation_number, is_successful) = self.wait_for_sync().await?;
+            convert_sync_outcome(is_successful)?;
+            self.lock_state()?.sync_directory_through(operation_number);
+            Ok(())
+        })
+    }
+
+    fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
+        self.lock_state()?.image.stores.entry(name.to_owned()).or_default();
+        let store = StoreHandle { disk: self.clone(), name: name.to_owned() };
+        drop(store.lock_store()?);
+        Ok(Arc::new(store))
+    }
+
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        self.begin_operation()?.image.stores.remove(name);
+        Ok(())
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        Ok(self.lock_state()?.get_space())
+    }
+}
+
+struct FileHandle {
+    disk: DiskHandle,
+    id: u64,
+}
+
+impl FileHandle {
+    fn lock_file(&self) -> io::Result<MappedMutexGuard<'_, File>> {
+        MutexGuard::try_map(self.disk.lock_state()?, |state| state.image.files.get_mut(&self.id))
+            .map_err(|_| create_device_error())
+    }
+
+    /// Applies `changes`, which need the file to have at least `required_length`.
+    fn apply_changes(
+        &self,
+        required_length: u64,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> io::Result<()> {
+        let growth = required_length.saturating_sub(self.get_length()?);
+        let state = self.disk.begin_operation()?;
+        if growth > 0 && growth > state.get_space().available_bytes {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let operation_number = state.operation_count;
+        drop(state);
+        let mut file = self.lock_file()?;
+        changes.into_iter().for_each(|change| file.add_change(operation_number, change));
+        Ok(())
+    }
+}
+
+impl DiskFile for FileHandle {
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let file = self.lock_file()?;
+        if offset.saturating_add(length as u64) > file.cached.length {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        Ok(file.cached.read_range(offset, length).into())
+    }
+
+    fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+        let mut end = offset;
+        let mut changes = Vec::with_capacity(buffers.len());
+        for buffer in buffers.iter().filter(|buffer| !buffer.is_empty()) {
+            changes.push(Change::Write(end, buffer.clone()));
+            end += buffer.len() as u64;
+        }
+        self.apply_changes(end, changes)
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        let is_growth = length > self.get_length()?;
+        self.apply_changes(length, is_growth.then_some(Change::SetLength(length)))
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.apply_changes(length, [Change::SetLength(length)])
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.lock_file()?.cached.length)
+    }
+
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async {
+            let (operation_number, is_successful) = self.disk.wait_for_sync().await?;
+            let (mut file, mut random) =
+                (self.lock_file()?, self.disk.process.executor.lock_random());
+            if is_successful {
+                file.sync_through(operation_number);
+            } else if random.random_bool(0.5) {
+                // Linux marks the pages as clean: they stay readable, but no later sync writes them.
+                file.sync_partially(&mut *random);
+            } else {
+                file.lose_power(&mut *random);
+            }
+            convert_sync_outcome(is_successful)
+        })
+    }
+}
+
+impl Drop for FileHandle {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.disk.lock_state() {
+            state.open_counts.entry(self.id).and_modify(|count| *count -= 1);
+        }
+    }
+}
+
+struct StoreHandle {
+    disk: DiskHandle,
+    name: String,
+}
+
+impl StoreHandle {
+    fn lock_store(&self) -> io::Result<MappedMutexGuard<'_, Store>> {
+        MutexGuard::try_map(self.disk.lock_state()?, |state| {
+            state.image.stores.get_mut(&self.name).filter(|store| !store.is_corrupt)
+        })
+        .map_err(|_| io::Error::new(ErrorKind::InvalidData, "the store is corrupt"))
+    }
+}
+
+impl KeyValueReader for StoreHandle {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.lock_store()?.entries.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
+        // The visitor can use the disk, so it runs without the lock.
+        let entries = self.lock_store()?.entries.clone();
+        entries.scan(start, end, visitor)
+    }
+}
+
+impl KeyValueStore for StoreHandle {
+    fn write(&self, batch: WriteBatch) -> io::Result<()> {
+        let operation_number = self.disk.begin_operation()?.operation_count;
+        self.lock_store()?.write_batch(operation_number, batch);
+        Ok(())
+    }
+
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async {
+            let (operation_number, is_successful) = self.disk.wait_for_sync().await?;
+            convert_sync_outcome(is_successful)?;
+            self.lock_store()?.sync_through(operation_number);
+            Ok(())
+        })
+    }
+
+    fn create_snapshot(&self) -> Box<dyn KeyValueReader> {
+        match self.lock_store() {
+            Ok(store) => Box::new(store.entries.clone()),
+            Err(_) => Box::new(UnreadableSnapshot),
+        }
+    }
+}
+
+struct UnreadableSnapshot;
+
+impl KeyValueReader for UnreadableSnapshot {
+    fn get(&self, _key: &[u8]) -> io::Result<Option<Bytes>> {
+        Err(create_device_error())
+    }
+
+    fn scan(&self, _start: &[u8], _end: &[u8], _visitor: ScanVisitor<'_>) -> io::Result<()> {
+        Err(create_device_error())
+    }
+}

@@ -1,6 +1,6 @@
 //! The cluster map: nodes, shard replicas and placement groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,19 @@ pub struct PlacementGroup {
     pub slots: Vec<Slot>,
 }
 
+/// What metadata nodes need besides [`ClusterMap::raft_groups`] to manage their replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaPlan {
+    /// Random. Tells a metadata tier from one that was founded again on empty disks.
+    pub founding_id: u64,
+    /// The map version at the last change of this plan or of `raft_groups`.
+    pub version: u64,
+    /// Raft groups below this index have had a leader. The replicas of the others are founders.
+    pub founded_group_count: u32,
+    /// Replicas that leave their group once its other replicas are voters.
+    pub leaving_replicas: BTreeSet<(RaftGroupId, NodeId)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// 0 for the empty map of a process that has not reached the cluster yet.
@@ -75,6 +88,7 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<NodeId, Arc<Node>>,
     /// The replicas of each Raft group, indexed by [`RaftGroupId`], preferred leader first.
     pub raft_groups: Vec<Vec<NodeId>>,
+    pub replica_plan: ReplicaPlan,
     /// Shards `0..shard_count` serve requests.
     pub shard_count: u16,
     /// Indexed by [`PlacementGroupId`]. Groups are never removed.
@@ -92,14 +106,23 @@ impl ClusterMap {
         self.raft_groups.get(group.0 as usize).map_or(&[], Vec::as_slice)
     }
 
+    /// The replicas of `group` that are not leaving, preferred leader first.
+    pub fn list_target_replicas(&self, group: RaftGroupId) -> Vec<NodeId> {
+        let is_target =
+            |node: &NodeId| !self.replica_plan.leaving_replicas.contains(&(group, *node));
+        self.get_replicas(group).iter().copied().filter(is_target).collect()
+    }
+
     /// Returns the update that turns any map from `known_version` onwards into this one.
     pub fn create_update(&self, known_version: u64) -> ClusterMapUpdate {
         let nodes = self.nodes.values().filter(|node| node.version > known_version);
         let groups = self.placement_groups.iter().filter(|group| group.version > known_version);
+        let are_replicas_known = (1..=known_version).contains(&self.replica_plan.version);
         let changes = Self {
             version: self.version,
             nodes: nodes.map(|node| (node.id, node.clone())).collect(),
-            raft_groups: self.raft_groups.clone(),
+            raft_groups: if are_replicas_known { Vec::new() } else { self.raft_groups.clone() },
+            replica_plan: self.replica_plan.clone(),
             shard_count: self.shard_count,
             placement_groups: groups.cloned().collect(),
             revoked_certificates: self.revoked_certificates.clone(),
@@ -116,7 +139,10 @@ impl ClusterMap {
         }
         self.version = changes.version;
         self.nodes.extend(changes.nodes);
-        self.raft_groups = changes.raft_groups;
+        if !changes.raft_groups.is_empty() {
+            self.raft_groups = changes.raft_groups;
+        }
+        self.replica_plan = changes.replica_plan;
         self.shard_count = changes.shard_count;
         self.revoked_certificates = changes.revoked_certificates;
         for group in changes.placement_groups {

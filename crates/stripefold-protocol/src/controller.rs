@@ -16,7 +16,8 @@ define_request!(1, GetClusterMap => Option<ClusterMapUpdate>, Role::ANY);
 /// The changes since a known version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterMapUpdate {
-    /// Holds only the changed `nodes` and `placement_groups`. The other fields are complete.
+    /// Holds only the changed `nodes` and `placement_groups`. `raft_groups` is empty if it is
+    /// unchanged. The other fields are complete.
     pub changes: ClusterMap,
 }
 
@@ -42,7 +43,7 @@ define_request!(2, StorageHeartbeat => HeartbeatVerdict, Role::NODE);
 pub struct SlotAssignment {
     pub group: PlacementGroupId,
     pub slot: u8,
-    /// The group's epoch when the work started.
+    /// The group's epoch when the work started. A report with another than the current is ignored.
     pub group_epoch: u64,
 }
 
@@ -53,6 +54,8 @@ pub enum HeartbeatVerdict {
     Accepted { map_version: u64 },
     /// The identity is retired.
     Removed,
+    /// The node holds data of a metadata tier that no longer exists. It must delete nothing.
+    Foreign,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ pub struct ClusterStatus {
     pub health: Health,
     /// Why `health` is not `Ok`.
     pub problems: Vec<String>,
+    /// Conditions that an operator should know of, but that leave all data fully redundant.
+    pub warnings: Vec<String>,
     pub map_version: u64,
     /// The sum over the live storage nodes.
     pub usage: StorageUsage,
@@ -99,7 +104,8 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub node: Node,
     pub usage: StorageUsage,
-    /// Slots of a storage node, or Raft replicas of a metadata node.
+    /// Slots for which a storage node is a holder or a previous holder, or Raft replicas of a
+    /// metadata node. A drain has finished when this is 0.
     pub assignment_count: u32,
     pub leader_count: u32,
 }

@@ -1,1 +1,12 @@
 //! Metadata node: namespace, extent maps, sessions, leases and locks.
+//!
+//! `state` is the deterministic state machine that every replica of a shard runs. `leader` is the
+//! part that needs clocks and the network, and runs only on the shard's leader.
+
+mod leader;
+mod node;
+mod requests;
+mod routes;
+mod state;
+
+pub use node::{MetadataNode, start_metadata_node};

@@ -1,0 +1,60 @@
+//! Decides which leases are worth granting.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
+use stripefold_protocol::CacheId;
+use stripefold_protocol::metadata::LeaseKey;
+
+use crate::state::Contention;
+
+/// After a change, other caches get no lease for this long. The period doubles with each revocation
+/// of the key, up to `MAX_DOUBLING_COUNT` times, until the key has been idle for `RETENTION`.
+const REFUSAL_PERIOD: Duration = Duration::from_millis(100);
+const MAX_DOUBLING_COUNT: u32 = 4;
+const RETENTION: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+struct History {
+    last_cache: CacheId,
+    last_change: Instant,
+    /// The last change by any other cache than `last_cache`.
+    other_change: Option<Instant>,
+    revocation_count: u32,
+}
+
+#[derive(Default)]
+pub struct ContentionTracker(FxHashMap<LeaseKey, History>);
+
+impl ContentionTracker {
+    pub fn record(&mut self, now: Instant, changes: &[Contention]) {
+        for change in changes {
+            let history = self
+                .0
+                .entry(change.key)
+                .or_insert_with(|| History { last_cache: change.cache, ..History::default() });
+            if history.last_cache != change.cache {
+                history.other_change = Some(history.last_change);
+            }
+            (history.last_cache, history.last_change) = (change.cache, now);
+            history.revocation_count =
+                history.revocation_count.saturating_add(change.has_revoked.into());
+        }
+    }
+
+    pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
+        let Some(history) = self.0.get(&key) else { return false };
+        let change = if history.last_cache == cache {
+            history.other_change
+        } else {
+            Some(history.last_change)
+        };
+        let period = REFUSAL_PERIOD * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
+        change.is_some_and(|change| now - change < period)
+    }
+
+    pub fn remove_idle_keys(&mut self, now: Instant) {
+        self.0.retain(|_, history| now - history.last_change < RETENTION);
+    }
+}

@@ -1,0 +1,132 @@
+//! Purges unlinked inodes and deletes unreferenced stripes from the storage nodes (I5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use stripefold_protocol::storage::DeleteStripes;
+use stripefold_protocol::{ClusterMap, NodeId, Result, Slot, Stripe};
+
+use super::Leader;
+use super::index_clock::IndexClock;
+use crate::state::{Command, GarbageItem, GarbageQueue};
+
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Small, because client requests wait while one batch is applied.
+const BATCH_LENGTH: usize = 256;
+
+/// A position in a queue. Scanning from it skips the tombstones of the items before it.
+struct Cursor {
+    queue: GarbageQueue,
+    index: u64,
+}
+
+struct Collector {
+    leader: Arc<Leader>,
+    unlinked_inodes: Cursor,
+    retained_stripes: Cursor,
+    deletable_stripes: Cursor,
+}
+
+impl Leader {
+    pub(super) async fn collect_garbage(self: Arc<Self>) {
+        let mut clock = IndexClock::new(self.cluster.get_settings().garbage_retention);
+        let mut collector = Collector {
+            leader: self.clone(),
+            unlinked_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
+            retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
+            deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
+        };
+        loop {
+            let (applied_index, has_garbage) =
+                self.read(|reader| (reader.index, reader.has_garbage()));
+            let old_index = clock.advance(self.runtime.now(), applied_index);
+            if !has_garbage || collector.collect_batch(old_index, applied_index).await != Ok(true) {
+                self.runtime.sleep(IDLE_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn read_queue<T>(
+        self: &Arc<Self>,
+        cursor: &mut Cursor,
+        last_index: u64,
+    ) -> Result<Vec<GarbageItem<T>>>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let (leader, queue, start_index) = (self.clone(), cursor.queue, cursor.index);
+        if start_index > last_index {
+            return Ok(Vec::new());
+        }
+        let list_items = move || {
+            leader.read(|reader| {
+                reader.list_garbage(queue, start_index, last_index + 1, BATCH_LENGTH)
+            })
+        };
+        let items = self.exit_on_disk_error(self.runtime.run_blocking(list_items).await)?;
+        cursor.index = items.first().map_or(last_index + 1, |item| item.index);
+        Ok(items)
+    }
+
+    /// Returns the nodes that have confirmed the deletion of their fragments.
+    async fn delete_fragments(
+        &self,
+        map: &ClusterMap,
+        stripes: &[GarbageItem<Stripe>],
+    ) -> BTreeSet<NodeId> {
+        let mut batches = BTreeMap::<NodeId, Vec<_>>::new();
+        for GarbageItem { value: stripe, .. } in stripes {
+            for slot in iterate_slots(map, stripe) {
+                for node in [slot.holder].iter().chain(&slot.previous_holders) {
+                    batches.entry(*node).or_default().push((stripe.group, stripe.id));
+                }
+            }
+        }
+        let rpc = self.cluster.get_rpc();
+        let deletions = batches.into_iter().map(|(id, stripes)| async move {
+            let node = map.nodes.get(&id).filter(|node| node.is_up)?;
+            rpc.call(&node.address, &DeleteStripes { stripes }, DELETE_TIMEOUT)
+                .await
+                .ok()
+                .map(|()| id)
+        });
+        join_all(deletions).await.into_iter().flatten().collect()
+    }
+}
+
+impl Collector {
+    /// Returns false if there was nothing to do.
+    async fn collect_batch(&mut self, old_index: u64, applied_index: u64) -> Result<bool> {
+        let leader = &self.leader;
+        let inodes = leader.read_queue(&mut self.unlinked_inodes, old_index).await?;
+        let mut stripes = leader.read_queue(&mut self.deletable_stripes, applied_index).await?;
+        stripes.extend(leader.read_queue(&mut self.retained_stripes, old_index).await?);
+        let has_work = !inodes.is_empty() || !stripes.is_empty();
+        if !inodes.is_empty() {
+            leader.propose(Command::PurgeInodes(inodes)).await?;
+        }
+        if !stripes.is_empty() {
+            let map = leader.cluster.get_map();
+            let confirmed_nodes = leader.delete_fragments(&map, &stripes).await;
+            // A previous holder drops the whole slot once it is complete, so it need not confirm.
+            let is_deleted = |stripe: &Stripe| {
+                iterate_slots(&map, stripe).all(|slot| confirmed_nodes.contains(&slot.holder))
+            };
+            let items = stripes.into_iter().map(|item| (item, is_deleted(&item.value))).collect();
+            leader.propose(Command::FinishDeletions(items)).await?;
+        }
+        Ok(has_work)
+    }
+}
+
+fn iterate_slots<'a>(
+    map: &'a ClusterMap,
+    stripe: &Stripe,
+) -> impl Iterator<Item = &'a Slot> + use<'a> {
+    let group = map.get_placement_group(stripe.group);
+    stripe.iterate_slots().filter_map(move |index| group?.slots.get(index))
+}

@@ -1,0 +1,110 @@
+//! Periodic work of a leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
+use stripefold_protocol::{Result, ShardId};
+
+use super::Leader;
+use super::index_clock::IndexClock;
+use crate::requests::PushSummaries;
+use crate::state::{Command, Configuration};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// A round that starts this late means that the process was paused.
+const MIN_STALL: Duration = Duration::from_secs(1);
+/// A volatile file returns to its directory's lease after this time without a commit.
+const VOLATILE_PERIOD: Duration = Duration::from_secs(2);
+/// With a client's caching, this keeps the lag of a split directory's times below 1 s.
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(400);
+/// Short, so that one unavailable home shard does not delay the times in the others.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub(super) async fn run_maintenance(self: Arc<Self>) {
+        for number in
+            self.read(|reader| reader.state.transactions.keys().copied().collect::<Vec<_>>())
+        {
+            drop(self.drive_transaction(number));
+        }
+        let mut volatile_clock = IndexClock::new(VOLATILE_PERIOD);
+        let mut map = self.cluster.watch_map();
+        let mut stall = Duration::ZERO;
+        loop {
+            // A failed proposal is repeated in the next round.
+            let shard_count = map.borrow_and_update().shard_count;
+            drop(self.update_configuration(shard_count).await);
+            self.maintain_sessions(stall).await;
+            drop(self.clear_volatile_inodes(&mut volatile_clock).await);
+            self.contention.lock().remove_idle_keys(self.runtime.now());
+
+            let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;
+            let has_new_shards =
+                async { map.wait_for(|map| map.shard_count > shard_count).await.is_ok() };
+            if self.runtime.run_until(deadline, has_new_shards).await == Ok(false) {
+                return;
+            }
+            stall = Some(self.runtime.now() - deadline)
+                .filter(|delay| *delay >= MIN_STALL)
+                .unwrap_or_default();
+        }
+    }
+
+    async fn update_configuration(self: &Arc<Self>, shard_count: u16) -> Result<()> {
+        let logged = self.read(|reader| reader.state.get_configuration());
+        let configuration = Configuration {
+            // This node's map can be older than that of an earlier leader.
+            shard_count: shard_count.max(logged.shard_count),
+            directory_split_entries: self.cluster.get_settings().directory_split_entries,
+        };
+        if configuration != logged && configuration.shard_count > 0 {
+            self.propose(Command::Configure(configuration)).await?;
+        }
+        Ok(())
+    }
+
+    async fn clear_volatile_inodes(self: &Arc<Self>, clock: &mut IndexClock) -> Result<()> {
+        let inodes: Vec<_> = self.read(|reader| {
+            let old_index = clock.advance(self.runtime.now(), reader.index);
+            let inodes = reader.state.volatile_inodes.iter().map(|(inode, index)| (*inode, *index));
+            inodes.filter(|(_, index)| *index <= old_index).take(MAX_BATCH_LENGTH).collect()
+        });
+        if !inodes.is_empty() {
+            self.propose(Command::ClearVolatile(inodes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Reports changed partitions of split directories to their home shards.
+    pub(super) async fn push_summaries(self: Arc<Self>) {
+        loop {
+            let next_round = self.runtime.sleep(SUMMARY_INTERVAL);
+            let mut batches = BTreeMap::<ShardId, Vec<_>>::new();
+            self.read(|reader| {
+                for (directory, summary) in
+                    reader.state.list_dirty_partitions().take(MAX_BATCH_LENGTH)
+                {
+                    batches.entry(directory.get_shard()).or_default().push((directory, summary));
+                }
+            });
+            let leader = &self;
+            let pushes = batches.into_iter().map(|(shard, summaries)| async move {
+                let request = PushSummaries { shard, summaries };
+                leader
+                    .cluster
+                    .call_leader(shard, &request, leader.runtime.now() + SUMMARY_TIMEOUT)
+                    .await?;
+                let partitions = request
+                    .summaries
+                    .iter()
+                    .map(|(directory, summary)| (*directory, summary.change_count));
+                leader.propose(Command::MarkPartitionsClean(partitions.collect())).await
+            });
+            join_all(pushes).await;
+            next_round.await;
+        }
+    }
+}

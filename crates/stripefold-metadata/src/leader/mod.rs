@@ -1,0 +1,255 @@
+//! The leader of one shard for one Raft term: everything that needs a clock or the network.
+
+mod contention;
+mod garbage;
+mod index_clock;
+mod maintenance;
+mod sessions;
+mod transactions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::Runtime;
+use stripefold_protocol::metadata::{FileLock, FindLockConflict, LONG_POLL_DURATION, Versioned};
+use stripefold_protocol::{Error, Result, ShardId, Timestamp, encode};
+use stripefold_raft::{Group, Leadership};
+use stripefold_rpc::ClusterClient;
+use tokio::sync::{Notify, watch};
+
+use self::contention::ContentionTracker;
+use self::sessions::SessionTimers;
+use self::transactions::Drivers;
+use crate::state::{Command, LogEntry, Output, Reader, Reply, ShardState};
+
+/// How far a client's `observed_time` can move the shard's clock ahead of this node's.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
+/// How long a read waits for a locked entry before the client has to ask again.
+const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay before background work is retried.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The deadline of one attempt to reach another shard.
+const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Leader {
+    shard: ShardId,
+    term: u64,
+    group: Group<ShardState>,
+    leadership: watch::Receiver<Leadership>,
+    cluster: ClusterClient,
+    runtime: Runtime,
+    timers: Mutex<SessionTimers>,
+    contention: Mutex<ContentionTracker>,
+    drivers: Mutex<Drivers>,
+    entry_unlocked: Notify,
+    file_lock_released: Notify,
+}
+
+impl Leader {
+    pub fn start(
+        shard: ShardId,
+        term: u64,
+        group: Group<ShardState>,
+        cluster: ClusterClient,
+    ) -> Arc<Self> {
+        let leader = Arc::new(Self {
+            shard,
+            term,
+            leadership: group.watch_leadership(),
+            group,
+            runtime: cluster.get_runtime().clone(),
+            cluster,
+            timers: Mutex::default(),
+            contention: Mutex::default(),
+            drivers: Mutex::default(),
+            entry_unlocked: Notify::new(),
+            file_lock_released: Notify::new(),
+        });
+        leader.spawn(leader.clone().run_maintenance());
+        leader.spawn(leader.clone().push_summaries());
+        leader.spawn(leader.clone().collect_garbage());
+        leader
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.leadership.has_changed().is_ok() && self.is_own_term(&self.leadership.borrow())
+    }
+
+    fn is_own_term(&self, leadership: &Leadership) -> bool {
+        leadership.is_serving && leadership.term == self.term
+    }
+
+    fn create_not_leader_error(&self) -> Error {
+        Error::NotLeader { leader: self.leadership.borrow().leader }
+    }
+
+    /// Runs `future` until it completes or this node's term as leader ends.
+    pub async fn run_while_leading<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let mut leadership = self.leadership.clone();
+        tokio::select! {
+            biased;
+            value = future => Ok(value),
+            () = async { drop(leadership.wait_for(|state| !self.is_own_term(state)).await) } => {
+                Err(self.create_not_leader_error())
+            }
+        }
+    }
+
+    fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let leader = self.clone();
+        self.runtime.spawn(async move { drop(leader.run_while_leading(task).await) });
+    }
+
+    /// Reads local state, which can be stale unless leadership was confirmed before.
+    pub fn read<T>(&self, read_state: impl FnOnce(Reader<'_>) -> T) -> T {
+        self.group.read(|state, store, index| read_state(Reader { state, store, index }))
+    }
+
+    /// Returns once every mutation that was acknowledged before the call is visible to `read`.
+    async fn confirm_leadership(&self) -> Result<()> {
+        self.group.confirm_leadership().await?;
+        self.check_configured()
+    }
+
+    /// A new shard has no root directory and knows no other shards until it is configured.
+    fn check_configured(&self) -> Result<()> {
+        let is_configured = self.read(|reader| reader.state.get_configuration().shard_count > 0);
+        if is_configured { Ok(()) } else { Err(Error::Busy) }
+    }
+
+    /// A linearizable read of a few keys.
+    pub async fn query<T>(
+        &self,
+        read_state: impl Fn(Reader<'_>) -> Result<T>,
+    ) -> Result<Versioned<T>> {
+        self.retry_query(|| std::future::ready(self.read_versioned(&read_state))).await
+    }
+
+    /// A linearizable read of many keys, which can wait for the disk too long for an async task.
+    pub async fn query_in_pool<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: impl Fn(Reader<'_>) -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Result<Versioned<T>> {
+        self.retry_query(|| {
+            let (leader, read_state) = (self.clone(), read_state.clone());
+            self.runtime.run_blocking(move || leader.read_versioned(read_state))
+        })
+        .await
+    }
+
+    fn read_versioned<T>(
+        &self,
+        read_state: impl Fn(Reader<'_>) -> Result<T>,
+    ) -> Result<Versioned<T>> {
+        self.read(|reader| Ok(Versioned { index: reader.index, value: read_state(reader)? }))
+    }
+
+    async fn retry_query<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.confirm_leadership().await?;
+        let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT;
+        loop {
+            let unlocked = self.entry_unlocked.notified();
+            match attempt().await {
+                Err(Error::Conflict) => {
+                    let waiting = self.runtime.run_until(deadline, unlocked);
+                    self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;
+                }
+                result => return self.exit_on_disk_error(result),
+            }
+        }
+    }
+
+    /// A replica that cannot read its store has to make way for one that can.
+    fn exit_on_disk_error<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(error @ (Error::Disk(_) | Error::Corrupt(_))) = &result {
+            self.runtime.exit_process(&format!("cannot read shard {}: {error}", self.shard));
+            return Err(Error::NotLeader { leader: None });
+        }
+        result
+    }
+
+    pub async fn find_lock_conflict(&self, request: &FindLockConflict) -> Result<Option<FileLock>> {
+        self.confirm_leadership().await?;
+        let deadline = self.runtime.now() + LONG_POLL_DURATION;
+        loop {
+            let released = self.file_lock_released.notified();
+            let conflict = self.read(|reader| {
+                reader.state.get_session(request.session.id)?;
+                Ok::<_, Error>(reader.state.find_lock_conflict(
+                    request.session.id,
+                    request.inode,
+                    request.lock,
+                ))
+            })?;
+            if conflict.is_none()
+                || !request.should_wait
+                || self
+                    .run_while_leading(self.runtime.run_until(deadline, released))
+                    .await?
+                    .is_err()
+            {
+                return Ok(conflict);
+            }
+        }
+    }
+
+    /// Appends `command` to the log in call order. The caller has to await the result, because the
+    /// events of the entry are handled there.
+    pub fn propose(
+        self: &Arc<Self>,
+        command: Command,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        self.propose_after(Timestamp::default(), command)
+    }
+
+    /// Like [`Self::propose`], and gives the entry a time after `observed_time`.
+    fn propose_after(
+        self: &Arc<Self>,
+        observed_time: Timestamp,
+        command: Command,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        let now = self.runtime.read_wall_clock();
+        let time = observed_time
+            .saturating_add(Duration::from_nanos(1))
+            .clamp(now, now.saturating_add(MAX_CLOCK_SKEW));
+        let proposal = self
+            .is_current()
+            .then(|| self.group.propose(encode(&LogEntry { time, command }).into()));
+        let leader = self.clone();
+        async move {
+            let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;
+            // The timers of this term say nothing about leases that another leader has renewed.
+            if !leader.is_current() {
+                return Err(leader.create_not_leader_error());
+            }
+            leader.handle_events(&mut output);
+            match output.reply {
+                Reply::Refused(error) => Err(error),
+                _ => Ok(output),
+            }
+        }
+    }
+
+    fn handle_events(self: &Arc<Self>, output: &mut Output) {
+        let events = std::mem::take(&mut output.events);
+        if !events.notified_sessions.is_empty() {
+            self.timers.lock().notify_sessions(&events.notified_sessions);
+        }
+        if !events.contention.is_empty() {
+            self.contention.lock().record(self.runtime.now(), &events.contention);
+        }
+        if events.has_unlocked_entry {
+            self.entry_unlocked.notify_waiters();
+        }
+        if events.has_released_file_lock {
+            self.file_lock_released.notify_waiters();
+        }
+        for number in events.started_transactions {
+            drop(self.drive_transaction(number));
+        }
+    }
+}

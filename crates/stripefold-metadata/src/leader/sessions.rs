@@ -1,0 +1,322 @@
+//! Lease terms, revocation deadlines and session expiry.
+//!
+//! None of the times here is replicated. A leader assumes that each session was renewed when it
+//! first sees that session, which is after any renewal by an earlier leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    AcquireLeases, Grant, LeaseKey, Revocation, SessionHandle, SessionTerms, Versioned,
+};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
+use tokio::sync::Notify;
+use tokio::sync::futures::OwnedNotified;
+
+use super::Leader;
+use crate::state::{Command, Exposure, Reply, ShardState};
+
+/// The leader waits longer than a client trusts its lease, since their clocks run at different rates.
+const CLOCK_DRIFT_FACTOR: f64 = 1.01;
+const MAX_SESSION_COUNT: usize = 65_536;
+const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;
+
+struct SessionTimer {
+    renewed_at: Instant,
+    /// False if an earlier leader marked the session as lapsed and it has not renewed since.
+    can_have_term: bool,
+    /// Set from the proposal that marks the session as lapsed until its reversal is applied.
+    is_lapsed: bool,
+    lapse_count: u64,
+    is_expired: bool,
+    /// When each revocation stops delaying mutations. `None` once it is acknowledged.
+    deadlines: BTreeMap<Revocation, Option<Instant>>,
+    /// Signals a new revocation, an acknowledgement or the end of the session.
+    changed: Arc<Notify>,
+}
+
+impl SessionTimer {
+    /// Fixes the deadline at the first call, so that a later renewal does not extend it.
+    fn get_deadline(&mut self, revocation: Revocation, lease_term: Duration) -> Option<Instant> {
+        let term_end = self.renewed_at + lease_term;
+        let deadline = if self.can_have_term { term_end } else { Instant::default() };
+        *self.deadlines.entry(revocation).or_insert(Some(deadline))
+    }
+}
+
+#[derive(Default)]
+pub struct SessionTimers(BTreeMap<SessionId, SessionTimer>);
+
+impl SessionTimers {
+    fn get_timer(
+        &mut self,
+        state: &ShardState,
+        id: SessionId,
+        now: Instant,
+    ) -> Result<&mut SessionTimer> {
+        let is_lapsed = state.get_session(id)?.is_lapsed;
+        Ok(self.0.entry(id).or_insert_with(|| SessionTimer {
+            renewed_at: now,
+            can_have_term: !is_lapsed,
+            is_lapsed,
+            lapse_count: 0,
+            is_expired: false,
+            deadlines: BTreeMap::new(),
+            changed: Arc::default(),
+        }))
+    }
+
+    pub fn notify_sessions(&self, sessions: &[SessionId]) {
+        for timer in sessions.iter().filter_map(|id| self.0.get(id)) {
+            timer.changed.notify_waiters();
+        }
+    }
+}
+
+impl Leader {
+    fn get_lease_term(&self) -> Duration {
+        self.cluster.get_settings().get_effective_lease_term().mul_f64(CLOCK_DRIFT_FACTOR)
+    }
+
+    /// Holds the timer's lock while the state is read, so that a revocation is either visible to a
+    /// renewal or gets its deadline after that renewal.
+    fn update_timer<T>(
+        &self,
+        id: SessionId,
+        update: impl FnOnce(&mut SessionTimer, &ShardState) -> Result<T>,
+    ) -> Result<T> {
+        let mut timers = self.timers.lock();
+        self.read(|reader| {
+            update(timers.get_timer(reader.state, id, self.runtime.now())?, reader.state)
+        })
+    }
+
+    fn list_unacknowledged(
+        &self,
+        timer: &mut SessionTimer,
+        state: &ShardState,
+        id: SessionId,
+    ) -> Vec<Revocation> {
+        let revocations = state.leases.list_session_revocations(id);
+        revocations
+            .filter(|revocation| timer.get_deadline(*revocation, self.get_lease_term()).is_some())
+            .collect()
+    }
+
+    /// Fails with `SessionExpired` only if that is certain.
+    pub async fn authorize(&self, id: SessionId, certificate_id: u64) -> Result<()> {
+        let authorize =
+            || self.read(|reader| reader.state.authorize_session(id, certificate_id)).map(drop);
+        if authorize() == Err(Error::SessionExpired) {
+            // A deposed leader lacks the sessions that its successor has opened.
+            self.confirm_leadership().await?;
+        }
+        authorize()
+    }
+
+    pub async fn open_session(self: &Arc<Self>, owner: u64) -> Result<SessionTerms> {
+        self.check_configured()?;
+        if self.read(|reader| reader.state.sessions.len()) >= MAX_SESSION_COUNT {
+            return Err(Error::Busy);
+        }
+        let id = SessionId(self.propose(Command::OpenSession { owner }).await?.index);
+        let settings = self.cluster.get_settings();
+        Ok(SessionTerms {
+            session: SessionHandle { shard: self.shard, id },
+            lease_term: settings.get_effective_lease_term(),
+            session_timeout: settings.session_timeout,
+            garbage_retention: settings.garbage_retention,
+        })
+    }
+
+    pub async fn renew_session(
+        self: &Arc<Self>,
+        id: SessionId,
+        certificate_id: u64,
+    ) -> Result<Vec<Revocation>> {
+        self.confirm_leadership().await?;
+        let (revocations, lapse) = self.update_timer(id, |timer, state| {
+            state.authorize_session(id, certificate_id)?;
+            if timer.is_expired {
+                return Err(Error::Busy);
+            }
+            let revocations = self.list_unacknowledged(timer, state, id);
+            timer.renewed_at = self.runtime.now();
+            timer.can_have_term = true;
+            Ok((revocations, timer.is_lapsed.then_some(timer.lapse_count)))
+        })?;
+        if let Some(lapse_count) = lapse {
+            // The next leader would not wait for a session that is marked as lapsed.
+            self.propose(Command::SetLapsed { session: id, is_lapsed: false }).await?;
+            self.update_timer(id, |timer, _| {
+                if timer.lapse_count != lapse_count {
+                    return Err(Error::Busy);
+                }
+                timer.is_lapsed = false;
+                Ok(())
+            })?;
+        }
+        Ok(revocations)
+    }
+
+    /// Returns the unacknowledged revocations, and a future that completes when they can have changed.
+    pub fn watch_revocations(&self, id: SessionId) -> Result<(Vec<Revocation>, OwnedNotified)> {
+        if !self.is_current() {
+            return Err(self.create_not_leader_error());
+        }
+        self.update_timer(id, |timer, state| {
+            Ok((self.list_unacknowledged(timer, state, id), timer.changed.clone().notified_owned()))
+        })
+    }
+
+    /// Takes effect at once. The next maintenance round logs it.
+    pub fn acknowledge_revocations(&self, id: SessionId, revocations: &[Revocation]) -> Result<()> {
+        self.update_timer(id, |timer, state| {
+            for &revocation in revocations {
+                if state.leases.is_pending(id, revocation) {
+                    timer.deadlines.insert(revocation, None);
+                }
+            }
+            timer.changed.notify_waiters();
+            Ok(())
+        })
+    }
+
+    pub async fn grant_leases(
+        self: &Arc<Self>,
+        request: AcquireLeases,
+    ) -> Result<Vec<Option<Grant>>> {
+        let AcquireLeases { session, cache, keys: requested_keys } = request;
+        let is_eligible: Vec<bool> = {
+            let (contention, now) = (self.contention.lock(), self.runtime.now());
+            requested_keys.iter().map(|key| !contention.is_contended(now, *key, cache)).collect()
+        };
+        let keys: Vec<_> = requested_keys
+            .iter()
+            .zip(&is_eligible)
+            .filter_map(|(key, is_eligible)| is_eligible.then_some(*key))
+            .collect();
+        let mut grants = Vec::new().into_iter();
+        if !keys.is_empty()
+            && let Reply::Grants(granted) =
+                self.propose(Command::GrantLeases { session: session.id, cache, keys }).await?.reply
+        {
+            grants = granted.into_iter();
+        }
+        Ok(is_eligible
+            .into_iter()
+            .map(|is_eligible| if is_eligible { grants.next()? } else { None })
+            .collect())
+    }
+
+    /// Returns once no cache other than `cache` can answer from a revoked lease of `keys`.
+    pub(super) async fn wait_for_revocations(
+        &self,
+        keys: &[LeaseKey],
+        cache: CacheId,
+    ) -> Result<()> {
+        let pending: Vec<_> = self.read(|reader| {
+            keys.iter()
+                .flat_map(|key| {
+                    reader.state.leases.list_key_revocations(*key, u64::MAX, Some(cache))
+                })
+                .collect()
+        });
+        self.wait_for_each(pending).await
+    }
+
+    /// Returns entries of `directory` once no cache hides them.
+    pub async fn expose_entries<T>(
+        &self,
+        directory: InodeId,
+        entries: Versioned<Exposure<T>>,
+    ) -> Result<Versioned<T>> {
+        let Versioned { index, value: exposure } = entries;
+        if exposure.index > 0 {
+            let key = LeaseKey::Contents(directory);
+            let pending = self.read(|reader| {
+                reader.state.leases.list_key_revocations(key, exposure.index, None).collect()
+            });
+            self.wait_for_each(pending).await?;
+        }
+        Ok(Versioned { index, value: exposure.value })
+    }
+
+    async fn wait_for_each(&self, pending: Vec<(SessionId, Revocation)>) -> Result<()> {
+        for (id, revocation) in pending {
+            let find_deadline = |timer: &mut SessionTimer, state: &ShardState| {
+                let is_pending = state.leases.is_pending(id, revocation);
+                let deadline = is_pending
+                    .then(|| timer.get_deadline(revocation, self.get_lease_term()))
+                    .flatten();
+                Ok(deadline.map(|deadline| (deadline, timer.changed.clone().notified_owned())))
+            };
+            // A session that has ended holds no lease.
+            while let Ok(Some((deadline, changed))) = self.update_timer(id, find_deadline) {
+                if deadline <= self.runtime.now() {
+                    break;
+                }
+                if self.run_while_leading(self.runtime.run_until(deadline, changed)).await?.is_err()
+                {
+                    metrics::counter!("stripefold_metadata_revocation_timeouts_total").increment(1);
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Logs acknowledgements, lapsed terms and expired sessions. `stall` is the time for which this
+    /// process did not run, and in which clients could not renew.
+    pub(super) async fn maintain_sessions(self: &Arc<Self>, stall: Duration) {
+        let proposals: Vec<_> = {
+            let mut timers = self.timers.lock();
+            let commands =
+                self.read(|reader| self.advance_timers(&mut timers, reader.state, stall));
+            // Proposing under the lock puts a mark ahead of the renewal that reverses it.
+            commands.into_iter().map(|command| self.propose(command)).collect()
+        };
+        join_all(proposals).await;
+    }
+
+    fn advance_timers(
+        &self,
+        timers: &mut SessionTimers,
+        state: &ShardState,
+        stall: Duration,
+    ) -> Vec<Command> {
+        let now = self.runtime.now();
+        let session_timeout =
+            self.cluster.get_settings().session_timeout.mul_f64(CLOCK_DRIFT_FACTOR);
+        let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
+        timers.0.retain(|id, _| state.sessions.contains_key(id));
+        for &session in state.sessions.keys() {
+            let Ok(timer) = timers.get_timer(state, session, now) else { continue };
+            timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));
+            let acknowledgements =
+                timer.deadlines.iter().filter(|(_, deadline)| deadline.is_none());
+            acknowledged.extend(acknowledgements.map(|(revocation, _)| (session, *revocation)));
+            if !timer.is_lapsed {
+                timer.renewed_at = (timer.renewed_at + stall).min(now);
+            }
+            let silence = now - timer.renewed_at;
+            if timer.is_expired || silence > session_timeout {
+                tracing::info!(shard = %self.shard, %session, "session expired");
+                timer.is_expired = true;
+                commands.push(Command::CloseSession { session });
+            } else if !timer.is_lapsed && silence > self.get_lease_term() {
+                timer.is_lapsed = true;
+                timer.lapse_count += 1;
+                commands.push(Command::SetLapsed { session, is_lapsed: true });
+            }
+        }
+        if !acknowledged.is_empty() {
+            acknowledged.truncate(MAX_FORGOTTEN_REVOCATION_COUNT);
+            commands.push(Command::ForgetRevocations(acknowledged));
+        }
+        commands
+    }
+}

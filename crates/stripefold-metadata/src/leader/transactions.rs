@@ -1,0 +1,169 @@
+//! Answers mutations and delivers the outboxes of transactions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Shared, join, join_all};
+use stripefold_protocol::metadata::{Effects, Mutate};
+use stripefold_protocol::{CacheId, Error, Result, ShardId};
+
+use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
+use crate::requests::ExecuteStep;
+use crate::state::{
+    Command, Outcome, Progress, Reply, Step, StepId, StepOutput, Transaction, is_rename_decided,
+    merge_effects,
+};
+
+/// New mutations are refused with `Busy` while a shard coordinates this many transactions.
+const MAX_TRANSACTION_COUNT: usize = 16_384;
+
+/// Yields the effects if they are known before the last entry is logged. Otherwise it is cancelled
+/// when the transaction's driver ends.
+type EarlyReply = Shared<oneshot::Receiver<Effects>>;
+
+#[derive(Default)]
+pub struct Drivers(BTreeMap<u64, EarlyReply>);
+
+impl Leader {
+    pub async fn mutate(
+        self: &Arc<Self>,
+        owner: u64,
+        is_disk_full: bool,
+        request: Mutate,
+    ) -> Result<Effects> {
+        if self.drivers.lock().0.len() >= MAX_TRANSACTION_COUNT {
+            return Err(Error::Busy);
+        }
+        let (session, sequence, cache) = (request.session.id, request.sequence, request.cache);
+        let output = self
+            .propose_after(request.observed_time, Command::Mutate { owner, is_disk_full, request });
+        let mut reply = output.await?.reply;
+        if let Reply::Progress(Progress::Running(number)) = reply {
+            if let Ok(effects) = self.drive_transaction(number).await {
+                return Ok(effects);
+            }
+            if !self.is_current() {
+                return Err(self.create_not_leader_error());
+            }
+            let progress = self
+                .exit_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
+            reply = progress.map_or(Reply::Done, Reply::Progress);
+        }
+        Ok(self.finish_reply(reply, cache).await??.effects)
+    }
+
+    pub async fn execute_step(
+        self: &Arc<Self>,
+        request: ExecuteStep,
+    ) -> Result<Result<StepOutput>> {
+        let cache = request.cache;
+        let output =
+            self.propose_after(request.observed_time, Command::ExecuteStep(request)).await?;
+        self.finish_reply(output.reply, cache).await
+    }
+
+    async fn finish_reply(&self, reply: Reply, cache: CacheId) -> Result<Result<StepOutput>> {
+        // The result is gone if the session ended meanwhile. The client's next attempt learns that.
+        let Reply::Progress(Progress::Finished(Outcome { result, lease_keys })) = reply else {
+            return Err(Error::Busy);
+        };
+        if result.is_ok() {
+            self.wait_for_revocations(&lease_keys, cache).await?;
+        }
+        Ok(result)
+    }
+
+    /// Starts the transaction's driver unless it is running.
+    pub(super) fn drive_transaction(self: &Arc<Self>, number: u64) -> EarlyReply {
+        let mut drivers = self.drivers.lock();
+        let start_driver = || {
+            let (sender, receiver) = oneshot::channel();
+            let leader = self.clone();
+            self.spawn(async move {
+                let mut sender = Some(sender);
+                while let Some(transaction) =
+                    leader.read(|reader| reader.state.transactions.get(&number).cloned())
+                {
+                    if leader.run_round(number, transaction, &mut sender).await.is_err() {
+                        leader.runtime.sleep(RETRY_DELAY).await;
+                    }
+                }
+                leader.drivers.lock().0.remove(&number);
+            });
+            receiver.shared()
+        };
+        drivers.0.entry(number).or_insert_with(start_driver).clone()
+    }
+
+    async fn run_round(
+        self: &Arc<Self>,
+        number: u64,
+        transaction: Transaction,
+        early_reply: &mut Option<oneshot::Sender<Effects>>,
+    ) -> Result<()> {
+        let round = transaction.get_round();
+        let deliveries = transaction.outbox.iter().zip(0..).map(|((shard, step), position)| {
+            let id = StepId {
+                coordinator: self.shard,
+                transaction: number,
+                round: round as u32,
+                position,
+            };
+            self.deliver_step(*shard, id, step, &transaction)
+        });
+        // The next round can expose data that a cache must no longer hide, as a split does.
+        let revocations = self.wait_for_revocations(&transaction.lease_keys, transaction.cache);
+        let (results, revocation_result) = join(join_all(deliveries), revocations).await;
+        revocation_result?;
+        let early_effects =
+            match (transaction.predicted_effects, &transaction.outbox[..], &results[..]) {
+                (Some(predicted), [(shard, step)], [Ok(output)])
+                    if is_rename_decided(*shard, step, &output.value) =>
+                {
+                    Some(merge_effects([predicted, output.effects.clone()]))
+                }
+                _ => None,
+            };
+        // Proposed before the reply, so that the client's next mutation finds the source unlocked.
+        let proposal = self.propose(Command::ResumeTransaction { number, round, results });
+        if let Some(effects) = early_effects
+            && let Some(sender) = early_reply.take()
+        {
+            drop(sender.send(effects));
+        }
+        proposal.await.map(drop)
+    }
+
+    /// Never gives up: only the step's shard can tell whether the step has taken effect.
+    async fn deliver_step(
+        &self,
+        shard: ShardId,
+        id: StepId,
+        step: &Step,
+        transaction: &Transaction,
+    ) -> Result<StepOutput> {
+        let request = ExecuteStep {
+            shard,
+            id,
+            finished_below: self.read(|reader| reader.state.get_oldest_transaction_number()),
+            cache: transaction.cache,
+            observed_time: transaction.time,
+            step: step.clone(),
+        };
+        loop {
+            match self
+                .cluster
+                .call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT)
+                .await
+            {
+                Ok(result) => return result,
+                Err(error) => {
+                    tracing::warn!(%shard, ?id, %error, "cannot deliver a transaction step")
+                }
+            }
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! A metadata node: a cluster member that runs a [`Leader`] for each shard that it leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use stripefold_controller::Member;
+use stripefold_platform::{NodePlatform, Task};
+use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
+use stripefold_raft::Group;
+
+use crate::leader::Leader;
+use crate::routes::add_routes;
+use crate::state::ShardState;
+
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The space that is kept for deletions and store compactions: this share of the disk, up to a limit.
+const RESERVED_SPACE_DIVISOR: u64 = 20;
+const MAX_RESERVED_BYTES: u64 = 2 << 30;
+
+/// Serves requests until the process ends.
+pub struct MetadataNode {
+    _tasks: [Task; 2],
+}
+
+pub struct Shards {
+    pub member: Member<ShardState>,
+    leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
+    is_disk_full: AtomicBool,
+}
+
+pub async fn start_metadata_node(
+    platform: NodePlatform,
+    cluster: ClusterConfig,
+    node: NodeConfig,
+) -> Result<MetadataNode> {
+    let mut shards = None;
+    Member::start(platform.clone(), cluster, node, |member, router| {
+        let created = Shards {
+            member: member.clone(),
+            leaders: RwLock::default(),
+            is_disk_full: AtomicBool::new(false),
+        };
+        add_routes(shards.insert(Arc::new(created)), router);
+    })
+    .await?;
+    let shards = shards.expect("a started member has added its routes");
+    let runtime = platform.runtime.clone();
+    let tasks = [
+        runtime.spawn_scoped(shards.clone().supervise_shards()),
+        runtime.spawn_scoped(shards.monitor_disk(platform)),
+    ];
+    Ok(MetadataNode { _tasks: tasks })
+}
+
+impl Shards {
+    /// Starts the leader if this node has just been elected.
+    pub fn get_leader(&self, shard: ShardId) -> Result<Arc<Leader>> {
+        let find_leader = |leaders: &FxHashMap<_, Arc<Leader>>| {
+            leaders.get(&shard).filter(|leader| leader.is_current()).cloned()
+        };
+        if let Some(leader) = find_leader(&self.leaders.read()) {
+            return Ok(leader);
+        }
+        let mut leaders = self.leaders.write();
+        if let Some(leader) = find_leader(&leaders) {
+            return Ok(leader);
+        }
+        leaders.remove(&shard);
+        let group = self.member.get_shard(shard)?;
+        let receiver = group.watch_leadership();
+        let leadership = *receiver.borrow();
+        if !leadership.is_serving || receiver.has_changed().is_err() {
+            return Err(Error::NotLeader { leader: leadership.leader });
+        }
+        let leader =
+            Leader::start(shard, leadership.term, group, self.member.get_cluster().clone());
+        leaders.insert(shard, leader.clone());
+        Ok(leader)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Ordering::Relaxed)
+    }
+
+    /// A leader has work to do, such as finishing transactions, before any request reaches it.
+    async fn supervise_shards(self: Arc<Self>) {
+        let mut hosted_shards = self.member.watch_shards();
+        let runtime = self.member.get_cluster().get_runtime();
+        loop {
+            let groups: BTreeMap<_, _> = hosted_shards.borrow_and_update().clone();
+            let watch_group =
+                |(shard, group)| runtime.spawn_scoped(self.clone().follow_leadership(shard, group));
+            let _watchers: Vec<_> = groups.into_iter().map(watch_group).collect();
+            self.leaders.write().retain(|_, leader| leader.is_current());
+            if hosted_shards.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn follow_leadership(self: Arc<Self>, shard: ShardId, group: Group<ShardState>) {
+        let mut leadership = group.watch_leadership();
+        loop {
+            drop(self.get_leader(shard));
+            if leadership.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn monitor_disk(self: Arc<Self>, platform: NodePlatform) {
+        loop {
+            let disk = platform.disk.clone();
+            if let Ok(space) = platform.runtime.run_blocking(move || disk.get_space()).await {
+                let reserved_bytes =
+                    (space.capacity_bytes / RESERVED_SPACE_DIVISOR).min(MAX_RESERVED_BYTES);
+                self.is_disk_full.store(space.available_bytes < reserved_bytes, Ordering::Relaxed);
+            }
+            platform.runtime.sleep(DISK_CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! The request handlers of a metadata node.
+
+use std::sync::Arc;
+
+use futures::future::{join_all, select_all};
+use stripefold_protocol::metadata::*;
+use stripefold_protocol::{Error, Peer, Request, Result, ShardId};
+use stripefold_rpc::Router;
+
+use crate::leader::Leader;
+use crate::node::Shards;
+use crate::requests::{ExecuteStep, PushSummaries};
+use crate::state::Command;
+
+struct Routes<'a> {
+    shards: &'a Arc<Shards>,
+    router: &'a mut Router,
+}
+
+impl Routes<'_> {
+    /// Routes a request that only the leader of `get_shard(request)` answers.
+    fn add<R: Request, F>(
+        &mut self,
+        get_shard: fn(&R) -> ShardId,
+        handle: impl Fn(Arc<Leader>, Peer, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        let shards = self.shards.clone();
+        self.router.route(move |peer, request: R| {
+            let response =
+                shards.get_leader(get_shard(&request)).map(|leader| handle(leader, peer, request));
+            async move { response?.await }
+        });
+    }
+}
+
+pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
+    let mut routes = Routes { shards, router };
+    add_session_routes(&mut routes);
+    add_query_routes(&mut routes);
+    add_mutation_routes(&mut routes);
+}
+
+fn add_session_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &OpenSession| request.shard,
+        |leader, peer, _| async move { leader.open_session(peer.certificate_id).await },
+    );
+    routes.add(
+        |request: &CloseSession| request.session.shard,
+        |leader, peer, CloseSession { session }| async move {
+            match leader.authorize(session.id, peer.certificate_id).await {
+                Ok(()) => {
+                    leader.propose(Command::CloseSession { session: session.id }).await.map(drop)
+                }
+                Err(Error::SessionExpired) => Ok(()),
+                Err(error) => Err(error),
+            }
+        },
+    );
+    routes.add(
+        |request: &AcknowledgeRevocations| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.acknowledge_revocations(request.session.id, &request.revocations)
+        },
+    );
+    routes.add(
+        |request: &AcquireLeases| request.session.shard,
+        |leader, peer, request| async move {
+            check_length("keys", request.keys.len(), MAX_BATCH_LENGTH)?;
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.grant_leases(request).await
+        },
+    );
+    routes.add(
+        |request: &ReleaseLeases| request.session.shard,
+        |leader, peer, ReleaseLeases { session, leases }| async move {
+            check_length("leases", leases.len(), MAX_BATCH_LENGTH)?;
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.propose(Command::ReleaseLeases { session: session.id, leases }).await.map(drop)
+        },
+    );
+    let shards = routes.shards.clone();
+    routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
+    let shards = routes.shards.clone();
+    routes.router.route(move |peer, request| poll_revocations(shards.clone(), peer, request));
+}
+
+async fn renew_sessions(
+    shards: Arc<Shards>,
+    peer: Peer,
+    request: KeepAlive,
+) -> Result<Vec<Result<Vec<Revocation>>>> {
+    check_length("sessions", request.sessions.len(), MAX_BATCH_LENGTH)?;
+    let renew_session = async |session: SessionHandle| {
+        shards.get_leader(session.shard)?.renew_session(session.id, peer.certificate_id).await
+    };
+    let mut renewals = Vec::new();
+    for session in request.sessions {
+        renewals.push(renew_session(session));
+    }
+    Ok(join_all(renewals).await)
+}
+
+async fn poll_revocations(
+    shards: Arc<Shards>,
+    peer: Peer,
+    request: PollRevocations,
+) -> Result<Vec<Result<Vec<Revocation>>>> {
+    check_length("cursors", request.cursors.len(), MAX_BATCH_LENGTH)?;
+    let runtime = shards.member.get_cluster().get_runtime();
+    let deadline = runtime.now() + LONG_POLL_DURATION;
+    let mut leaders = Vec::new();
+    for (session, _) in &request.cursors {
+        let authorize = async {
+            let leader = shards.get_leader(session.shard)?;
+            leader.authorize(session.id, peer.certificate_id).await.map(|()| leader)
+        };
+        leaders.push(authorize.await);
+    }
+    loop {
+        let (mut results, mut changes, mut has_news) = (Vec::new(), Vec::new(), false);
+        for (leader, (session, cursor)) in leaders.iter().zip(&request.cursors) {
+            let result = leader.as_ref().map_err(Error::clone).and_then(|leader| {
+                let (revocations, changed) = leader.watch_revocations(session.id)?;
+                changes.push(Box::pin(leader.run_while_leading(changed)));
+                Ok(revocations)
+            });
+            has_news |= !result.as_ref().is_ok_and(|revocations| {
+                revocations.iter().all(|revocation| revocation.index <= *cursor)
+            });
+            results.push(result);
+        }
+        if has_news
+            || changes.is_empty()
+            || runtime.run_until(deadline, select_all(changes)).await.is_err()
+        {
+            return Ok(results);
+        }
+    }
+}
+
+fn add_query_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &Lookup| request.shard,
+        |leader, _, request| async move {
+            let entry = leader
+                .query(|reader| reader.look_up(request.directory, request.name.clone()))
+                .await?;
+            leader.expose_entries(request.directory, entry).await
+        },
+    );
+    routes.add(
+        |request: &GetInodes| request.shard,
+        |leader, _, request| async move {
+            check_length("inodes", request.inodes.len(), MAX_PAGE_LENGTH)?;
+            leader
+                .query(|reader| request.inodes.iter().map(|id| reader.read_inode(*id)).collect())
+                .await
+        },
+    );
+    routes.add(
+        |request: &GetExtents| request.inode.get_shard(),
+        |leader, _, GetExtents { inode, start, end }| async move {
+            leader.query(|reader| reader.read_extents(inode, start, end)).await
+        },
+    );
+    routes.add(
+        |request: &ReadDirectory| request.shard,
+        |leader, _, request| async move {
+            let directory = request.directory;
+            let page = leader.query_in_pool(move |reader| reader.read_directory(&request)).await?;
+            leader.expose_entries(directory, page).await
+        },
+    );
+    routes.add(
+        |request: &GetXattrs| request.inode.get_shard(),
+        |leader, _, request| async move {
+            leader.query(|reader| reader.get_xattrs(request.inode)).await
+        },
+    );
+    routes.add(
+        |request: &FindLockConflict| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.find_lock_conflict(&request).await
+        },
+    );
+    routes.add(
+        |request: &GetStripeStates| request.shard,
+        |leader, _, GetStripeStates { stripes, .. }| async move {
+            check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
+            let states = leader.query_in_pool(move |reader| {
+                stripes.iter().map(|stripe| reader.get_stripe_state(*stripe)).collect()
+            });
+            Ok(states.await?.value)
+        },
+    );
+    routes.add(
+        |request: &ScanInodes| request.shard,
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.scan_inodes(request.after)).await
+        },
+    );
+    routes.add(
+        |request: &GetShardStatistics| request.shard,
+        |leader, _, _| async move {
+            Ok(leader.query(|reader| Ok(reader.get_statistics())).await?.value)
+        },
+    );
+}
+
+fn add_mutation_routes(routes: &mut Routes<'_>) {
+    let shards = routes.shards.clone();
+    routes.add(
+        |request: &Mutate| request.session.shard,
+        move |leader, peer, request| {
+            let is_disk_full = shards.is_disk_full();
+            async move { leader.mutate(peer.certificate_id, is_disk_full, request).await }
+        },
+    );
+    routes.add(
+        |request: &ExecuteStep| request.shard,
+        |leader, _, request| async move { leader.execute_step(request).await },
+    );
+    routes.add(
+        |request: &PushSummaries| request.shard,
+        |leader, _, request| async move {
+            leader.propose(Command::MergeSummaries(request.summaries)).await.map(drop)
+        },
+    );
+}
+
+fn check_length(field: &str, length: usize, max_length: usize) -> Result<()> {
+    if length > max_length {
+        return Err(Error::Invalid(format!(
+            "{field} has {length} items, but the limit is {max_length}"
+        )));
+    }
+    Ok(())
+}

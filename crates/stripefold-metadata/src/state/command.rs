@@ -1,0 +1,125 @@
+//! The log entries of a shard and what applying one returns.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, Mutate, Revocation};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, Timestamp};
+
+use super::{GarbageItem, PartitionSummary, StepOutput, StepValue};
+use crate::requests::ExecuteStep;
+
+/// A command with the leader's time. The shard's clock follows these times but never goes back.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub time: Timestamp,
+    pub command: Command,
+}
+
+/// `owner` is the certificate id of the client that sent the request.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    Configure(Configuration),
+    OpenSession {
+        owner: u64,
+    },
+    CloseSession {
+        session: SessionId,
+    },
+    SetLapsed {
+        session: SessionId,
+        is_lapsed: bool,
+    },
+    GrantLeases {
+        session: SessionId,
+        cache: CacheId,
+        keys: Vec<LeaseKey>,
+    },
+    ReleaseLeases {
+        session: SessionId,
+        leases: Vec<(LeaseKey, u64)>,
+    },
+    ForgetRevocations(Vec<(SessionId, Revocation)>),
+    Mutate {
+        owner: u64,
+        is_disk_full: bool,
+        request: Mutate,
+    },
+    ExecuteStep(ExecuteStep),
+    ResumeTransaction {
+        number: u64,
+        round: usize,
+        results: Vec<Result<StepOutput>>,
+    },
+    MergeSummaries(Vec<(InodeId, PartitionSummary)>),
+    /// Each directory is paired with the `change_count` that its home shard has received.
+    MarkPartitionsClean(Vec<(InodeId, u64)>),
+    ClearVolatile(Vec<(InodeId, u64)>),
+    PurgeInodes(Vec<GarbageItem<InodeId>>),
+    /// Each stripe is paired with whether all its holders have deleted it.
+    FinishDeletions(Vec<(GarbageItem<stripefold_protocol::Stripe>, bool)>),
+}
+
+/// The settings that influence the state machine. They are logged so that replicas agree on them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// 0 until the shard is configured.
+    pub shard_count: u16,
+    pub directory_split_entries: u64,
+}
+
+/// The recorded result of a mutation or step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub result: Result<StepOutput>,
+    /// The reply waits for the pending revocations of these leases.
+    pub lease_keys: Vec<LeaseKey>,
+}
+
+impl Outcome {
+    pub fn from_effects(result: Result<Effects>, lease_keys: Vec<LeaseKey>) -> Self {
+        let result = result.map(|effects| StepOutput { value: StepValue::None, effects });
+        Self { result, lease_keys }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    /// The transaction with this number waits for other shards.
+    Running(u64),
+    Finished(Outcome),
+}
+
+#[derive(Debug, Default)]
+pub enum Reply {
+    #[default]
+    Done,
+    /// The command had no effect and nothing was recorded.
+    Refused(Error),
+    Grants(Vec<Option<Grant>>),
+    Progress(Progress),
+}
+
+#[derive(Debug)]
+pub struct Output {
+    pub index: u64,
+    pub reply: Reply,
+    pub events: Events,
+}
+
+/// What the leader has to react to.
+#[derive(Debug, Default)]
+pub struct Events {
+    /// Sessions with a new revocation, and closed sessions.
+    pub notified_sessions: Vec<SessionId>,
+    /// Changes that make a lease unattractive for other caches.
+    pub contention: Vec<Contention>,
+    pub started_transactions: Vec<u64>,
+    pub has_unlocked_entry: bool,
+    pub has_released_file_lock: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Contention {
+    pub key: LeaseKey,
+    pub cache: CacheId,
+    pub has_revoked: bool,
+}

@@ -1,0 +1,213 @@
+//! Commits: the only way in which file data becomes visible (I3).
+
+use stripefold_protocol::metadata::{
+    AttributeChanges, FileChange, LeaseKey, MAX_BATCH_LENGTH, MAX_COMMIT_INLINE_BYTES,
+};
+use stripefold_protocol::{
+    Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, MAX_FILE_SIZE, MAX_INLINE_LENGTH,
+    Result, SessionId,
+};
+
+use super::extents::{ReferenceChanges, VersionedExtent, count_inline_bytes};
+use super::inodes::InodeRecord;
+use super::{Applier, GarbageQueue};
+
+impl Applier<'_> {
+    pub(super) fn commit(
+        &mut self,
+        session: SessionId,
+        mut record: InodeRecord,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    ) -> Result<()> {
+        self.effects.previous_data_version = record.inode.data_version;
+        let has_data_changes = !changes.is_empty();
+        if has_data_changes {
+            let references = self.validate_changes(session, &record.inode, &changes)?;
+            self.apply_changes(&mut record, changes, references, self.index)?;
+            record.inode.data_version = self.index;
+            record.inode.mtime = self.time;
+        }
+        let inode = &mut record.inode;
+        self.apply_attributes(inode, attributes);
+        inode.ctime = self.time;
+        let has_revoked = self.revoke_inode_lease(inode);
+        // A file that others watch while it is written leaves its directory's lease, so that its
+        // next commits revoke nothing. The writer's own lease then no longer covers it either.
+        if has_data_changes && (has_revoked || inode.is_volatile) {
+            if !inode.is_volatile {
+                self.revoke_holders(LeaseKey::Contents(inode.parent), None);
+            }
+            inode.is_volatile = true;
+            self.state.volatile_inodes.insert(self.store, inode.id, self.index);
+        }
+        self.write_inode(record);
+        Ok(())
+    }
+
+    /// Returns each file to its directory's lease, unless it had a commit after the paired index.
+    pub(super) fn clear_volatile(&mut self, inodes: Vec<(InodeId, u64)>) -> Result<()> {
+        for (id, commit_index) in inodes {
+            if self.state.volatile_inodes.get(&id) != Some(&commit_index) {
+                continue;
+            }
+            self.state.volatile_inodes.remove(self.store, id);
+            if let Some(mut record) = self.get_reader().find_inode(id)? {
+                record.inode.is_volatile = false;
+                self.write_inode(record);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn compact(
+        &mut self,
+        session: SessionId,
+        id: InodeId,
+        data_version: u64,
+        changes: Vec<FileChange>,
+    ) -> Result<()> {
+        let mut record = self.get_reader().get_inode(id)?;
+        let references = self.validate_changes(session, &record.inode, &changes)?;
+        let mut is_unchanged = record.hole_version <= data_version;
+        for change in &changes {
+            let FileChange::Write { offset, data } = change else {
+                return Err(Error::Invalid("a compaction can only contain writes".into()));
+            };
+            let end = offset + data.get_length();
+            is_unchanged &= end <= record.inode.size;
+            self.get_reader().scan_extents(&record.inode, *offset, end, |row| {
+                is_unchanged &= row.version <= data_version;
+                is_unchanged
+            })?;
+        }
+        if !is_unchanged {
+            return Err(Error::Conflict);
+        }
+        self.effects.previous_data_version = record.inode.data_version;
+        self.apply_changes(&mut record, changes, references, data_version)?;
+        self.revoke_inode_lease(&record.inode);
+        self.write_inode(record);
+        Ok(())
+    }
+
+    /// Returns the new stripes, still without references.
+    fn validate_changes(
+        &self,
+        session: SessionId,
+        inode: &Inode,
+        changes: &[FileChange],
+    ) -> Result<ReferenceChanges> {
+        match inode.kind {
+            FileKind::Regular => {}
+            FileKind::Directory => return Err(Errno::IsDirectory.into()),
+            _ => return Err(Errno::InvalidArgument.into()),
+        }
+        let inline_bytes = count_inline_bytes(changes.iter().filter_map(get_change_data));
+        if changes.len() > MAX_BATCH_LENGTH || inline_bytes > MAX_COMMIT_INLINE_BYTES {
+            return Err(Error::Invalid(format!(
+                "commit with {} changes and {inline_bytes} inline bytes is too large",
+                changes.len()
+            )));
+        }
+        let mut references = ReferenceChanges::default();
+        let mut size = inode.size;
+        for change in changes {
+            size = compute_new_size(size, change);
+            if size > MAX_FILE_SIZE {
+                return Err(Errno::FileTooLarge.into());
+            }
+            if let Some(data) = get_change_data(change) {
+                self.validate_data(session, data, &mut references)?;
+            }
+        }
+        Ok(references)
+    }
+
+    fn validate_data(
+        &self,
+        session: SessionId,
+        data: &ExtentData,
+        references: &mut ReferenceChanges,
+    ) -> Result<()> {
+        let (stripe, offset, length) = match *data {
+            ExtentData::Inline(ref bytes) if (1..=MAX_INLINE_LENGTH).contains(&bytes.len()) => {
+                return Ok(());
+            }
+            ExtentData::Inline(ref bytes) => {
+                return Err(Error::Invalid(format!("inline extent has length {}", bytes.len())));
+            }
+            ExtentData::Stripe { stripe, offset, length } => (stripe, offset, length),
+        };
+        stripe.validate()?;
+        let id = stripe.id;
+        let problem =
+            if length == 0 || offset.checked_add(length).is_none_or(|end| end > stripe.length) {
+                "does not contain the extent's range"
+            } else if (id.shard, id.session) != (self.state.id, session) {
+                "belongs to another session"
+            } else if id.sequence < self.state.get_session(session)?.stripe_watermark {
+                "is below the session's watermark"
+            } else if !references.declare_stripe(stripe) {
+                "has two geometries"
+            } else if self.get_reader().get_referenced_bytes(id)?.is_some() {
+                "is already committed"
+            } else {
+                return Ok(());
+            };
+        Err(Error::Invalid(format!("stripe {id} {problem}")))
+    }
+
+    fn apply_changes(
+        &mut self,
+        record: &mut InodeRecord,
+        changes: Vec<FileChange>,
+        mut references: ReferenceChanges,
+        version: u64,
+    ) -> Result<()> {
+        let inode = &mut record.inode;
+        for change in changes {
+            let new_size = compute_new_size(inode.size, &change);
+            let (offset, end, data) = match change {
+                FileChange::Write { offset, data } => {
+                    (offset, offset + data.get_length(), Some(data))
+                }
+                FileChange::Append { data } => {
+                    self.effects.append_offsets.push(inode.size);
+                    (inode.size, new_size, Some(data))
+                }
+                FileChange::SetSize { size } => (size, u64::MAX, None),
+                FileChange::Extend { .. } => (u64::MAX, u64::MAX, None),
+                FileChange::PunchHole { offset, length } => {
+                    (offset, offset.saturating_add(length), None)
+                }
+            };
+            self.remove_range(inode, offset, end, &mut references)?;
+            if let Some(data) = data {
+                let row = VersionedExtent { extent: Extent { offset, data }, version };
+                self.insert_extent(inode, row, &mut references);
+            } else if offset < inode.size {
+                record.hole_version = self.index;
+            }
+            inode.size = new_size;
+        }
+        self.apply_references(references, GarbageQueue::RetainedStripes)
+    }
+}
+
+fn get_change_data(change: &FileChange) -> Option<&ExtentData> {
+    match change {
+        FileChange::Write { data, .. } | FileChange::Append { data } => Some(data),
+        _ => None,
+    }
+}
+
+fn compute_new_size(size: u64, change: &FileChange) -> u64 {
+    match change {
+        FileChange::Write { offset, data } => size.max(offset.saturating_add(data.get_length())),
+        FileChange::Append { data } => size.saturating_add(data.get_length()),
+        FileChange::SetSize { size } => *size,
+        FileChange::Extend { size: min_size } => size.max(*min_size),
+        FileChange::PunchHole { .. } => size,
+    }
+}

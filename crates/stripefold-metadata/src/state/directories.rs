@@ -1,0 +1,231 @@
+//! Directory partitions and their entries.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{EntryChange, LeaseKey, NewInode};
+use stripefold_protocol::{
+    Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, encode, get_entry_shard,
+};
+
+use super::inodes::validate_new_inode;
+use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
+use super::splits::Activity;
+use super::{Applier, Contention, Reader, RecordStore};
+
+/// The part of a directory that is in this shard.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Partition {
+    pub status: PartitionStatus,
+    /// Empty unless the directory is split.
+    pub shards: Vec<ShardId>,
+    pub entry_count: u64,
+    pub subdirectory_count: u32,
+    pub locked_entry_count: u32,
+    pub change_count: u64,
+    pub activity: Activity,
+}
+
+/// Only an open partition accepts new changes. Reads work in every status.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartitionStatus {
+    #[default]
+    Open,
+    /// Empty, and a transaction is about to remove the directory.
+    Sealed,
+    /// A split waits for the locked entries.
+    Draining,
+    /// A split is copying the entries to other shards.
+    Moving,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct EntryRecord {
+    pub entry: Option<Entry>,
+    /// Set while a transaction decides the entry. Reads wait, and other changes conflict.
+    pub is_locked: bool,
+    /// The log index at which `entry` was set.
+    pub index: u64,
+}
+
+/// A name with the records that a change of it reads and writes.
+pub struct NameState {
+    directory: InodeId,
+    name: Name,
+    partition: Partition,
+    pub record: EntryRecord,
+}
+
+impl Partition {
+    pub fn create_split_error(&self, directory: InodeId) -> Error {
+        Error::DirectorySplit { directory, partitions: self.shards.clone() }
+    }
+}
+
+pub fn is_directory(entry: Option<Entry>) -> bool {
+    entry.is_some_and(|entry| entry.kind == FileKind::Directory)
+}
+
+impl Reader<'_> {
+    pub(super) fn find_partition(&self, directory: InodeId) -> Result<Option<Partition>> {
+        self.store.get_record(&build_partition_key(directory))
+    }
+
+    pub(super) fn get_partition(&self, directory: InodeId) -> Result<Partition> {
+        self.find_partition(directory)?.ok_or(Errno::NotFound.into())
+    }
+
+    pub(super) fn read_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
+        let partition = self.get_partition(directory)?;
+        if get_entry_shard(directory, &partition.shards, &name) != self.state.id {
+            return Err(partition.create_split_error(directory));
+        }
+        let record = self.store.get_record(&build_entry_key(directory, &name))?.unwrap_or_default();
+        Ok(NameState { directory, name, partition, record })
+    }
+
+    /// Fails with `Conflict` if a transaction is using the name or its partition.
+    pub(super) fn read_changeable_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
+        let state = self.read_name(directory, name)?;
+        if state.record.is_locked || state.partition.status != PartitionStatus::Open {
+            return Err(Error::Conflict);
+        }
+        Ok(state)
+    }
+
+    /// Visits the entries from `start_key` on while `visitor` returns true.
+    pub(super) fn scan_entries(
+        &self,
+        directory: InodeId,
+        start_key: &[u8],
+        mut visitor: impl FnMut(Name, EntryRecord) -> bool,
+    ) -> Result<()> {
+        // Name hashes have 63 bits.
+        let end_key = build_key(Prefix::Entry, &[directory.0, u64::MAX], &[1]);
+        self.store.scan_records(start_key, &end_key, |key, record| {
+            let (_, name) = parse_key::<2>(key)?;
+            let name = Name::new(name).map_err(|_| Error::Corrupt("invalid entry key".into()))?;
+            Ok(visitor(name, record))
+        })
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn create_partition(&mut self, directory: InodeId) {
+        self.store.put_new(build_partition_key(directory), encode(&Partition::default()));
+    }
+
+    pub(super) fn write_partition(&mut self, directory: InodeId, partition: &Partition) {
+        self.store.put(build_partition_key(directory), encode(partition));
+    }
+
+    /// Creates an inode in the shard of its entry.
+    pub(super) fn create_file(
+        &mut self,
+        directory: InodeId,
+        name: Name,
+        new_inode: NewInode,
+    ) -> Result<()> {
+        validate_new_inode(&new_inode)?;
+        let state = self.get_reader().read_changeable_name(directory, name)?;
+        if state.record.entry.is_some() {
+            return Err(Errno::Exists.into());
+        }
+        let entry = self.create_inode(directory, new_inode);
+        self.write_name(state, Some(entry), false)
+    }
+
+    /// Stores a name and everything that follows from it: counts, times, revocations and splits.
+    pub(super) fn write_name(
+        &mut self,
+        state: NameState,
+        entry: Option<Entry>,
+        is_locked: bool,
+    ) -> Result<()> {
+        let NameState { directory, name, mut partition, record: previous } = state;
+        let index = if entry == previous.entry { previous.index } else { self.index };
+        let record = EntryRecord { entry, is_locked, index };
+        let key = build_entry_key(directory, &name);
+        let is_stored = |record: EntryRecord| record.entry.is_some() || record.is_locked;
+        match (is_stored(previous), is_stored(record)) {
+            (_, false) => self.store.delete(key),
+            (false, true) => self.store.put_new(key, encode(&record)),
+            (true, true) => self.store.put(key, encode(&record)),
+        }
+        partition.locked_entry_count += u32::from(record.is_locked);
+        partition.locked_entry_count -= u32::from(previous.is_locked);
+        self.events.has_unlocked_entry |= previous.is_locked;
+
+        let lease_key = LeaseKey::Contents(directory);
+        if (record.is_locked || record.entry != previous.entry) && !self.revoke_lease(lease_key) {
+            self.events.contention.push(Contention {
+                key: lease_key,
+                cache: self.cache,
+                has_revoked: false,
+            });
+        }
+        if record.entry != previous.entry {
+            partition.entry_count += u64::from(record.entry.is_some());
+            partition.entry_count -= u64::from(previous.entry.is_some());
+            partition.subdirectory_count += u32::from(is_directory(record.entry));
+            partition.subdirectory_count -= u32::from(is_directory(previous.entry));
+            partition.change_count += 1;
+            self.update_directory_inode(directory, &partition)?;
+            let (shard, time) = (self.state.id, self.time);
+            self.effects.entries.push(EntryChange { shard, index, time, directory, name, entry });
+        }
+        self.check_split(
+            directory,
+            &mut partition,
+            previous.entry.is_none() && record.entry.is_some(),
+        );
+        self.write_partition(directory, &partition);
+        Ok(())
+    }
+
+    fn update_directory_inode(&mut self, directory: InodeId, partition: &Partition) -> Result<()> {
+        if !partition.shards.is_empty() {
+            self.mark_partition_dirty(directory, partition);
+            return Ok(());
+        }
+        let mut record = self.get_reader().get_inode(directory)?;
+        record.inode.link_count = partition.subdirectory_count.saturating_add(2);
+        (record.inode.mtime, record.inode.ctime) = (self.time, self.time);
+        self.write_inode(record);
+        Ok(())
+    }
+
+    /// Keeps an empty partition empty. Returns the shards of a split directory.
+    pub(super) fn seal_partition(&mut self, directory: InodeId) -> Result<Vec<ShardId>> {
+        let mut partition = self.get_reader().get_partition(directory)?;
+        // A locked entry can be one that has moved away already.
+        if partition.entry_count > u64::from(partition.locked_entry_count) {
+            return Err(Errno::NotEmpty.into());
+        }
+        if partition.locked_entry_count > 0 || partition.status != PartitionStatus::Open {
+            return Err(Error::Conflict);
+        }
+        partition.status = PartitionStatus::Sealed;
+        self.write_partition(directory, &partition);
+        Ok(partition.shards)
+    }
+
+    pub(super) fn unseal_partition(&mut self, directory: InodeId) -> Result<()> {
+        let partition = self.get_reader().get_partition(directory)?;
+        if partition.status == PartitionStatus::Sealed {
+            self.write_partition(
+                directory,
+                &Partition { status: PartitionStatus::Open, ..partition },
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_partition(&mut self, directory: InodeId) -> Result<()> {
+        self.store.delete(build_partition_key(directory));
+        self.state.dirty_partitions.remove(self.store, directory);
+        self.revoke_lease(LeaseKey::Contents(directory));
+        if directory.get_shard() == self.state.id {
+            self.drop_link(directory)?;
+        }
+        Ok(())
+    }
+}

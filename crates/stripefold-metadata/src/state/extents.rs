@@ -1,0 +1,178 @@
+//! Extent maps and the reference counts of stripes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, Result, Stripe, StripeId, encode};
+
+use super::keys::{build_extent_key, build_stripe_key};
+use super::{Applier, GarbageQueue, Reader, RecordStore};
+
+/// A short map is part of the inode record, so a small file costs one key and no scan.
+const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;
+const MAX_EMBEDDED_INLINE_BYTES: u64 = 8192;
+
+#[derive(Serialize, Deserialize)]
+pub struct VersionedExtent {
+    pub extent: Extent,
+    /// The extent's bytes have not changed after this log index.
+    pub version: u64,
+}
+
+/// The change of each stripe's referenced bytes within one log entry.
+#[derive(Default)]
+pub struct ReferenceChanges(BTreeMap<StripeId, ReferenceChange>);
+
+struct ReferenceChange {
+    stripe: Stripe,
+    is_new: bool,
+    byte_count: i64,
+}
+
+impl ReferenceChanges {
+    /// Declares a stripe that is being committed. Returns false if its id was declared with
+    /// another geometry.
+    pub fn declare_stripe(&mut self, stripe: Stripe) -> bool {
+        let change = ReferenceChange { stripe, is_new: true, byte_count: 0 };
+        self.0.entry(stripe.id).or_insert(change).stripe == stripe
+    }
+
+    pub fn add_extent(&mut self, extent: &Extent, sign: i64) {
+        if let ExtentData::Stripe { stripe, length, .. } = extent.data {
+            let change = ReferenceChange { stripe, is_new: false, byte_count: 0 };
+            self.0.entry(stripe.id).or_insert(change).byte_count += sign * i64::from(length);
+        }
+    }
+}
+
+pub fn count_inline_bytes<'a>(data: impl Iterator<Item = &'a ExtentData>) -> u64 {
+    data.filter(|data| matches!(data, ExtentData::Inline(_))).map(ExtentData::get_length).sum()
+}
+
+impl Reader<'_> {
+    /// Visits the extents that overlap `start..end` while `visitor` returns true.
+    pub(super) fn scan_extents(
+        &self,
+        inode: &Inode,
+        start: u64,
+        end: u64,
+        mut visitor: impl FnMut(VersionedExtent) -> bool,
+    ) -> Result<()> {
+        if start >= end.min(inode.size) {
+            return Ok(());
+        }
+        let Some(extents) = &inode.extents else {
+            return self
+                .scan_extent_keys(inode.id, start, |row| row.extent.offset < end && visitor(row));
+        };
+        extents.iter().filter(|extent| extent.get_end() > start && extent.offset < end).all(
+            |extent| {
+                visitor(VersionedExtent { extent: extent.clone(), version: inode.data_version })
+            },
+        );
+        Ok(())
+    }
+
+    pub(super) fn scan_extent_keys(
+        &self,
+        inode: InodeId,
+        start: u64,
+        mut visitor: impl FnMut(VersionedExtent) -> bool,
+    ) -> Result<()> {
+        let (start, end) = (build_extent_key(inode, start + 1), build_extent_key(inode, u64::MAX));
+        self.store.scan_records(&start, &end, |_, row| Ok(visitor(row)))
+    }
+
+    /// Returns `None` for a stripe that was never committed or is deleted.
+    pub(super) fn get_referenced_bytes(&self, stripe: StripeId) -> Result<Option<u64>> {
+        self.store.get_record(&build_stripe_key(stripe))
+    }
+}
+
+impl Applier<'_> {
+    /// Replaces `start..end` with a hole.
+    pub(super) fn remove_range(
+        &mut self,
+        inode: &mut Inode,
+        start: u64,
+        end: u64,
+        references: &mut ReferenceChanges,
+    ) -> Result<()> {
+        let mut rows = Vec::new();
+        self.get_reader().scan_extents(inode, start, end, |row| {
+            rows.push(row);
+            true
+        })?;
+        for VersionedExtent { extent, version } in rows {
+            match &mut inode.extents {
+                Some(extents) => extents.retain(|embedded| embedded.offset != extent.offset),
+                None => self.store.delete(build_extent_key(inode.id, extent.get_end())),
+            }
+            inode.extent_count -= 1;
+            inode.allocated_bytes -= extent.data.get_length();
+            references.add_extent(&extent, -1);
+            for extent in
+                [extent.intersect(0, start), extent.intersect(end, u64::MAX)].into_iter().flatten()
+            {
+                self.insert_extent(inode, VersionedExtent { extent, version }, references);
+            }
+        }
+        if inode.extent_count == 0 {
+            inode.extents = Some(Vec::new());
+        }
+        Ok(())
+    }
+
+    /// The extent's range must be a hole.
+    pub(super) fn insert_extent(
+        &mut self,
+        inode: &mut Inode,
+        row: VersionedExtent,
+        references: &mut ReferenceChanges,
+    ) {
+        inode.extent_count += 1;
+        inode.allocated_bytes += row.extent.data.get_length();
+        references.add_extent(&row.extent, 1);
+        let Some(extents) = &mut inode.extents else {
+            return self.write_extent_key(inode.id, &row);
+        };
+        let position = extents.partition_point(|extent| extent.offset < row.extent.offset);
+        extents.insert(position, row.extent);
+        if extents.len() > MAX_EMBEDDED_EXTENT_COUNT
+            || count_inline_bytes(extents.iter().map(|extent| &extent.data))
+                > MAX_EMBEDDED_INLINE_BYTES
+        {
+            for extent in inode.extents.take().unwrap_or_default() {
+                self.write_extent_key(inode.id, &VersionedExtent { extent, version: self.index });
+            }
+        }
+    }
+
+    fn write_extent_key(&mut self, inode: InodeId, row: &VersionedExtent) {
+        self.store.put_new(build_extent_key(inode, row.extent.get_end()), encode(row));
+    }
+
+    /// Stores the new reference counts, and adds the stripes without references to `queue` (I5).
+    pub(super) fn apply_references(
+        &mut self,
+        references: ReferenceChanges,
+        queue: GarbageQueue,
+    ) -> Result<()> {
+        for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
+            let previous =
+                if is_new { None } else { self.get_reader().get_referenced_bytes(stripe.id)? };
+            let referenced_bytes = previous.unwrap_or(0).saturating_add_signed(byte_count);
+            let (key, value) = (build_stripe_key(stripe.id), encode(&referenced_bytes));
+            if is_new {
+                self.state.header.stripe_count += 1;
+                self.store.put_new(key, value);
+            } else {
+                self.store.put(key, value);
+            }
+            if referenced_bytes == 0 {
+                self.enqueue_stripe(queue, stripe);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,198 @@
+//! Queues of unlinked inodes and unreferenced stripes, and the pins that delay them.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
+use stripefold_protocol::{Error, InodeId, Result, SessionId, Stripe, encode};
+
+use super::extents::ReferenceChanges;
+use super::keys::{
+    Prefix, build_extent_key, build_inode_key, build_key, build_stripe_key, build_xattrs_key,
+    parse_key,
+};
+use super::{Applier, Reader, RecordStore};
+
+/// Limits the time for which one purge occupies the state machine.
+const MAX_PURGED_EXTENT_COUNT: usize = 4096;
+
+/// A queue is ordered by the log index at which its items were added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GarbageQueue {
+    UnlinkedInodes,
+    /// Overwritten stripes, and stripes whose deletion has to be retried.
+    RetainedStripes,
+    /// Stripes of purged inodes, which have been retained already.
+    DeletableStripes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GarbageItem<T> {
+    queue: GarbageQueue,
+    pub index: u64,
+    pub value: T,
+}
+
+impl GarbageQueue {
+    fn build_key(self, index: u64, suffix: &[u8]) -> Vec<u8> {
+        let prefix = match self {
+            Self::UnlinkedInodes => Prefix::UnlinkedInodes,
+            Self::RetainedStripes => Prefix::RetainedStripes,
+            Self::DeletableStripes => Prefix::DeletableStripes,
+        };
+        build_key(prefix, &[index], suffix)
+    }
+}
+
+impl Reader<'_> {
+    pub fn has_garbage(&self) -> bool {
+        self.state.header.garbage_count > 0
+    }
+
+    /// Returns the first items that were added at an index in `start_index..end_index`.
+    pub fn list_garbage<T: DeserializeOwned>(
+        &self,
+        queue: GarbageQueue,
+        start_index: u64,
+        end_index: u64,
+        max_count: usize,
+    ) -> Result<Vec<GarbageItem<T>>> {
+        let mut items = Vec::new();
+        if start_index < end_index {
+            let (start, end) = (queue.build_key(start_index, &[]), queue.build_key(end_index, &[]));
+            self.store.scan_records(&start, &end, |key, value| {
+                let ([index], _) = parse_key(key)?;
+                items.push(GarbageItem { queue, index, value });
+                Ok(items.len() < max_count)
+            })?;
+        }
+        Ok(items)
+    }
+
+    fn is_pinned(&self, inode: InodeId) -> bool {
+        self.state.pins.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX))).next().is_some()
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn enqueue_unlinked_inode(&mut self, inode: InodeId) {
+        self.enqueue(GarbageQueue::UnlinkedInodes, &inode.0.to_be_bytes(), encode(&inode));
+    }
+
+    pub(super) fn enqueue_stripe(&mut self, queue: GarbageQueue, stripe: Stripe) {
+        self.enqueue(queue, &stripe.id.to_bytes(), encode(&stripe));
+    }
+
+    fn enqueue(&mut self, queue: GarbageQueue, suffix: &[u8], value: Vec<u8>) {
+        self.state.header.garbage_count += 1;
+        self.store.put_new(queue.build_key(self.index, suffix), value);
+    }
+
+    /// Returns false if the item was removed before, by a command of an earlier leader.
+    fn dequeue<T>(&mut self, item: &GarbageItem<T>, suffix: &[u8]) -> Result<bool> {
+        let key = item.queue.build_key(item.index, suffix);
+        let is_present = self.store.get(&key)?.is_some();
+        if is_present {
+            self.state.header.garbage_count -= 1;
+            self.store.delete(key);
+        }
+        Ok(is_present)
+    }
+
+    pub(super) fn set_pinned(
+        &mut self,
+        session: SessionId,
+        inodes: Vec<InodeId>,
+        is_pinned: bool,
+    ) -> Result<()> {
+        if inodes.len() > MAX_BATCH_LENGTH {
+            return Err(Error::Invalid(format!("cannot pin {} inodes at once", inodes.len())));
+        }
+        for inode in inodes {
+            if !is_pinned {
+                self.unpin_inode(inode, session)?;
+            } else if self.get_reader().find_inode(inode)?.is_some() {
+                self.state.pins.insert(self.store, (inode, session), ());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn unpin_inode(&mut self, inode: InodeId, session: SessionId) -> Result<()> {
+        if self.state.pins.remove(self.store, (inode, session)).is_some()
+            && !self.get_reader().is_pinned(inode)
+            && self
+                .get_reader()
+                .find_inode(inode)?
+                .is_some_and(|record| record.inode.link_count == 0)
+        {
+            self.enqueue_unlinked_inode(inode);
+        }
+        Ok(())
+    }
+
+    /// Purges the inodes in order. Those that exceed the budget stay in the queue.
+    pub(super) fn purge_inodes(&mut self, items: Vec<GarbageItem<InodeId>>) -> Result<()> {
+        let mut references = ReferenceChanges::default();
+        let mut extent_budget = MAX_PURGED_EXTENT_COUNT;
+        for item in items {
+            // The last unpin adds a pinned inode to the queue again.
+            if !self.get_reader().is_pinned(item.value) {
+                extent_budget -= self.purge_inode(item.value, extent_budget, &mut references)?;
+                if extent_budget == 0 {
+                    break;
+                }
+            }
+            self.dequeue(&item, &item.value.0.to_be_bytes())?;
+        }
+        self.apply_references(references, GarbageQueue::DeletableStripes)
+    }
+
+    /// Returns the number of deleted extent keys. The inode goes first, so that no reader takes a
+    /// partly deleted map for holes.
+    fn purge_inode(
+        &mut self,
+        id: InodeId,
+        extent_budget: usize,
+        references: &mut ReferenceChanges,
+    ) -> Result<usize> {
+        if let Some(record) = self.get_reader().find_inode(id)? {
+            self.state.header.inode_count -= 1;
+            self.store.delete(build_inode_key(id));
+            self.state.file_locks.remove(self.store, id);
+            if record.inode.has_xattrs {
+                self.store.delete(build_xattrs_key(id));
+            }
+            if let Some(extents) = record.inode.extents {
+                extents.iter().for_each(|extent| references.add_extent(extent, -1));
+                return Ok(0);
+            }
+        }
+        let mut keys = Vec::new();
+        self.get_reader().scan_extent_keys(id, 0, |row| {
+            references.add_extent(&row.extent, -1);
+            keys.push(build_extent_key(id, row.extent.get_end()));
+            keys.len() < extent_budget
+        })?;
+        let deleted_count = keys.len();
+        keys.into_iter().for_each(|key| self.store.delete(key));
+        Ok(deleted_count)
+    }
+
+    pub(super) fn finish_deletions(
+        &mut self,
+        items: Vec<(GarbageItem<Stripe>, bool)>,
+    ) -> Result<()> {
+        for (item, is_deleted) in items {
+            if !self.dequeue(&item, &item.value.id.to_bytes())? {
+                continue;
+            }
+            if is_deleted {
+                self.state.header.stripe_count -= 1;
+                self.store.delete(build_stripe_key(item.value.id));
+            } else {
+                self.enqueue_stripe(GarbageQueue::RetainedStripes, item.value);
+            }
+        }
+        Ok(())
+    }
+}

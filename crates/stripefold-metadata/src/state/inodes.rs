@@ -1,0 +1,223 @@
+//! Inode records, attributes and link counts.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{
+    AttributeChanges, LeaseKey, NewInode, TimeChange, XattrCondition,
+};
+use stripefold_protocol::{
+    Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_SYMLINK_LENGTH,
+    MAX_XATTR_BYTES, Result, Timestamp, encode,
+};
+
+use super::keys::{build_inode_key, build_xattrs_key};
+use super::{Applier, PartitionSummary, Reader, RecordStore};
+
+const MODE_MASK: u16 = 0o7777;
+const DIRECTORY_SIZE: u64 = 4096;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InodeRecord {
+    /// If `inode.extents` is `None`, the extents are separate keys.
+    pub inode: Inode,
+    /// The log index of the last commit that removed bytes without replacing them.
+    pub hole_version: u64,
+    /// For a split directory, the last report of each partition.
+    pub summaries: Vec<PartitionSummary>,
+    /// For a split directory, the time of the last reported change of an entry.
+    pub entry_time: Timestamp,
+}
+
+impl Reader<'_> {
+    pub(super) fn find_inode(&self, id: InodeId) -> Result<Option<InodeRecord>> {
+        self.store.get_record(&build_inode_key(id))
+    }
+
+    pub(super) fn get_inode(&self, id: InodeId) -> Result<InodeRecord> {
+        self.find_inode(id)?.ok_or(Errno::Stale.into())
+    }
+
+    pub fn get_xattrs(&self, id: InodeId) -> Result<Vec<(Bytes, Bytes)>> {
+        if !self.get_inode(id)?.inode.has_xattrs {
+            return Ok(Vec::new());
+        }
+        Ok(self.store.get_record(&build_xattrs_key(id))?.unwrap_or_default())
+    }
+}
+
+pub fn validate_new_inode(new_inode: &NewInode) -> Result<()> {
+    match (new_inode.kind == FileKind::Symlink, new_inode.symlink_target.len()) {
+        (false, 0) | (true, 1..=MAX_SYMLINK_LENGTH) => Ok(()),
+        (true, 0) => Err(Errno::NotFound.into()),
+        (true, _) => Err(Errno::NameTooLong.into()),
+        (false, _) => Err(Errno::InvalidArgument.into()),
+    }
+}
+
+impl Applier<'_> {
+    /// Like `/tmp`, the root of a new cluster is writable by every user.
+    pub(super) fn create_root(&mut self) {
+        let root = NewInode {
+            kind: FileKind::Directory,
+            mode: 0o1777,
+            uid: 0,
+            gid: 0,
+            device: 0,
+            symlink_target: Bytes::new(),
+        };
+        self.create_inode(InodeId::ROOT, root);
+    }
+
+    pub(super) fn create_inode(&mut self, parent: InodeId, new_inode: NewInode) -> Entry {
+        let header = &mut self.state.header;
+        header.last_inode_number += 1;
+        header.inode_count += 1;
+        let id = InodeId::new(self.state.id, header.last_inode_number);
+        let NewInode { kind, mode, uid, gid, device, symlink_target } = new_inode;
+        let is_directory = kind == FileKind::Directory;
+        let inode = Inode {
+            id,
+            kind,
+            version: self.index,
+            data_version: self.index,
+            mode: mode & MODE_MASK,
+            uid,
+            gid,
+            link_count: if is_directory { 2 } else { 1 },
+            size: if is_directory { DIRECTORY_SIZE } else { symlink_target.len() as u64 },
+            allocated_bytes: 0,
+            extent_count: 0,
+            device,
+            atime: self.time,
+            mtime: self.time,
+            ctime: self.time,
+            has_xattrs: false,
+            parent,
+            is_volatile: false,
+            partitions: Vec::new(),
+            symlink_target,
+            extents: Some(Vec::new()),
+        };
+        let record =
+            InodeRecord { inode, hole_version: 0, summaries: Vec::new(), entry_time: self.time };
+        self.store.put_new(build_inode_key(id), encode(&record));
+        self.effects.inodes.push(record.inode);
+        if is_directory {
+            self.create_partition(id);
+        }
+        Entry { inode: id, kind }
+    }
+
+    /// Stores a change that the inode's own lease does not cover.
+    pub(super) fn write_inode(&mut self, mut record: InodeRecord) {
+        record.inode.version = self.index;
+        self.store.put(build_inode_key(record.inode.id), encode(&record));
+        self.effects.inodes.push(record.inode);
+    }
+
+    /// Returns true if another cache held the inode's lease.
+    pub(super) fn revoke_inode_lease(&mut self, inode: &Inode) -> bool {
+        match inode.get_lease_key() {
+            Some(key) => self.revoke_lease(key),
+            None => {
+                self.await_revocations(LeaseKey::Contents(inode.parent));
+                false
+            }
+        }
+    }
+
+    /// Sets ctime, revokes the inode's lease and stores the record.
+    pub(super) fn update_inode(&mut self, mut record: InodeRecord) {
+        record.inode.ctime = self.time;
+        self.revoke_inode_lease(&record.inode);
+        self.write_inode(record);
+    }
+
+    pub(super) fn apply_attributes(&self, inode: &mut Inode, changes: AttributeChanges) {
+        let resolve_time = |change| match change {
+            TimeChange::Now => self.time,
+            TimeChange::At(time) => time,
+        };
+        inode.mode = changes.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
+        inode.uid = changes.uid.unwrap_or(inode.uid);
+        inode.gid = changes.gid.unwrap_or(inode.gid);
+        inode.atime = changes.atime.map_or(inode.atime, resolve_time);
+        inode.mtime = changes.mtime.map_or(inode.mtime, resolve_time);
+    }
+
+    pub(super) fn add_link(&mut self, target: Entry) -> Result<()> {
+        let record = self.get_reader().find_inode(target.inode)?;
+        let mut record =
+            record.filter(|record| record.inode.link_count > 0).ok_or(Errno::NotFound)?;
+        if record.inode.kind == FileKind::Directory {
+            return Err(Errno::NotPermitted.into());
+        }
+        if record.inode.kind != target.kind {
+            return Err(Errno::InvalidArgument.into());
+        }
+        if record.inode.link_count >= MAX_LINK_COUNT {
+            return Err(Errno::TooManyLinks.into());
+        }
+        record.inode.link_count += 1;
+        self.update_inode(record);
+        Ok(())
+    }
+
+    pub(super) fn drop_link(&mut self, id: InodeId) -> Result<()> {
+        let mut record = self.get_reader().get_inode(id)?;
+        let inode = &mut record.inode;
+        inode.link_count =
+            if inode.kind == FileKind::Directory { 0 } else { inode.link_count.saturating_sub(1) };
+        if inode.link_count == 0 {
+            self.enqueue_unlinked_inode(id);
+        }
+        self.update_inode(record);
+        Ok(())
+    }
+
+    /// Records a rename. The inode can be gone, because its new name is already visible.
+    pub(super) fn touch_inode(&mut self, id: InodeId, new_parent: Option<InodeId>) -> Result<()> {
+        if let Some(mut record) = self.get_reader().find_inode(id)? {
+            record.inode.parent = new_parent.unwrap_or(record.inode.parent);
+            self.update_inode(record);
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_xattr(
+        &mut self,
+        id: InodeId,
+        name: Bytes,
+        value: Option<Bytes>,
+        condition: XattrCondition,
+    ) -> Result<()> {
+        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
+            return Err(Errno::OutOfRange.into());
+        }
+        let mut record = self.get_reader().get_inode(id)?;
+        let mut xattrs = self.get_reader().get_xattrs(id)?;
+        let position = xattrs.iter().position(|(existing_name, _)| *existing_name == name);
+        match (position, value, condition) {
+            (Some(_), _, XattrCondition::MustBeAbsent) => return Err(Errno::Exists.into()),
+            (None, None, _) | (None, _, XattrCondition::MustExist) => {
+                return Err(Errno::NoData.into());
+            }
+            (Some(position), Some(value), _) => xattrs[position].1 = value,
+            (Some(position), None, _) => drop(xattrs.remove(position)),
+            (None, Some(value), _) => xattrs.push((name, value)),
+        }
+        if xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+            > MAX_XATTR_BYTES
+        {
+            return Err(Errno::NoSpace.into());
+        }
+        record.inode.has_xattrs = !xattrs.is_empty();
+        if xattrs.is_empty() {
+            self.store.delete(build_xattrs_key(id));
+        } else {
+            self.store.put(build_xattrs_key(id), encode(&xattrs));
+        }
+        self.update_inode(record);
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! The key layout of a shard. Integers are big-endian, so keys sort like their fields.
+
+use stripefold_protocol::{Error, InodeId, Name, Result, SessionId, StripeId};
+
+/// The first byte of a key. The values are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prefix {
+    Header = 1,
+    Inode = 2,
+    Partition = 3,
+    Entry = 4,
+    Extent = 5,
+    Xattrs = 6,
+    Stripe = 7,
+    MutationResult = 8,
+    UnlinkedInodes = 9,
+    RetainedStripes = 10,
+    DeletableStripes = 11,
+    TopologyLock = 12,
+    Sessions = 32,
+    Leases = 33,
+    Revocations = 34,
+    Locks = 35,
+    Pins = 36,
+    Transactions = 37,
+    StepResults = 38,
+    Coordinators = 39,
+    DirtyPartitions = 40,
+    VolatileInodes = 41,
+}
+
+pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {
+    let mut key = Vec::with_capacity(1 + 8 * numbers.len() + suffix.len());
+    key.push(prefix as u8);
+    for number in numbers {
+        key.extend_from_slice(&number.to_be_bytes());
+    }
+    key.extend_from_slice(suffix);
+    key
+}
+
+/// The exclusive upper bound of all keys with `prefix`.
+pub fn build_prefix_end(prefix: Prefix) -> [u8; 1] {
+    [prefix as u8 + 1]
+}
+
+/// Returns the `N` numbers and the suffix of a key from [`build_key`].
+pub fn parse_key<const N: usize>(key: &[u8]) -> Result<([u64; N], &[u8])> {
+    let (numbers, suffix) = key
+        .get(1..)
+        .and_then(|fields| fields.split_at_checked(8 * N))
+        .ok_or_else(|| Error::Corrupt(format!("key {} is too short", key.escape_ascii())))?;
+    let (numbers, _) = numbers.as_chunks();
+    Ok((std::array::from_fn(|index| u64::from_be_bytes(numbers[index])), suffix))
+}
+
+pub fn build_inode_key(inode: InodeId) -> Vec<u8> {
+    build_key(Prefix::Inode, &[inode.0], &[])
+}
+
+pub fn build_partition_key(directory: InodeId) -> Vec<u8> {
+    build_key(Prefix::Partition, &[directory.0], &[])
+}
+
+pub fn build_entry_key(directory: InodeId, name: &Name) -> Vec<u8> {
+    build_key(Prefix::Entry, &[directory.0, name.compute_hash(directory)], name.as_bytes())
+}
+
+/// Extents are keyed by their end, so a forward scan from an offset finds those that overlap it.
+pub fn build_extent_key(inode: InodeId, end: u64) -> Vec<u8> {
+    build_key(Prefix::Extent, &[inode.0, end], &[])
+}
+
+pub fn build_xattrs_key(inode: InodeId) -> Vec<u8> {
+    build_key(Prefix::Xattrs, &[inode.0], &[])
+}
+
+pub fn build_stripe_key(stripe: StripeId) -> Vec<u8> {
+    build_key(Prefix::Stripe, &[], &stripe.to_bytes())
+}
+
+pub fn build_result_key(session: SessionId, sequence: u64) -> Vec<u8> {
+    build_key(Prefix::MutationResult, &[session.0, sequence], &[])
+}

@@ -1,0 +1,207 @@
+//! Lease holders and pending revocations (I7).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION, Revocation};
+use stripefold_protocol::{CacheId, InodeId, Result, SessionId};
+use stripefold_raft::GroupStore;
+
+use super::keys::Prefix;
+use super::{Applier, Contention, Table};
+
+const MAX_RECENT_CHANGES: usize = 8192;
+const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Contents(InodeId(0)) };
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Holder {
+    cache: CacheId,
+    grant_index: u64,
+}
+
+pub struct Leases {
+    holders: Table<(LeaseKey, SessionId), Holder>,
+    keys_by_session: BTreeMap<SessionId, BTreeSet<LeaseKey>>,
+    /// A revocation stays until it is acknowledged or its session ends, even after it timed out.
+    revocations: Table<(SessionId, Revocation), CacheId>,
+    revocations_by_key: BTreeSet<(LeaseKey, u64, SessionId)>,
+    /// The index of each key's last change. Not replicated: it only shapes replies, and any larger
+    /// value is correct too.
+    recent_changes: FxHashMap<LeaseKey, u64>,
+    /// No key that is absent from `recent_changes` has changed after this index.
+    oldest_known_index: u64,
+}
+
+impl Leases {
+    pub(super) fn load(store: &GroupStore, applied_index: u64) -> Result<Self> {
+        let holders: Table<(LeaseKey, SessionId), Holder> = Table::load(Prefix::Leases, store)?;
+        let revocations: Table<(SessionId, Revocation), _> =
+            Table::load(Prefix::Revocations, store)?;
+        let mut keys_by_session = BTreeMap::<_, BTreeSet<_>>::new();
+        for (key, session) in holders.keys() {
+            keys_by_session.entry(*session).or_default().insert(*key);
+        }
+        let revocations_by_key = revocations
+            .keys()
+            .map(|(session, revocation)| (revocation.key, revocation.index, *session))
+            .collect();
+        Ok(Self {
+            holders,
+            keys_by_session,
+            revocations,
+            revocations_by_key,
+            recent_changes: FxHashMap::default(),
+            oldest_known_index: applied_index,
+        })
+    }
+
+    pub fn count_leases(&self) -> usize {
+        self.holders.len()
+    }
+
+    pub fn is_pending(&self, session: SessionId, revocation: Revocation) -> bool {
+        self.revocations.contains_key(&(session, revocation))
+    }
+
+    pub fn list_session_revocations(&self, session: SessionId) -> impl Iterator<Item = Revocation> {
+        let rows = self.revocations.range((session, FIRST_REVOCATION)..);
+        rows.map_while(move |((holder, revocation), _)| (*holder == session).then_some(*revocation))
+    }
+
+    /// The revocations of `key` up to `last_index` that a request of `cache` has to wait for.
+    pub fn list_key_revocations(
+        &self,
+        key: LeaseKey,
+        last_index: u64,
+        cache: Option<CacheId>,
+    ) -> impl Iterator<Item = (SessionId, Revocation)> {
+        self.revocations_by_key
+            .range((key, 0, SessionId(0))..=(key, last_index, SessionId(u64::MAX)))
+            .map(|&(key, index, session)| (session, Revocation { index, key }))
+            .filter(move |row| self.revocations.get(row).copied() != cache)
+    }
+
+    pub(super) fn remove_session(&mut self, store: &mut GroupStore, session: SessionId) {
+        for key in self.keys_by_session.remove(&session).unwrap_or_default() {
+            self.holders.remove(store, (key, session));
+        }
+        for revocation in self.list_session_revocations(session).collect::<Vec<_>>() {
+            self.remove_revocation(store, session, revocation);
+        }
+    }
+
+    fn remove_holder(&mut self, store: &mut GroupStore, key: LeaseKey, session: SessionId) {
+        self.holders.remove(store, (key, session));
+        if let Some(keys) = self.keys_by_session.get_mut(&session) {
+            keys.remove(&key);
+        }
+    }
+
+    fn remove_revocation(
+        &mut self,
+        store: &mut GroupStore,
+        session: SessionId,
+        revocation: Revocation,
+    ) {
+        self.revocations.remove(store, (session, revocation));
+        self.revocations_by_key.remove(&(revocation.key, revocation.index, session));
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn grant_leases(
+        &mut self,
+        session: SessionId,
+        cache: CacheId,
+        keys: Vec<LeaseKey>,
+    ) -> Result<Vec<Option<Grant>>> {
+        self.state.get_session(session)?;
+        let revocation_count = self.state.leases.list_session_revocations(session).count();
+        let grant_lease = |key| {
+            let (LeaseKey::Contents(directory) | LeaseKey::Attributes(directory)) = key;
+            // A split needs all leases to end before another shard can change the entries.
+            if self.get_reader().is_splitting(directory)? {
+                return Ok(None);
+            }
+            let leases = &mut self.state.leases;
+            let session_keys = leases.keys_by_session.entry(session).or_default();
+            if session_keys.len() + revocation_count >= MAX_LEASES_PER_SESSION {
+                return Ok(None);
+            }
+            session_keys.insert(key);
+            // A delayed request of a cache that the client has replaced must not exempt that cache's
+            // mutations from revoking the present one.
+            let previous = leases.holders.get(&(key, session));
+            let is_other_cache = previous.is_some_and(|holder| holder.cache != cache);
+            let cache = if is_other_cache { CacheId(self.index) } else { cache };
+            leases.holders.insert(
+                self.store,
+                (key, session),
+                Holder { cache, grant_index: self.index },
+            );
+            let last_change = leases.recent_changes.get(&key).copied();
+            let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
+            Ok(Some(Grant { index: self.index, unchanged_since }))
+        };
+        keys.into_iter().map(grant_lease).collect()
+    }
+
+    pub(super) fn release_leases(&mut self, session: SessionId, released: Vec<(LeaseKey, u64)>) {
+        let leases = &mut self.state.leases;
+        for (key, index) in released {
+            if leases.holders.get(&(key, session)).is_some_and(|holder| holder.grant_index <= index)
+            {
+                leases.remove_holder(self.store, key, session);
+            }
+        }
+    }
+
+    pub(super) fn forget_revocations(&mut self, revocations: Vec<(SessionId, Revocation)>) {
+        for (session, revocation) in revocations {
+            self.state.leases.remove_revocation(self.store, session, revocation);
+        }
+    }
+
+    /// Revokes `key` from all other caches. Returns true if one held it.
+    pub(super) fn revoke_lease(&mut self, key: LeaseKey) -> bool {
+        self.await_revocations(key);
+        let leases = &mut self.state.leases;
+        if leases.recent_changes.len() >= MAX_RECENT_CHANGES {
+            leases.recent_changes.clear();
+            leases.oldest_known_index = self.index;
+        }
+        leases.recent_changes.insert(key, self.index);
+        let has_revoked = self.revoke_holders(key, Some(self.cache));
+        if has_revoked {
+            self.events.contention.push(Contention { key, cache: self.cache, has_revoked });
+        }
+        has_revoked
+    }
+
+    pub(super) fn revoke_holders(&mut self, key: LeaseKey, exempt_cache: Option<CacheId>) -> bool {
+        let leases = &mut self.state.leases;
+        let holders: Vec<_> = leases
+            .holders
+            .range((key, SessionId(0))..=(key, SessionId(u64::MAX)))
+            .filter(|(_, holder)| Some(holder.cache) != exempt_cache)
+            .map(|((_, session), holder)| (*session, holder.cache))
+            .collect();
+        for &(session, cache) in &holders {
+            leases.remove_holder(self.store, key, session);
+            let revocation = Revocation { index: self.index, key };
+            leases.revocations.insert(self.store, (session, revocation), cache);
+            leases.revocations_by_key.insert((key, self.index, session));
+            self.events.notified_sessions.push(session);
+        }
+        !holders.is_empty()
+    }
+
+    /// Delays the reply until the pending revocations of `key` are complete. A cache that has not
+    /// processed an earlier revocation would hide this change too.
+    pub(super) fn await_revocations(&mut self, key: LeaseKey) {
+        if !self.lease_keys.contains(&key) {
+            self.lease_keys.push(key);
+        }
+    }
+}

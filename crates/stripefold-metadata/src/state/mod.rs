@@ -1,0 +1,190 @@
+//! The deterministic state machine of a shard.
+
+mod command;
+mod commits;
+mod directories;
+mod extents;
+mod file_locks;
+mod garbage;
+mod inodes;
+mod keys;
+mod leases;
+mod mutations;
+mod queries;
+mod sessions;
+mod splits;
+mod steps;
+mod store;
+mod transactions;
+mod workflows;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Effects, LeaseKey};
+use stripefold_protocol::{
+    CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
+};
+use stripefold_raft::{GroupStore, StateMachine};
+
+pub use self::command::*;
+use self::file_locks::HeldLock;
+pub use self::garbage::{GarbageItem, GarbageQueue};
+use self::keys::Prefix;
+use self::leases::Leases;
+pub use self::queries::{Exposure, Reader};
+use self::sessions::Session;
+pub use self::splits::PartitionSummary;
+pub use self::steps::{Step, StepId, StepOutput, StepValue};
+use self::store::{RecordStore, Table};
+pub use self::transactions::{Transaction, merge_effects};
+pub use self::workflows::is_rename_decided;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Header {
+    configuration: Configuration,
+    clock: Timestamp,
+    last_inode_number: u64,
+    next_transaction_number: u64,
+    inode_count: u64,
+    stripe_count: u64,
+    garbage_count: u64,
+}
+
+/// The part of a shard that is kept in memory. Files and directories are only in the store.
+pub struct ShardState {
+    id: ShardId,
+    header: Header,
+    pub sessions: Table<SessionId, Session>,
+    pub leases: Leases,
+    file_locks: Table<InodeId, Vec<HeldLock>>,
+    pins: Table<(InodeId, SessionId), ()>,
+    pub transactions: Table<u64, Transaction>,
+    step_results: Table<StepId, Outcome>,
+    /// Each coordinator's `finished_below`.
+    coordinators: Table<ShardId, u64>,
+    /// Partitions whose latest change has not reached their home shard.
+    dirty_partitions: Table<InodeId, PartitionSummary>,
+    /// Files that no lease covers, with the index of their last commit.
+    pub volatile_inodes: Table<InodeId, u64>,
+}
+
+impl ShardState {
+    pub fn get_configuration(&self) -> Configuration {
+        self.header.configuration
+    }
+}
+
+/// The context in which one log entry is applied.
+///
+/// There is no rollback: a method checks everything that can fail before it changes anything. Only
+/// disk errors, which end the process, can occur later.
+struct Applier<'a> {
+    state: &'a mut ShardState,
+    store: &'a mut GroupStore,
+    index: u64,
+    time: Timestamp,
+    /// The cache on whose behalf the entry changes data.
+    cache: CacheId,
+    effects: Effects,
+    lease_keys: Vec<LeaseKey>,
+    events: Events,
+    /// Directories that are ready to move their entries.
+    split_directories: BTreeSet<InodeId>,
+}
+
+impl StateMachine for ShardState {
+    type Output = Output;
+
+    fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self> {
+        let id = group
+            .to_shard()
+            .ok_or_else(|| Error::Invalid(format!("Raft group {group} is not a shard")))?;
+        Ok(Self {
+            id,
+            header: store.get_record(&[Prefix::Header as u8])?.unwrap_or_default(),
+            sessions: Table::load(Prefix::Sessions, store)?,
+            leases: Leases::load(store, applied_index)?,
+            file_locks: Table::load(Prefix::Locks, store)?,
+            pins: Table::load(Prefix::Pins, store)?,
+            transactions: Table::load(Prefix::Transactions, store)?,
+            step_results: Table::load(Prefix::StepResults, store)?,
+            coordinators: Table::load(Prefix::Coordinators, store)?,
+            dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,
+            volatile_inodes: Table::load(Prefix::VolatileInodes, store)?,
+        })
+    }
+
+    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<Output> {
+        let LogEntry { time, command } = decode(command)?;
+        self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
+        let mut applier = Applier {
+            time: self.header.clock,
+            state: self,
+            store,
+            index,
+            cache: CacheId::default(),
+            effects: Effects::default(),
+            lease_keys: Vec::new(),
+            events: Events::default(),
+            split_directories: BTreeSet::new(),
+        };
+        let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
+        applier.start_splits()?;
+        let events = applier.events;
+        store.put(vec![Prefix::Header as u8], encode(&self.header));
+        Ok(Output { index, reply, events })
+    }
+}
+
+impl Applier<'_> {
+    fn apply(&mut self, command: Command) -> Result<Reply> {
+        match command {
+            Command::Configure(configuration) => self.configure(configuration),
+            Command::OpenSession { owner } => self.open_session(owner),
+            Command::CloseSession { session } => self.close_session(session)?,
+            Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
+            Command::GrantLeases { session, cache, keys } => {
+                return self.grant_leases(session, cache, keys).map(Reply::Grants);
+            }
+            Command::ReleaseLeases { session, leases } => self.release_leases(session, leases),
+            Command::ForgetRevocations(revocations) => self.forget_revocations(revocations),
+            Command::Mutate { owner, is_disk_full, request } => {
+                return self.mutate(owner, is_disk_full, request).map(Reply::Progress);
+            }
+            Command::ExecuteStep(request) => {
+                let outcome = self.execute_remote_step(request)?;
+                return Ok(Reply::Progress(Progress::Finished(outcome)));
+            }
+            Command::ResumeTransaction { number, round, results } => {
+                self.resume_transaction(number, round, results)?;
+            }
+            Command::MergeSummaries(summaries) => self.merge_summaries(summaries)?,
+            Command::MarkPartitionsClean(partitions) => self.mark_partitions_clean(partitions),
+            Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
+            Command::PurgeInodes(items) => self.purge_inodes(items)?,
+            Command::FinishDeletions(items) => self.finish_deletions(items)?,
+        }
+        Ok(Reply::Done)
+    }
+
+    fn configure(&mut self, configuration: Configuration) {
+        let previous = std::mem::replace(&mut self.state.header.configuration, configuration);
+        if previous.shard_count == 0 && self.state.id == InodeId::ROOT.get_shard() {
+            self.create_root();
+        }
+    }
+
+    fn get_reader(&self) -> Reader<'_> {
+        Reader { state: self.state, store: self.store, index: self.index }
+    }
+}
+
+/// Moves an error of this replica's disk to the outer result. Such an error must never become a
+/// recorded outcome, because the other replicas would record a different one.
+fn separate_fatal_error<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(error @ (Error::Disk(_) | Error::Corrupt(_))) => Err(error),
+        result => Ok(result),
+    }
+}

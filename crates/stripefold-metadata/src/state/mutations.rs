@@ -1,0 +1,112 @@
+//! Maps a client's operation to a direct change or to a workflow.
+
+use std::mem::take;
+
+use stripefold_protocol::metadata::{FileChange, Operation};
+use stripefold_protocol::{Error, FileKind, Result, SessionId, ShardId};
+
+use super::inodes::validate_new_inode;
+use super::workflows::Workflow;
+use super::{Applier, Outcome, Progress, separate_fatal_error};
+
+/// True for the operations that are refused while the metadata disk is nearly full.
+pub fn needs_space(operation: &Operation) -> bool {
+    match operation {
+        Operation::Create { .. } | Operation::Link { .. } => true,
+        Operation::SetXattr { value, .. } => value.is_some(),
+        Operation::Commit { changes, .. } => changes
+            .iter()
+            .any(|change| matches!(change, FileChange::Write { .. } | FileChange::Append { .. })),
+        _ => false,
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn execute_operation(
+        &mut self,
+        session: SessionId,
+        sequence: u64,
+        operation: Operation,
+    ) -> Result<Progress> {
+        let result = match separate_fatal_error(self.dispatch_operation(session, operation))? {
+            Ok(Some(workflow)) => {
+                return self.start_transaction(Some((session, sequence)), workflow);
+            }
+            Ok(None) => Ok(take(&mut self.effects)),
+            Err(error) => Err(error),
+        };
+        Ok(Progress::Finished(Outcome::from_effects(result, take(&mut self.lease_keys))))
+    }
+
+    /// Executes a single-shard operation, or returns the workflow of any other.
+    fn dispatch_operation(
+        &mut self,
+        session: SessionId,
+        operation: Operation,
+    ) -> Result<Option<Workflow>> {
+        match operation {
+            Operation::Create { directory, name, inode } if inode.kind == FileKind::Directory => {
+                validate_new_inode(&inode)?;
+                let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
+                let home_shard = ShardId((name.compute_hash(directory) % shard_count) as u16);
+                return Ok(Some(Workflow::MakeDirectory { directory, name, inode, home_shard }));
+            }
+            Operation::Create { directory, name, inode } => {
+                self.create_file(directory, name, inode)?
+            }
+            Operation::Link { directory, name, target } => {
+                self.validate_shard(target.inode.get_shard())?;
+                return Ok(Some(Workflow::Link { directory, name, target }));
+            }
+            Operation::Unlink { directory, name } => {
+                return Ok(Some(Workflow::Unlink { directory, name }));
+            }
+            Operation::RemoveDirectory { directory, name } => {
+                return Ok(Some(Workflow::RemoveDirectory { directory, name }));
+            }
+            Operation::Rename(rename) => {
+                self.validate_shard(rename.target_shard)?;
+                let is_within_split_directory = rename.source_directory == rename.target_directory
+                    && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();
+                return Ok(Some(Workflow::Rename { rename, is_within_split_directory }));
+            }
+            Operation::Commit { inode, changes, attributes } => {
+                let record = self.get_reader().get_inode(inode)?;
+                if !record.inode.partitions.is_empty()
+                    && changes.is_empty()
+                    && attributes.mtime.is_some()
+                {
+                    let shards = record.inode.partitions;
+                    return Ok(Some(Workflow::SetSplitDirectoryAttributes {
+                        directory: inode,
+                        shards,
+                        attributes,
+                    }));
+                }
+                self.commit(session, record, changes, attributes)?;
+            }
+            Operation::Compact { inode, data_version, changes } => {
+                self.compact(session, inode, data_version, changes)?
+            }
+            Operation::SetXattr { inode, name, value, condition } => {
+                self.set_xattr(inode, name, value, condition)?
+            }
+            Operation::SetLock { inode, lock } => self.set_lock(session, inode, lock)?,
+            Operation::SetPinned { inodes, is_pinned } => {
+                self.set_pinned(session, inodes, is_pinned)?
+            }
+            Operation::AdvanceWatermarks => {}
+        }
+        Ok(None)
+    }
+
+    /// A step for a shard that does not exist would keep its transaction's locks forever. A shard
+    /// that was just added becomes known to this one within a moment, so the client retries.
+    fn validate_shard(&self, shard: ShardId) -> Result<()> {
+        if shard.0 < self.state.header.configuration.shard_count {
+            Ok(())
+        } else {
+            Err(Error::Conflict)
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Reads of a shard's state.
+
+use stripefold_protocol::metadata::{
+    DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, MAX_PAGE_LENGTH, ReadDirectory,
+    ShardStatistics, StripeState,
+};
+use stripefold_protocol::{Entry, Error, Extent, FileKind, Inode, InodeId, Name, Result, StripeId};
+use stripefold_raft::GroupStore;
+
+use super::extents::count_inline_bytes;
+use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_entry_key, build_inode_key, build_key, build_prefix_end};
+use super::{RecordStore, ShardState};
+
+/// A page ends once it holds this many bytes of inline data.
+const MAX_PAGE_INLINE_BYTES: u64 = 1 << 20;
+
+/// A shard's state between two log entries. A read that meets a locked entry fails with `Conflict`.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub state: &'a ShardState,
+    pub store: &'a GroupStore,
+    pub index: u64,
+}
+
+/// Entries that may be returned only after their directory's revocations up to `index` are complete.
+///
+/// Otherwise the reader could write and close a file through a new entry while another cache still
+/// denies that the entry exists.
+pub struct Exposure<T> {
+    pub value: T,
+    pub index: u64,
+}
+
+/// A commit to a file under the directory's own lease waits for those revocations itself.
+fn get_exposed_index(directory: InodeId, found: &FoundEntry, entry_index: u64) -> u64 {
+    let is_covered = found
+        .inode
+        .as_ref()
+        .is_some_and(|inode| inode.kind != FileKind::Directory && inode.parent == directory);
+    if is_covered { 0 } else { entry_index }
+}
+
+impl Reader<'_> {
+    pub fn look_up(&self, directory: InodeId, name: Name) -> Result<Exposure<Option<FoundEntry>>> {
+        let record = self.read_name(directory, name)?.record;
+        if record.is_locked {
+            return Err(Error::Conflict);
+        }
+        let value = record.entry.map(|entry| self.attach_inode(entry)).transpose()?;
+        let index =
+            value.as_ref().map_or(0, |found| get_exposed_index(directory, found, record.index));
+        Ok(Exposure { value, index })
+    }
+
+    fn attach_inode(&self, entry: Entry) -> Result<FoundEntry> {
+        let is_local = entry.inode.get_shard() == self.state.id;
+        Ok(FoundEntry { entry, inode: if is_local { self.read_inode(entry.inode)? } else { None } })
+    }
+
+    pub fn read_inode(&self, id: InodeId) -> Result<Option<Inode>> {
+        Ok(self.find_inode(id)?.map(|record| record.inode))
+    }
+
+    pub fn read_extents(&self, id: InodeId, start: u64, end: u64) -> Result<ExtentPage> {
+        let inode = self.get_inode(id)?.inode;
+        let mut extents = Vec::<Extent>::new();
+        let (mut covered_end, mut inline_bytes) = (end, 0);
+        self.scan_extents(&inode, start, end, |row| {
+            if extents.len() == MAX_PAGE_LENGTH || inline_bytes >= MAX_PAGE_INLINE_BYTES {
+                covered_end = row.extent.offset;
+                return false;
+            }
+            inline_bytes += count_inline_bytes([&row.extent.data].into_iter());
+            extents.push(row.extent);
+            true
+        })?;
+        Ok(ExtentPage { inode, extents, covered_end })
+    }
+
+    pub fn read_directory(&self, request: &ReadDirectory) -> Result<Exposure<DirectoryPage>> {
+        let directory = request.directory;
+        let partition = self.get_partition(directory)?;
+        if request.is_split == partition.shards.is_empty() {
+            return Err(partition.create_split_error(directory));
+        }
+        let start_key = match &request.start {
+            DirectoryPosition::AtHash(hash) => build_key(Prefix::Entry, &[directory.0, *hash], &[]),
+            DirectoryPosition::After(name) => [build_entry_key(directory, name), vec![0]].concat(),
+        };
+        let mut page = DirectoryPage {
+            entries: Vec::new(),
+            is_last: true,
+            entry_count: partition.entry_count,
+        };
+        let mut indexes = Vec::new();
+        self.scan_entries(directory, &start_key, |name, record| {
+            page.is_last = !record.is_locked && page.entries.len() < MAX_PAGE_LENGTH;
+            if page.is_last {
+                indexes.extend(record.entry.map(|_| record.index));
+                page.entries
+                    .extend(record.entry.map(|entry| (name, FoundEntry { entry, inode: None })));
+            }
+            page.is_last
+        })?;
+        if page.entries.is_empty() && !page.is_last {
+            return Err(Error::Conflict);
+        }
+        if request.should_include_inodes {
+            self.attach_inodes(&mut page)?;
+        }
+        let entries = page.entries.iter().zip(indexes);
+        let index =
+            entries.map(|((_, found), index)| get_exposed_index(directory, found, index)).max();
+        Ok(Exposure { value: page, index: index.unwrap_or(0) })
+    }
+
+    fn attach_inodes(&self, page: &mut DirectoryPage) -> Result<()> {
+        let mut inline_bytes = 0;
+        for position in 0..page.entries.len() {
+            if inline_bytes >= MAX_PAGE_INLINE_BYTES {
+                page.entries.truncate(position);
+                page.is_last = false;
+                break;
+            }
+            let found = &mut page.entries[position].1;
+            *found = self.attach_inode(found.entry)?;
+            let extents = found.inode.iter().flat_map(|inode| inode.extents.iter().flatten());
+            inline_bytes += count_inline_bytes(extents.map(|extent| &extent.data));
+        }
+        Ok(())
+    }
+
+    pub fn get_stripe_state(&self, stripe: StripeId) -> Result<StripeState> {
+        if stripe.shard != self.state.id {
+            return Err(Error::Invalid(format!(
+                "stripe {stripe} is not in shard {}",
+                self.state.id
+            )));
+        }
+        let session = self.state.sessions.get(&stripe.session);
+        // A session id is a log index, so a session beyond this index can still be opened.
+        let can_commit = stripe.session.0 > self.index
+            || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
+        Ok(match self.get_referenced_bytes(stripe)? {
+            Some(1..) => StripeState::Committed,
+            // The deletion can have passed the asking node already, so that node has to ask again.
+            Some(0) => StripeState::Pending,
+            None if can_commit => StripeState::Pending,
+            None => StripeState::Dead,
+        })
+    }
+
+    pub fn scan_inodes(&self, after: Option<InodeId>) -> Result<Vec<Inode>> {
+        let start = [build_inode_key(after.unwrap_or_default()), vec![0]].concat();
+        let mut inodes = Vec::new();
+        self.store.scan_records(
+            &start,
+            &build_prefix_end(Prefix::Inode),
+            |_, record: InodeRecord| {
+                inodes.push(record.inode);
+                Ok(inodes.len() < MAX_PAGE_LENGTH)
+            },
+        )?;
+        Ok(inodes)
+    }
+
+    pub fn get_statistics(&self) -> ShardStatistics {
+        let state = self.state;
+        ShardStatistics {
+            inode_count: state.header.inode_count,
+            stripe_count: state.header.stripe_count,
+            session_count: state.sessions.len() as u64,
+            lease_count: state.leases.count_leases() as u64,
+            transaction_count: state.transactions.len() as u64,
+        }
+    }
+}

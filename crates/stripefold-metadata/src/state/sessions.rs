@@ -1,0 +1,119 @@
+//! Sessions and the results that make retries exactly-once (I6).
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
+use stripefold_protocol::{Errno, Error, Result, SessionId, encode};
+
+use super::keys::build_result_key;
+use super::{Applier, Outcome, Progress, Reader, RecordStore, ShardState};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Session {
+    /// The certificate that opened the session.
+    owner: u64,
+    /// Set while the client is known to have no valid lease term, so a new leader does not wait.
+    pub is_lapsed: bool,
+    completed_below: u64,
+    /// One more than the largest sequence with a result.
+    next_sequence: u64,
+    pub stripe_watermark: u64,
+}
+
+impl ShardState {
+    pub fn get_session(&self, id: SessionId) -> Result<Session> {
+        self.sessions.get(&id).copied().ok_or(Error::SessionExpired)
+    }
+
+    pub fn authorize_session(&self, id: SessionId, certificate_id: u64) -> Result<Session> {
+        let session = self.get_session(id)?;
+        if session.owner != certificate_id {
+            return Err(Error::Unauthorized(format!(
+                "session {id} belongs to another certificate"
+            )));
+        }
+        Ok(session)
+    }
+}
+
+impl Reader<'_> {
+    pub fn get_progress(&self, session: SessionId, sequence: u64) -> Result<Option<Progress>> {
+        self.store.get_record(&build_result_key(session, sequence))
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn open_session(&mut self, owner: u64) {
+        let session = Session { owner, ..Session::default() };
+        self.state.sessions.insert(self.store, SessionId(self.index), session);
+    }
+
+    pub(super) fn close_session(&mut self, id: SessionId) -> Result<()> {
+        let Some(session) = self.state.sessions.remove(self.store, id) else { return Ok(()) };
+        self.delete_results(id, session, u64::MAX);
+        self.state.leases.remove_session(self.store, id);
+        self.release_session_locks(id);
+        self.events.notified_sessions.push(id);
+        for (inode, _) in self.state.pins.find_keys(|(_, session), ()| *session == id) {
+            self.unpin_inode(inode, id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_lapsed(&mut self, id: SessionId, is_lapsed: bool) -> Result<()> {
+        let session = Session { is_lapsed, ..self.state.get_session(id)? };
+        self.state.sessions.insert(self.store, id, session);
+        Ok(())
+    }
+
+    pub(super) fn mutate(
+        &mut self,
+        owner: u64,
+        is_disk_full: bool,
+        request: Mutate,
+    ) -> Result<Progress> {
+        let (id, sequence) = (request.session.id, request.sequence);
+        let mut session = self.state.authorize_session(id, owner)?;
+        let completed_below = session.completed_below.max(request.completed_below);
+        if sequence
+            .checked_sub(completed_below)
+            .is_none_or(|distance| distance >= MAX_SEQUENCE_WINDOW)
+            || sequence == u64::MAX
+        {
+            return Err(Error::Invalid(format!(
+                "sequence {sequence} is outside the window that starts at {completed_below}"
+            )));
+        }
+        if sequence < session.next_sequence
+            && let Some(progress) = self.get_reader().get_progress(id, sequence)?
+        {
+            return Ok(progress);
+        }
+        self.delete_results(id, session, completed_below);
+        session.completed_below = completed_below;
+        session.next_sequence = session.next_sequence.max(sequence + 1);
+        session.stripe_watermark = session.stripe_watermark.max(request.stripe_watermark);
+        self.state.sessions.insert(self.store, id, session);
+
+        self.cache = request.cache;
+        let progress = if is_disk_full && super::mutations::needs_space(&request.operation) {
+            Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
+        } else {
+            self.execute_operation(id, sequence, request.operation)?
+        };
+        self.store.put_new(build_result_key(id, sequence), encode(&progress));
+        Ok(progress)
+    }
+
+    /// Replaces the `Running` result of a transaction, unless its client no longer asks for it.
+    pub(super) fn record_outcome(&mut self, id: SessionId, sequence: u64, outcome: Outcome) {
+        if self.state.sessions.get(&id).is_some_and(|session| sequence >= session.completed_below) {
+            self.store.put(build_result_key(id, sequence), encode(&Progress::Finished(outcome)));
+        }
+    }
+
+    fn delete_results(&mut self, id: SessionId, session: Session, end_sequence: u64) {
+        for sequence in session.completed_below..end_sequence.min(session.next_sequence) {
+            self.store.delete(build_result_key(id, sequence));
+        }
+    }
+}

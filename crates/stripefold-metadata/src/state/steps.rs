@@ -1,0 +1,220 @@
+//! The single-shard steps of which transactions consist.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
+use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, encode};
+
+use super::directories::is_directory;
+use super::keys::{Prefix, build_key};
+use super::{Applier, Outcome, PartitionSummary, separate_fatal_error};
+use crate::requests::ExecuteStep;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StepId {
+    pub coordinator: ShardId,
+    pub transaction: u64,
+    pub round: u32,
+    pub position: u32,
+}
+
+/// A step that fails has no effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Returns the entry. `must_exist` is `None` if the name can be present or absent.
+    LockEntry {
+        directory: InodeId,
+        name: Name,
+        must_exist: Option<bool>,
+    },
+    /// Unlocks a name and sets its entry.
+    ResolveEntry {
+        directory: InodeId,
+        name: Name,
+        entry: Option<Entry>,
+    },
+    /// Sets or removes a non-directory entry and returns the previous one. Drops the link of the
+    /// previous inode if it is in this shard. Does nothing if the entry already has that value.
+    ReplaceEntry {
+        directory: InodeId,
+        name: Name,
+        entry: Option<Entry>,
+        must_exist: Option<bool>,
+    },
+    /// Returns the new directory's entry.
+    CreateDirectory {
+        parent: InodeId,
+        inode: NewInode,
+    },
+    AddLink(Entry),
+    DropLink(InodeId),
+    TouchInode {
+        inode: InodeId,
+        new_parent: Option<InodeId>,
+    },
+    ReadParent(InodeId),
+    /// Serializes the moves of directories to other parents. Only in the root's shard.
+    LockTopology,
+    UnlockTopology,
+    /// Returns the shards of a split directory.
+    SealPartition(InodeId),
+    UnsealPartition(InodeId),
+    RemovePartition(InodeId),
+    InstallPartition {
+        directory: InodeId,
+        shard_count: u16,
+        entries: Vec<(Name, Entry)>,
+    },
+    FinishSplit {
+        directory: InodeId,
+        shard_count: u16,
+    },
+    /// Returns the partition's summary if the home shard can lack it.
+    ReadSummary(InodeId),
+    SetDirectoryAttributes {
+        directory: InodeId,
+        summaries: Vec<PartitionSummary>,
+        attributes: AttributeChanges,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StepValue {
+    None,
+    Entry(Entry),
+    Parent(InodeId),
+    Shards(Vec<ShardId>),
+    Summary(PartitionSummary),
+}
+
+impl StepValue {
+    pub fn to_entry(&self) -> Option<Entry> {
+        if let Self::Entry(entry) = self { Some(*entry) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepOutput {
+    pub value: StepValue,
+    pub effects: Effects,
+}
+
+impl Applier<'_> {
+    pub(super) fn execute_remote_step(&mut self, request: ExecuteStep) -> Result<Outcome> {
+        let ExecuteStep { id, finished_below, cache, step, .. } = request;
+        let known_finished_below =
+            self.state.coordinators.get(&id.coordinator).copied().unwrap_or(0);
+        if id.transaction < known_finished_below {
+            return Err(Error::Invalid(format!("transaction of step {id:?} has finished")));
+        }
+        if finished_below > known_finished_below {
+            self.state.coordinators.insert(self.store, id.coordinator, finished_below);
+            let first = StepId { coordinator: id.coordinator, ..StepId::default() };
+            let end = StepId { transaction: finished_below, ..first };
+            while let Some((&finished, _)) = self.state.step_results.range(first..end).next() {
+                self.state.step_results.remove(self.store, finished);
+            }
+        }
+        if let Some(outcome) = self.state.step_results.get(&id) {
+            return Ok(outcome.clone());
+        }
+        self.cache = cache;
+        let outcome =
+            Outcome { result: self.execute_step(step)?, lease_keys: take(&mut self.lease_keys) };
+        self.state.step_results.insert(self.store, id, outcome.clone());
+        Ok(outcome)
+    }
+
+    /// The outer error is fatal. The inner result is the step's outcome.
+    pub(super) fn execute_step(&mut self, step: Step) -> Result<Result<StepOutput>> {
+        self.effects = Effects::default();
+        let result = separate_fatal_error(self.dispatch_step(step))?;
+        Ok(result.map(|value| StepOutput { value, effects: take(&mut self.effects) }))
+    }
+
+    fn dispatch_step(&mut self, step: Step) -> Result<StepValue> {
+        let topology_key = || build_key(Prefix::TopologyLock, &[], &[]);
+        match step {
+            Step::LockEntry { directory, name, must_exist } => {
+                let state = self.get_reader().read_changeable_name(directory, name)?;
+                let entry = check_presence(state.record.entry, must_exist)?;
+                self.write_name(state, entry, true)?;
+                return Ok(entry.map_or(StepValue::None, StepValue::Entry));
+            }
+            Step::ResolveEntry { directory, name, entry } => {
+                let state = self.get_reader().read_name(directory, name)?;
+                self.write_name(state, entry, false)?;
+            }
+            Step::ReplaceEntry { directory, name, entry, must_exist } => {
+                let previous = self.replace_entry(directory, name, entry, must_exist)?;
+                return Ok(previous.map_or(StepValue::None, StepValue::Entry));
+            }
+            Step::CreateDirectory { parent, inode } => {
+                return Ok(StepValue::Entry(self.create_inode(parent, inode)));
+            }
+            Step::AddLink(target) => self.add_link(target)?,
+            Step::DropLink(inode) => self.drop_link(inode)?,
+            Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,
+            Step::ReadParent(directory) => {
+                let record = self.get_reader().find_inode(directory)?.ok_or(Errno::NotFound)?;
+                return Ok(StepValue::Parent(record.inode.parent));
+            }
+            Step::LockTopology if self.store.get(&topology_key())?.is_some() => {
+                return Err(Error::Conflict);
+            }
+            Step::LockTopology => self.store.put_new(topology_key(), encode(&self.index)),
+            Step::UnlockTopology => self.store.delete(topology_key()),
+            Step::SealPartition(directory) => {
+                return self.seal_partition(directory).map(StepValue::Shards);
+            }
+            Step::UnsealPartition(directory) => self.unseal_partition(directory)?,
+            Step::RemovePartition(directory) => self.remove_partition(directory)?,
+            Step::InstallPartition { directory, shard_count, entries } => {
+                self.install_partition(directory, shard_count, &entries);
+            }
+            Step::FinishSplit { directory, shard_count } => {
+                self.finish_split(directory, shard_count)?
+            }
+            Step::ReadSummary(directory) => {
+                let summary = self.state.dirty_partitions.get(&directory).copied();
+                return Ok(summary.map_or(StepValue::None, StepValue::Summary));
+            }
+            Step::SetDirectoryAttributes { directory, summaries, attributes } => {
+                self.set_directory_attributes(directory, &summaries, attributes)?;
+            }
+        }
+        Ok(StepValue::None)
+    }
+
+    fn replace_entry(
+        &mut self,
+        directory: InodeId,
+        name: Name,
+        entry: Option<Entry>,
+        must_exist: Option<bool>,
+    ) -> Result<Option<Entry>> {
+        let state = self.get_reader().read_changeable_name(directory, name)?;
+        let previous = check_presence(state.record.entry, must_exist)?;
+        if is_directory(previous) {
+            return Err(Errno::IsDirectory.into());
+        }
+        if previous != entry {
+            self.write_name(state, entry, false)?;
+            if let Some(previous) =
+                previous.filter(|entry| entry.inode.get_shard() == self.state.id)
+            {
+                self.drop_link(previous.inode)?;
+            }
+        }
+        Ok(previous)
+    }
+}
+
+fn check_presence(entry: Option<Entry>, must_exist: Option<bool>) -> Result<Option<Entry>> {
+    match (entry, must_exist) {
+        (None, Some(true)) => Err(Errno::NotFound.into()),
+        (Some(_), Some(false)) => Err(Errno::Exists.into()),
+        _ => Ok(entry),
+    }
+}

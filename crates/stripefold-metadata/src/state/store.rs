@@ -1,0 +1,96 @@
+//! Typed access to a shard's key-value store.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Deref};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stripefold_protocol::{Result, decode, encode};
+use stripefold_raft::GroupStore;
+
+use super::keys::{Prefix, build_key, build_prefix_end};
+
+pub trait RecordStore {
+    fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>>;
+
+    /// Visits the records in `start..end` while `visitor` returns true.
+    fn scan_records<T: DeserializeOwned>(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: impl FnMut(&[u8], T) -> Result<bool>,
+    ) -> Result<()>;
+}
+
+impl RecordStore for GroupStore {
+    fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.get(key)?.map(|value| decode(&value)).transpose()
+    }
+
+    fn scan_records<T: DeserializeOwned>(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut visitor: impl FnMut(&[u8], T) -> Result<bool>,
+    ) -> Result<()> {
+        let mut result = Ok(true);
+        self.scan(start, end, &mut |key, value| {
+            result = decode(value).and_then(|record| visitor(key, record));
+            if result == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result.map(drop)
+    }
+}
+
+/// A map that is held in memory and written through to the store. For state that grows with the
+/// number of clients, not with the number of files.
+pub struct Table<K, V> {
+    prefix: Prefix,
+    rows: BTreeMap<K, V>,
+}
+
+impl<K, V> Table<K, V>
+where
+    K: Copy + Ord + Serialize + DeserializeOwned,
+    V: Serialize + DeserializeOwned,
+{
+    pub fn load(prefix: Prefix, store: &GroupStore) -> Result<Self> {
+        let mut rows = BTreeMap::new();
+        store.scan_records(&[prefix as u8], &build_prefix_end(prefix), |key, value| {
+            rows.insert(decode(&key[1..])?, value);
+            Ok(true)
+        })?;
+        Ok(Self { prefix, rows })
+    }
+
+    pub fn insert(&mut self, store: &mut GroupStore, key: K, value: V) {
+        let (stored_key, stored_value) = (self.build_key(key), encode(&value));
+        match self.rows.insert(key, value) {
+            Some(_) => store.put(stored_key, stored_value),
+            None => store.put_new(stored_key, stored_value),
+        }
+    }
+
+    pub fn remove(&mut self, store: &mut GroupStore, key: K) -> Option<V> {
+        let value = self.rows.remove(&key)?;
+        store.delete(self.build_key(key));
+        Some(value)
+    }
+
+    /// Returns the keys for which `predicate` holds, in order.
+    pub fn find_keys(&self, predicate: impl Fn(&K, &V) -> bool) -> Vec<K> {
+        self.rows.iter().filter(|(key, value)| predicate(key, value)).map(|(key, _)| *key).collect()
+    }
+
+    fn build_key(&self, key: K) -> Vec<u8> {
+        build_key(self.prefix, &[], &encode(&key))
+    }
+}
+
+impl<K, V> Deref for Table<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.rows
+    }
+}

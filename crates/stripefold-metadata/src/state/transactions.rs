@@ -1,0 +1,230 @@
+//! Runs workflows inside the state machine.
+//!
+//! A workflow is a plain function that calls steps. Steps of this shard execute at once, so an
+//! operation that stays in one shard is a single log entry. At a step of another shard the function
+//! is suspended and the step goes into the transaction's outbox. The leader delivers it and logs
+//! the result, and the function runs again from its start with the recorded results.
+//!
+//! Steps never wait for each other: one that meets another transaction fails with `Conflict`, the
+//! workflow undoes its locks and the client retries. There is therefore no deadlock.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Effects, LeaseKey};
+use stripefold_protocol::{CacheId, Errno, Error, Result, SessionId, ShardId, Timestamp};
+
+use super::workflows::Workflow;
+use super::{Applier, Outcome, Progress, Reader, ShardState, Step, StepOutput, StepValue};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Transaction {
+    /// The session and sequence of the mutation. A split has none.
+    origin: Option<(SessionId, u64)>,
+    pub cache: CacheId,
+    pub time: Timestamp,
+    workflow: Workflow,
+    /// The results of each round of steps. The last round lacks those of `outbox`.
+    rounds: Vec<Vec<Result<StepOutput>>>,
+    pub outbox: Vec<(ShardId, Step)>,
+    /// The local leases that the steps have changed.
+    pub lease_keys: Vec<LeaseKey>,
+    /// If set, a single outbox step that succeeds and leaves no link to drop decides the outcome.
+    /// These are the effects of the remaining local steps.
+    pub predicted_effects: Option<Effects>,
+}
+
+impl Transaction {
+    pub fn get_round(&self) -> usize {
+        self.rounds.len()
+    }
+}
+
+impl ShardState {
+    pub fn get_oldest_transaction_number(&self) -> u64 {
+        self.transactions.keys().next().copied().unwrap_or(self.header.next_transaction_number)
+    }
+}
+
+/// Why a workflow did not reach its end.
+pub enum Stop {
+    Suspended,
+    Failed(Error),
+    /// This replica's disk failed.
+    Fatal(Error),
+}
+
+pub type Flow<T = ()> = std::result::Result<T, Stop>;
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Failed(errno.into())
+    }
+}
+
+/// One run of a workflow.
+pub struct Execution<'a, 'b> {
+    applier: &'a mut Applier<'b>,
+    transaction: &'a mut Transaction,
+    next_round: usize,
+    /// The steps that release what the workflow holds if it fails now.
+    pub undo_steps: Vec<(ShardId, Step)>,
+}
+
+impl Execution<'_, '_> {
+    pub fn get_local_shard(&self) -> ShardId {
+        self.applier.state.id
+    }
+
+    pub fn run_step(&mut self, shard: ShardId, step: Step) -> Flow<StepValue> {
+        Ok(self.run_steps(vec![(shard, step)])?.pop().unwrap_or(StepValue::None))
+    }
+
+    pub fn run_steps(&mut self, steps: Vec<(ShardId, Step)>) -> Flow<Vec<StepValue>> {
+        self.run_round(|_| Ok(steps))
+    }
+
+    /// Runs steps concurrently, and fails after all have ended if one failed. `build_steps` is
+    /// called only once per transaction, so it may read state that changes later.
+    pub fn run_round(
+        &mut self,
+        build_steps: impl FnOnce(Reader<'_>) -> Result<Vec<(ShardId, Step)>>,
+    ) -> Flow<Vec<StepValue>> {
+        if self.next_round == self.transaction.rounds.len() {
+            let mut results = Vec::new();
+            for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
+                if shard == self.get_local_shard() {
+                    results.push(self.applier.execute_step(step).map_err(Stop::Fatal)?);
+                } else {
+                    self.transaction.outbox.push((shard, step));
+                }
+            }
+            self.transaction.rounds.push(results);
+            if !self.transaction.outbox.is_empty() {
+                return Err(Stop::Suspended);
+            }
+        }
+        self.next_round += 1;
+        let get_value = |result: &Result<StepOutput>| match result {
+            Ok(output) => Ok(output.value.clone()),
+            Err(error) => Err(Stop::Failed(error.clone())),
+        };
+        self.transaction.rounds[self.next_round - 1].iter().map(get_value).collect()
+    }
+
+    /// Sets [`Transaction::predicted_effects`] for the next round.
+    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64, Timestamp) -> Effects) {
+        if self.next_round == self.transaction.rounds.len() {
+            self.transaction.predicted_effects =
+                Some(build_effects(self.applier.index, self.applier.time));
+        }
+    }
+
+    fn run_workflow(&mut self) -> Flow {
+        match self.transaction.workflow.clone().run(self) {
+            Err(Stop::Failed(error)) => {
+                let undo_steps = take(&mut self.undo_steps);
+                match self.run_steps(undo_steps) {
+                    Ok(_) | Err(Stop::Failed(_)) => Err(Stop::Failed(error)),
+                    Err(stop) => Err(stop),
+                }
+            }
+            result => result,
+        }
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn start_transaction(
+        &mut self,
+        origin: Option<(SessionId, u64)>,
+        workflow: Workflow,
+    ) -> Result<Progress> {
+        let number = self.state.header.next_transaction_number;
+        self.state.header.next_transaction_number += 1;
+        let transaction = Transaction {
+            origin,
+            cache: self.cache,
+            time: self.time,
+            workflow,
+            rounds: Vec::new(),
+            outbox: Vec::new(),
+            lease_keys: Vec::new(),
+            predicted_effects: None,
+        };
+        let progress = self.advance_transaction(number, transaction)?;
+        if let Progress::Running(_) = progress {
+            self.events.started_transactions.push(number);
+        }
+        Ok(progress)
+    }
+
+    pub(super) fn resume_transaction(
+        &mut self,
+        number: u64,
+        round: usize,
+        results: Vec<Result<StepOutput>>,
+    ) -> Result<()> {
+        // Two leaders can log the results of one round.
+        if self
+            .state
+            .transactions
+            .get(&number)
+            .is_none_or(|transaction| transaction.get_round() != round)
+        {
+            return Ok(());
+        }
+        let Some(mut transaction) = self.state.transactions.remove(self.store, number) else {
+            return Ok(());
+        };
+        transaction.rounds[round - 1].extend(results);
+        transaction.outbox.clear();
+        transaction.predicted_effects = None;
+        self.cache = transaction.cache;
+        self.lease_keys = take(&mut transaction.lease_keys);
+        let origin = transaction.origin;
+        if let Progress::Finished(outcome) = self.advance_transaction(number, transaction)?
+            && let Some((session, sequence)) = origin
+        {
+            self.record_outcome(session, sequence, outcome);
+        }
+        Ok(())
+    }
+
+    fn advance_transaction(
+        &mut self,
+        number: u64,
+        mut transaction: Transaction,
+    ) -> Result<Progress> {
+        let mut execution = Execution {
+            applier: self,
+            transaction: &mut transaction,
+            next_round: 0,
+            undo_steps: Vec::new(),
+        };
+        let result = match execution.run_workflow() {
+            Ok(()) => Ok(merge_effects(
+                transaction.rounds.into_iter().flatten().flatten().map(|output| output.effects),
+            )),
+            Err(Stop::Failed(error)) => Err(error),
+            Err(Stop::Fatal(error)) => return Err(error),
+            Err(Stop::Suspended) => {
+                transaction.lease_keys = take(&mut self.lease_keys);
+                self.state.transactions.insert(self.store, number, transaction);
+                return Ok(Progress::Running(number));
+            }
+        };
+        Ok(Progress::Finished(Outcome::from_effects(result, take(&mut self.lease_keys))))
+    }
+}
+
+/// Keeps only the last state of each inode, since two steps of one log entry have the same version.
+pub fn merge_effects(step_effects: impl IntoIterator<Item = Effects>) -> Effects {
+    let mut merged = Effects::default();
+    for effects in step_effects {
+        merged.inodes.retain(|old| effects.inodes.iter().all(|new| new.id != old.id));
+        merged.inodes.extend(effects.inodes);
+        merged.entries.extend(effects.entries);
+    }
+    merged
+}

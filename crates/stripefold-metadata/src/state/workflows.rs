@@ -1,0 +1,321 @@
+//! The operations that can span shards.
+//!
+//! References are added first and dropped last, so an entry never names a missing inode. A name
+//! stays locked while its outcome is open, which makes each operation atomic for readers.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{
+    AttributeChanges, Effects, EntryChange, NewInode, Rename, RenameMode,
+};
+use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId};
+
+use super::directories::is_directory;
+use super::splits::list_shards;
+use super::transactions::{Execution, Flow};
+use super::{Step, StepValue};
+
+/// Bounds the cycle check of a rename. A path of `PATH_MAX` bytes has at most this many components.
+const MAX_DIRECTORY_DEPTH: usize = 2048;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Workflow {
+    MakeDirectory {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+        home_shard: ShardId,
+    },
+    Link {
+        directory: InodeId,
+        name: Name,
+        target: Entry,
+    },
+    Unlink {
+        directory: InodeId,
+        name: Name,
+    },
+    RemoveDirectory {
+        directory: InodeId,
+        name: Name,
+    },
+    Rename {
+        rename: Rename,
+        is_within_split_directory: bool,
+    },
+    Split {
+        directory: InodeId,
+        shard_count: u16,
+    },
+    SetSplitDirectoryAttributes {
+        directory: InodeId,
+        shards: Vec<ShardId>,
+        attributes: AttributeChanges,
+    },
+}
+
+/// A name and the shard that holds it.
+#[derive(Clone)]
+struct Location {
+    shard: ShardId,
+    directory: InodeId,
+    name: Name,
+}
+
+impl Location {
+    fn build_resolve_step(&self, entry: Option<Entry>) -> (ShardId, Step) {
+        (
+            self.shard,
+            Step::ResolveEntry { directory: self.directory, name: self.name.clone(), entry },
+        )
+    }
+}
+
+impl Workflow {
+    pub fn run(self, execution: &mut Execution<'_, '_>) -> Flow {
+        let shard = execution.get_local_shard();
+        let locate = |directory, name| Location { shard, directory, name };
+        match self {
+            Self::MakeDirectory { directory, name, inode, home_shard } => {
+                let location = locate(directory, name);
+                execution.lock_entry(&location, Some(false))?;
+                let step = Step::CreateDirectory { parent: directory, inode };
+                let entry = execution.run_step(home_shard, step)?.to_entry();
+                execution.finish(vec![location.build_resolve_step(entry)])
+            }
+            Self::Link { directory, name, target } => {
+                let location = locate(directory, name);
+                execution.lock_entry(&location, Some(false))?;
+                execution.run_step(target.inode.get_shard(), Step::AddLink(target))?;
+                execution.finish(vec![location.build_resolve_step(Some(target))])
+            }
+            Self::Unlink { directory, name } => {
+                let step =
+                    Step::ReplaceEntry { directory, name, entry: None, must_exist: Some(true) };
+                let previous = execution.run_step(shard, step)?.to_entry();
+                execution.finish(build_remote_drop_step(previous, shard).into_iter().collect())
+            }
+            Self::RemoveDirectory { directory, name } => {
+                let location = locate(directory, name);
+                let entry = execution.lock_entry(&location, Some(true))?.ok_or(Errno::NotFound)?;
+                let mut steps = execution.seal_directory(entry)?;
+                steps.push(location.build_resolve_step(None));
+                execution.finish(steps)
+            }
+            Self::Rename { rename, is_within_split_directory } => {
+                let source = locate(rename.source_directory, rename.source_name);
+                let target = Location {
+                    shard: rename.target_shard,
+                    directory: rename.target_directory,
+                    name: rename.target_name,
+                };
+                execution.rename(&source, &target, rename.mode, is_within_split_directory)
+            }
+            Self::Split { directory, shard_count } => execution.split(directory, shard_count),
+            Self::SetSplitDirectoryAttributes { directory, shards, attributes } => {
+                let values =
+                    execution.run_steps(build_steps(&shards, Step::ReadSummary(directory)))?;
+                let summaries = values
+                    .into_iter()
+                    .filter_map(|value| {
+                        if let StepValue::Summary(summary) = value { Some(summary) } else { None }
+                    })
+                    .collect();
+                execution.finish(vec![(
+                    shard,
+                    Step::SetDirectoryAttributes { directory, summaries, attributes },
+                )])
+            }
+        }
+    }
+}
+
+impl Execution<'_, '_> {
+    /// Runs the steps after the point of no return.
+    fn finish(&mut self, steps: Vec<(ShardId, Step)>) -> Flow {
+        self.undo_steps.clear();
+        self.run_steps(steps).map(drop)
+    }
+
+    /// Ends a workflow that turned out to change nothing.
+    fn release_locks(&mut self) -> Flow {
+        let steps = std::mem::take(&mut self.undo_steps);
+        self.finish(steps)
+    }
+
+    fn lock_entry(&mut self, location: &Location, must_exist: Option<bool>) -> Flow<Option<Entry>> {
+        let Location { shard, directory, name } = location.clone();
+        let entry =
+            self.run_step(shard, Step::LockEntry { directory, name, must_exist })?.to_entry();
+        self.undo_steps.push(location.build_resolve_step(entry));
+        Ok(entry)
+    }
+
+    /// Seals all partitions of a directory whose entry is locked. Returns the steps that remove it.
+    fn seal_directory(&mut self, entry: Entry) -> Flow<Vec<(ShardId, Step)>> {
+        if entry.kind != FileKind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        let (directory, home_shard) = (entry.inode, entry.inode.get_shard());
+        let mut shards = match self.run_step(home_shard, Step::SealPartition(directory))? {
+            StepValue::Shards(shards) => shards,
+            _ => Vec::new(),
+        };
+        shards.retain(|shard| *shard != home_shard);
+        let seal_steps = build_steps(&shards, Step::SealPartition(directory));
+        shards.push(home_shard);
+        self.undo_steps.extend(build_steps(&shards, Step::UnsealPartition(directory)));
+        self.run_steps(seal_steps)?;
+        Ok(build_steps(&shards, Step::RemovePartition(directory)))
+    }
+
+    fn rename(
+        &mut self,
+        source: &Location,
+        target: &Location,
+        mode: RenameMode,
+        is_within_split_directory: bool,
+    ) -> Flow {
+        let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
+        let must_exist = match mode {
+            RenameMode::Replace => None,
+            RenameMode::NoReplace => Some(false),
+            RenameMode::Exchange => Some(true),
+        };
+        if (source.directory, &source.name) == (target.directory, &target.name) {
+            return if mode == RenameMode::NoReplace {
+                Err(Errno::Exists.into())
+            } else {
+                self.release_locks()
+            };
+        }
+        if entry.kind == FileKind::Directory || mode == RenameMode::Exchange {
+            return self.rename_with_two_locks(source, target, entry, must_exist);
+        }
+        // Write-then-rename in a hot directory is answered after two log writes. That leaves no
+        // room for a third shard, so the inode's ctime stays as it is.
+        let is_answered_early = is_within_split_directory && target.shard != source.shard;
+        if is_answered_early {
+            let Location { shard, directory, name } = source.clone();
+            self.predict_effects(|index, time| Effects {
+                entries: vec![EntryChange { shard, index, time, directory, name, entry: None }],
+                ..Effects::default()
+            });
+        }
+        let Location { shard, directory, name } = target.clone();
+        let step = Step::ReplaceEntry { directory, name, entry: Some(entry), must_exist };
+        let previous = self.run_step(shard, step)?.to_entry();
+        if previous == Some(entry) {
+            return self.release_locks();
+        }
+        let mut steps = vec![source.build_resolve_step(None)];
+        steps.extend(build_remote_drop_step(previous, shard));
+        if !is_answered_early {
+            steps.push(build_touch_step(entry, None));
+        }
+        self.finish(steps)
+    }
+
+    fn rename_with_two_locks(
+        &mut self,
+        source: &Location,
+        target: &Location,
+        entry: Entry,
+        must_exist: Option<bool>,
+    ) -> Flow {
+        let target_entry = self.lock_entry(target, must_exist)?;
+        if target_entry == Some(entry) {
+            return self.release_locks();
+        }
+        let is_exchange = must_exist == Some(true);
+        let exchanged_entry = target_entry.filter(|_| is_exchange);
+        let moves = [(Some(entry), target.directory), (exchanged_entry, source.directory)];
+        let changes_parent = |entry| source.directory != target.directory && is_directory(entry);
+        let changes_topology = moves.iter().any(|(entry, _)| changes_parent(*entry));
+        let unlock_step = (InodeId::ROOT.get_shard(), Step::UnlockTopology);
+        if changes_topology {
+            self.run_step(unlock_step.0, Step::LockTopology)?;
+            self.undo_steps.push(unlock_step.clone());
+        }
+        let mut steps = vec![
+            target.build_resolve_step(Some(entry)),
+            source.build_resolve_step(exchanged_entry),
+        ];
+        for (entry, parent) in moves {
+            let new_parent = changes_parent(entry).then_some(parent);
+            let Some(entry) = entry else { continue };
+            if new_parent.is_some() {
+                self.check_not_ancestor(entry.inode, parent)?;
+            }
+            steps.push(build_touch_step(entry, new_parent));
+        }
+        if let Some(replaced_entry) = target_entry.filter(|_| !is_exchange) {
+            // The seal would conflict with this transaction's own lock on the source.
+            if replaced_entry.inode == source.directory {
+                return Err(Errno::NotEmpty.into());
+            }
+            steps.extend(self.seal_directory(replaced_entry)?);
+        }
+        self.finish(steps)?;
+        // The next cycle check must see the new parent.
+        self.finish(changes_topology.then_some(unlock_step).into_iter().collect())
+    }
+
+    /// Fails if moving `moved` into `directory` would create a cycle.
+    fn check_not_ancestor(&mut self, moved: InodeId, mut directory: InodeId) -> Flow {
+        for _ in 0..MAX_DIRECTORY_DEPTH {
+            if directory == moved {
+                return Err(Errno::InvalidArgument.into());
+            }
+            if directory == InodeId::ROOT {
+                return Ok(());
+            }
+            if let StepValue::Parent(parent) =
+                self.run_step(directory.get_shard(), Step::ReadParent(directory))?
+            {
+                directory = parent;
+            }
+        }
+        Err(Errno::NameTooLong.into())
+    }
+
+    fn split(&mut self, directory: InodeId, shard_count: u16) -> Flow {
+        let home_shard = self.get_local_shard();
+        self.run_round(|reader| {
+            let shards = list_shards(shard_count);
+            let entries = reader.distribute_entries(directory, &shards)?;
+            let partitions =
+                shards.into_iter().zip(entries).filter(|(shard, _)| *shard != home_shard);
+            Ok(partitions
+                .map(|(shard, entries)| {
+                    (shard, Step::InstallPartition { directory, shard_count, entries })
+                })
+                .collect())
+        })?;
+        self.finish(vec![(home_shard, Step::FinishSplit { directory, shard_count })])
+    }
+}
+
+fn build_steps(shards: &[ShardId], step: Step) -> Vec<(ShardId, Step)> {
+    shards.iter().map(|shard| (*shard, step.clone())).collect()
+}
+
+fn build_touch_step(entry: Entry, new_parent: Option<InodeId>) -> (ShardId, Step) {
+    (entry.inode.get_shard(), Step::TouchInode { inode: entry.inode, new_parent })
+}
+
+/// The step that drops the link of a replaced entry, unless `entry_shard` has done that itself.
+fn build_remote_drop_step(
+    previous: Option<Entry>,
+    entry_shard: ShardId,
+) -> Option<(ShardId, Step)> {
+    let inode = previous?.inode;
+    (inode.get_shard() != entry_shard).then(|| (inode.get_shard(), Step::DropLink(inode)))
+}
+
+/// True if `value`, the result of the `step` of a rename in `shard`, leaves only the removal of the
+/// source entry to do.
+pub fn is_rename_decided(shard: ShardId, step: &Step, value: &StepValue) -> bool {
+    let previous = value.to_entry();
+    matches!(step, Step::ReplaceEntry { entry, .. } if *entry != previous)
+        && build_remote_drop_step(previous, shard).is_none()
+}

@@ -1,0 +1,119 @@
+//! Calls to addresses, over one connection per address.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use stripefold_platform::{Network, Runtime};
+use stripefold_protocol::{Address, ClusterId, Error, Request, Result, decode};
+
+use crate::client_connection::{ClientConnection, Dialer, PendingCall};
+use crate::frame::OutgoingFrame;
+use crate::method_metrics::MethodMetrics;
+
+/// Connections open lazily. Calls to one address are sent in the order of their first poll.
+/// Dropping a call is safe. A closed connection fails its calls at once with `Unreachable`, and a
+/// full send queue refuses a call with `Busy`.
+#[derive(Clone)]
+pub struct RpcClient(Arc<ClientState>);
+
+struct ClientState {
+    dialer: Arc<Dialer>,
+    connections: RwLock<FxHashMap<Address, Arc<ClientConnection>>>,
+    metrics: RwLock<FxHashMap<u16, Arc<MethodMetrics>>>,
+}
+
+impl Drop for ClientState {
+    fn drop(&mut self) {
+        self.connections.get_mut().values().for_each(|connection| connection.retire());
+    }
+}
+
+impl RpcClient {
+    pub fn new(runtime: Runtime, network: Arc<dyn Network>, cluster_id: ClusterId) -> Self {
+        let revoked_certificates = RwLock::default();
+        let dialer = Arc::new(Dialer { runtime, network, cluster_id, revoked_certificates });
+        Self(Arc::new(ClientState {
+            dialer,
+            connections: RwLock::default(),
+            metrics: RwLock::default(),
+        }))
+    }
+
+    pub async fn call<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        Ok(self.call_with_payload(address, request, Vec::new(), timeout).await?.0)
+    }
+
+    pub async fn call_with_payload<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes)> {
+        let runtime = &self.0.dialer.runtime;
+        let (metrics, start) = (self.get_metrics::<R>(), runtime.now());
+        metrics.record_start();
+        let call = async {
+            let frame = OutgoingFrame::encode(request, payload)?;
+            let mut call = self.start_call(address, R::METHOD, frame)?;
+            let (message, payload) = runtime.run_until(start + timeout, call.receive()).await??;
+            Ok((decode::<Result<R::Response, Error>>(&message)??, payload))
+        };
+        let result = call.await;
+        metrics.record_end(&result, runtime.now() - start);
+        result
+    }
+
+    /// True if a connection to `address` failed within the last second, or if `address` leaves a
+    /// ping unanswered. Sends that ping, so a caller that polls this while it waits for a response
+    /// notices a silent peer within about 300 ms.
+    pub fn is_suspected(&self, address: &Address) -> bool {
+        self.find_connection(address).is_some_and(|connection| connection.check_suspicion())
+    }
+
+    /// Refuses new connections to servers with these certificates.
+    pub fn set_revoked_certificates(&self, certificate_ids: &[u64]) {
+        certificate_ids.clone_into(&mut self.0.dialer.revoked_certificates.write());
+    }
+
+    fn find_connection(&self, address: &Address) -> Option<Arc<ClientConnection>> {
+        self.0.connections.read().get(address).cloned()
+    }
+
+    fn start_call(
+        &self,
+        address: &Address,
+        method: u16,
+        frame: OutgoingFrame,
+    ) -> Result<PendingCall> {
+        let is_usable = |connection: &Arc<ClientConnection>| !connection.needs_replacement();
+        let connection = self.find_connection(address).filter(is_usable).unwrap_or_else(|| {
+            let mut connections = self.0.connections.write();
+            let previous = connections.get(address);
+            previous.cloned().filter(is_usable).unwrap_or_else(|| {
+                let is_suspected = connections.get(address).is_some_and(|old| old.check_suspicion());
+                let connection = ClientConnection::open(&self.0.dialer, address, is_suspected);
+                connections.insert(address.clone(), connection.clone());
+                connection
+            })
+        });
+        connection.start_call(method, frame)
+    }
+
+    fn get_metrics<R: Request>(&self) -> Arc<MethodMetrics> {
+        if let Some(metrics) = self.0.metrics.read().get(&R::METHOD) {
+            return metrics.clone();
+        }
+        let metrics = Arc::new(MethodMetrics::register("client", R::NAME));
+        self.0.metrics.write().insert(R::METHOD, metrics.clone());
+        metrics
+    }
+}

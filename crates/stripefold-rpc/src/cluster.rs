@@ -1,0 +1,206 @@
+//! A process's view of the cluster: the map, kept current by long polls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use stripefold_platform::{Network, Runtime, Task};
+use stripefold_protocol::controller::GetClusterMap;
+use stripefold_protocol::{
+    Address, ClusterConfig, ClusterMap, Error, Membership, NodeKind, PlacementGroup, RaftGroupId,
+    Settings,
+};
+use tokio::sync::watch;
+
+use crate::RpcClient;
+use crate::leader::LeaderRoute;
+
+const MAP_POLL_TIMEOUT: Duration = Duration::from_secs(20);
+/// While a newer map is required, another node is asked after this delay.
+const MAP_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const MAX_MAP_POLL_COUNT: usize = 4;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Routes requests by the cluster map. The map is polled until the last clone is dropped.
+#[derive(Clone)]
+pub struct ClusterClient {
+    pub(crate) state: Arc<ClusterState>,
+    _map_task: Arc<Task>,
+}
+
+pub(crate) struct ClusterState {
+    runtime: Runtime,
+    rpc: RpcClient,
+    config: ClusterConfig,
+    map: watch::Sender<Arc<ClusterMap>>,
+    required_map_version: watch::Sender<u64>,
+    last_map_error: Mutex<Option<Error>>,
+    pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
+}
+
+impl ClusterClient {
+    pub fn new(runtime: Runtime, network: Arc<dyn Network>, config: ClusterConfig) -> Self {
+        let state = Arc::new(ClusterState {
+            rpc: RpcClient::new(runtime.clone(), network, config.cluster_id),
+            runtime,
+            config,
+            map: watch::Sender::default(),
+            required_map_version: watch::Sender::new(1),
+            last_map_error: Mutex::default(),
+            routes: RwLock::default(),
+        });
+        let _map_task = Arc::new(state.runtime.spawn_scoped(state.clone().poll_map()));
+        Self { state, _map_task }
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.state.runtime
+    }
+
+    pub fn get_rpc(&self) -> &RpcClient {
+        &self.state.rpc
+    }
+
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.state.config
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.state.config.settings
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.state.map.borrow().clone()
+    }
+
+    pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.state.map.subscribe()
+    }
+
+    /// Why the last request for the map failed, or `None` if it succeeded.
+    pub fn get_last_map_error(&self) -> Option<Error> {
+        self.state.last_map_error.lock().clone()
+    }
+
+    /// Has no timeout.
+    pub async fn wait_for_map_version(&self, version: u64) -> Arc<ClusterMap> {
+        self.require_map_version(version);
+        let mut maps = self.watch_map();
+        let map = maps.wait_for(|map| map.version >= version).await;
+        map.expect("self holds the sender").clone()
+    }
+
+    /// Asks several metadata nodes for the map until it has `version`.
+    pub fn require_map_version(&self, version: u64) {
+        self.state.required_map_version.send_if_modified(|required| {
+            std::mem::replace(required, version.max(*required)) < version
+        });
+    }
+
+    /// Ignored unless `map` is newer.
+    pub fn install_map(&self, map: impl Into<Arc<ClusterMap>>) {
+        self.state.install_map(map.into());
+    }
+
+    /// Ignored unless `group` is newer.
+    pub fn update_placement_group(&self, group: PlacementGroup) {
+        self.require_map_version(group.version);
+        self.state.map.send_if_modified(|map| {
+            let index = group.id.0 as usize;
+            let known = map.placement_groups.get(index);
+            let is_newer = known.is_some_and(|known| known.version < group.version);
+            if is_newer {
+                Arc::make_mut(map).placement_groups[index] = Arc::new(group);
+            }
+            is_newer
+        });
+    }
+}
+
+impl ClusterState {
+    fn install_map(&self, mut map: Arc<ClusterMap>) {
+        self.map.send_if_modified(|current| {
+            if map.version <= current.version {
+                return false;
+            }
+            // An entry from `update_placement_group` can be ahead of both maps.
+            for (index, group) in current.placement_groups.iter().enumerate() {
+                if group.version > map.version && index < map.placement_groups.len() {
+                    Arc::make_mut(&mut map).placement_groups[index] = group.clone();
+                }
+            }
+            self.rpc.set_revoked_certificates(&map.revoked_certificates);
+            *current = map;
+            true
+        });
+    }
+
+    fn choose_map_source(&self, cursor: usize) -> Option<Address> {
+        let map = self.map.borrow();
+        let nodes = map.nodes.values().filter(|node| {
+            node.kind == NodeKind::Metadata && node.membership != Membership::Removed
+        });
+        let mut addresses: Vec<_> =
+            nodes.map(|node| &node.address).chain(&self.config.metadata_addresses).collect();
+        addresses.sort();
+        addresses.dedup();
+        Some(addresses[cursor.checked_rem(addresses.len())?].clone())
+    }
+
+    /// Returns `cursor` if that source delivered a newer map.
+    async fn fetch_map(&self, cursor: usize) -> Option<usize> {
+        let address = self.choose_map_source(cursor)?;
+        let known_map = self.map.borrow().clone();
+        let request = GetClusterMap { known_version: known_map.version, should_wait: true };
+        let result = self.rpc.call(&address, &request, MAP_POLL_TIMEOUT).await;
+        *self.last_map_error.lock() = result.as_ref().err().cloned();
+        let update = result.ok()??;
+        let mut map = ClusterMap::clone(&known_map);
+        map.apply_update(update);
+        let is_newer = map.version > known_map.version;
+        self.install_map(Arc::new(map));
+        is_newer.then_some(cursor)
+    }
+
+    /// Stays with a source that delivers maps and leaves any other, since it can be cut off.
+    async fn poll_map(self: Arc<Self>) {
+        let mut required_version = self.required_map_version.subscribe();
+        let mut cursor = self.runtime.generate_index(1 << 20);
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut polls = FuturesUnordered::new();
+        loop {
+            if polls.is_empty() {
+                polls.push(self.fetch_map(cursor));
+            }
+            let hedge_timer = async {
+                let version = self.map.borrow().version;
+                drop(required_version.wait_for(|required| *required > version).await);
+                self.runtime.sleep(MAP_HEDGE_DELAY).await;
+            };
+            tokio::select! {
+                biased;
+                Some(source) = polls.next() => match source {
+                    Some(source) => {
+                        polls.clear();
+                        (cursor, retry_delay) = (source, MIN_RETRY_DELAY);
+                    }
+                    None => {
+                        cursor += 1;
+                        if polls.is_empty() {
+                            self.runtime.sleep(self.runtime.add_jitter(retry_delay)).await;
+                            retry_delay = (retry_delay * 5 / 4).min(MAX_RETRY_DELAY);
+                        }
+                    }
+                },
+                () = hedge_timer, if polls.len() < MAX_MAP_POLL_COUNT => {
+                    cursor += 1;
+                    polls.push(self.fetch_map(cursor));
+                }
+            }
+        }
+    }
+}

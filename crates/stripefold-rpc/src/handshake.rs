@@ -1,0 +1,55 @@
+//! The greeting that both ends send first on an authenticated connection.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use stripefold_platform::Connection;
+use stripefold_protocol::{ClusterId, PROTOCOL_VERSION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::frame::create_protocol_error;
+
+/// Covers the TCP, TLS and protocol handshakes together.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAGIC: u32 = u32::from_le_bytes(*b"SFRP");
+const GREETING_LENGTH: usize = 17;
+
+/// Fails if the ends differ in cluster or protocol version, or if a certificate is revoked.
+pub(crate) async fn exchange_greetings(
+    connection: &mut Connection,
+    cluster_id: ClusterId,
+    is_peer_revoked: bool,
+) -> io::Result<()> {
+    let mut greeting = [0; GREETING_LENGTH];
+    let mut fields = &mut greeting[..];
+    fields.put_u32_le(MAGIC);
+    fields.put_u32_le(PROTOCOL_VERSION);
+    fields.put_u64_le(cluster_id.0);
+    fields.put_u8(is_peer_revoked.into());
+    connection.writer.write_all(&greeting).await?;
+    connection.writer.flush().await?;
+
+    connection.reader.read_exact(&mut greeting).await?;
+    let mut fields = &greeting[..];
+    let (magic, version) = (fields.get_u32_le(), fields.get_u32_le());
+    let (peer_cluster_id, is_revoked) = (ClusterId(fields.get_u64_le()), fields.get_u8() != 0);
+    let reason = if magic != MAGIC {
+        "peer does not use the Stripefold protocol".to_owned()
+    } else if version != PROTOCOL_VERSION {
+        format!("peer has protocol version {version}, expected {PROTOCOL_VERSION}")
+    } else if peer_cluster_id != cluster_id {
+        format!("peer belongs to cluster {peer_cluster_id}, expected {cluster_id}")
+    } else if is_peer_revoked {
+        format!("peer certificate {:016x} is revoked", connection.peer.certificate_id)
+    } else if is_revoked {
+        "the certificate of this process is revoked".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(create_protocol_error(reason))
+}
+
+pub(crate) fn create_timeout_error() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no handshake within {HANDSHAKE_TIMEOUT:?}"))
+}

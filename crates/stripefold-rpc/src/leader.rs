@@ -1,0 +1,190 @@
+//! Finds the leader of a Raft group and sends requests to it.
+//!
+//! While the leader is unknown or suspected, the waiting calls take turns to send their request to
+//! the next replica. The rate of these probes is limited per group, so it does not grow with the
+//! number of calls, and the first answer that names a leader releases all of them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
+use tokio::sync::watch;
+
+use crate::ClusterClient;
+use crate::client_connection::PING_DELAY;
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct LeaderRoute {
+    leader: watch::Sender<Option<NodeId>>,
+    /// The earliest time of the next probe, and the number of probes so far.
+    probes: Mutex<(Instant, usize)>,
+}
+
+impl LeaderRoute {
+    fn set_leader(&self, leader: NodeId) {
+        if *self.leader.borrow() != Some(leader) {
+            self.leader.send_replace(Some(leader));
+        }
+    }
+
+    fn forget_leader(&self, node: NodeId) {
+        self.leader.send_if_modified(|leader| leader.take_if(|leader| *leader == node).is_some());
+    }
+
+    /// Returns the replica to probe, if it is time for a probe and a replica is eligible.
+    fn claim_probe(
+        &self,
+        now: Instant,
+        interval: Duration,
+        replicas: &[NodeId],
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let (next_time, probe_count) = &mut *self.probes.lock();
+        if now < *next_time {
+            return None;
+        }
+        let mut candidates = (0..replicas.len()).map(|_| {
+            *probe_count += 1;
+            replicas[*probe_count % replicas.len()]
+        });
+        let replica = candidates.find(|replica| is_eligible(*replica))?;
+        *next_time = now + interval;
+        Some(replica)
+    }
+}
+
+/// When one call may next be sent to each node. `None` while an attempt is outstanding.
+#[derive(Default)]
+struct RetryTimes(Vec<(NodeId, Option<Instant>)>);
+
+impl RetryTimes {
+    fn get(&self, node: NodeId) -> Option<Instant> {
+        let entry = self.0.iter().find(|(candidate, _)| *candidate == node);
+        entry.map_or(Some(Instant::default()), |(_, time)| *time)
+    }
+
+    fn is_due(&self, node: NodeId, now: Instant) -> bool {
+        self.get(node).is_some_and(|time| time <= now)
+    }
+
+    fn set(&mut self, node: NodeId, time: Option<Instant>) {
+        self.0.retain(|(candidate, _)| *candidate != node);
+        self.0.push((node, time));
+    }
+}
+
+impl ClusterClient {
+    /// The last known leader; at first the map's preferred leader. `None` during a search.
+    pub fn get_leader_hint(&self, group: RaftGroupId) -> Option<NodeId> {
+        *self.get_route(group).leader.borrow()
+    }
+
+    pub fn note_leader(&self, group: RaftGroupId, leader: NodeId) {
+        self.get_route(group).set_leader(leader);
+    }
+
+    /// Repeats `request` on transient errors until `deadline`, then returns the last one. The
+    /// request can be outstanding on several replicas at once.
+    pub async fn call_leader<R: Request>(
+        &self,
+        group: impl Into<RaftGroupId>,
+        request: &R,
+        deadline: Instant,
+    ) -> Result<R::Response> {
+        let (group, runtime, rpc) = (group.into(), self.get_runtime(), self.get_rpc());
+        let (route, start) = (self.get_route(group), runtime.now());
+        let mut leaders = route.leader.subscribe();
+        let mut attempts = FuturesUnordered::new();
+        let mut retry_times = RetryTimes::default();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut last_error = None;
+        loop {
+            let now = runtime.now();
+            if now >= deadline {
+                let map_error = || self.get_last_map_error();
+                return Err(last_error.or_else(map_error).unwrap_or(Error::Timeout));
+            }
+            let leader = *leaders.borrow_and_update();
+            let leader = leader.and_then(|node| Some((node, self.find_address(node)?)));
+            let is_searching = leader.as_ref().is_none_or(|(_, address)| {
+                now - start >= MIN_PROBE_INTERVAL && rpc.is_suspected(address)
+            });
+            let leader = leader.map(|(node, _)| node);
+            let probe_interval = ((now - start) / 32).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+            let target = leader.filter(|node| retry_times.is_due(*node, now)).or_else(|| {
+                let map = is_searching.then(|| self.get_map())?;
+                let is_eligible = |node| retry_times.is_due(node, now);
+                route.claim_probe(now, probe_interval, map.get_replicas(group), is_eligible)
+            });
+            if let Some((node, address)) = target.zip(target.and_then(|id| self.find_address(id))) {
+                retry_times.set(node, None);
+                attempts.push(async move {
+                    (node, rpc.call(&address, request, deadline - runtime.now()).await)
+                });
+            }
+
+            let check_time = now + if is_searching { probe_interval } else { PING_DELAY };
+            let retry_time = leader.and_then(|node| retry_times.get(node)).unwrap_or(check_time);
+            let wake_time = check_time.min(retry_time).min(deadline);
+            let (node, result) = tokio::select! {
+                biased;
+                Some(attempt) = attempts.next() => attempt,
+                _ = leaders.changed() => continue,
+                () = runtime.sleep_until(wake_time) => continue,
+            };
+            match result {
+                Err(error) if error.is_transient() => {
+                    self.update_route(&route, node, &error);
+                    retry_times.set(node, Some(runtime.now() + runtime.add_jitter(retry_delay)));
+                    // The delay of a search stays short, so that a new leader is used at once.
+                    let max_delay = if error == Error::Busy { MAX_RETRY_DELAY } else { probe_interval };
+                    retry_delay = (retry_delay * 2).min(max_delay);
+                    last_error = Some(error);
+                }
+                result => {
+                    route.set_leader(node);
+                    return result;
+                }
+            }
+        }
+    }
+
+    fn update_route(&self, route: &LeaderRoute, node: NodeId, error: &Error) {
+        match *error {
+            Error::Busy | Error::Timeout => {}
+            Error::NotLeader { leader: Some(leader) } => match self.find_address(leader) {
+                // Followers name a dead leader until their election starts.
+                Some(address) if !self.get_rpc().is_suspected(&address) => route.set_leader(leader),
+                _ => route.forget_leader(node),
+            },
+            _ => route.forget_leader(node),
+        }
+    }
+
+    fn find_address(&self, node: NodeId) -> Option<Address> {
+        let map = self.get_map();
+        let address = map.nodes.get(&node).map(|node| node.address.clone());
+        if address.is_none() {
+            self.require_map_version(map.version + 1);
+        }
+        address
+    }
+
+    fn get_route(&self, group: RaftGroupId) -> Arc<LeaderRoute> {
+        if let Some(route) = self.state.routes.read().get(&group) {
+            return route.clone();
+        }
+        let preferred_leader = self.get_map().get_replicas(group).first().copied();
+        let leader = watch::Sender::new(preferred_leader);
+        let route = Arc::new(LeaderRoute { leader, probes: Mutex::default() });
+        self.state.routes.write().entry(group).or_insert(route).clone()
+    }
+}

@@ -1,0 +1,90 @@
+//! The table of a server's request handlers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::{BoxFuture, ready};
+use rustc_hash::FxHashMap;
+use stripefold_platform::Runtime;
+use stripefold_protocol::{Error, Peer, Request, Result, decode};
+
+use crate::frame::OutgoingFrame;
+use crate::method_metrics::MethodMetrics;
+
+type PendingResponse = BoxFuture<'static, OutgoingFrame>;
+type Handler = Box<dyn Fn(&Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
+
+/// Handlers run on their connection's task and start in arrival order, so one that blocks or
+/// computes for long delays that connection. A started handler runs to completion even if the
+/// caller leaves.
+#[derive(Default)]
+pub struct Router {
+    handlers: FxHashMap<u16, Handler>,
+}
+
+fn refuse_request(error: Error) -> PendingResponse {
+    Box::pin(ready(OutgoingFrame::encode_error(error)))
+}
+
+impl Router {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Call as `router.route(move |peer, request: Lookup| async move { .. })`.
+    pub fn route<R: Request, F>(&mut self, handler: impl Fn(Peer, R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.route_with_payload(move |peer, request: R, _| {
+            handler(peer, request).map_ok(|response| (response, Vec::new()))
+        });
+    }
+
+    /// Panics if the method number already has a handler.
+    pub fn route_with_payload<R: Request, F>(
+        &mut self,
+        handler: impl Fn(Peer, R, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
+    {
+        let metrics = Arc::new(MethodMetrics::register("server", R::NAME));
+        let handler: Handler = Box::new(move |runtime, peer, message, payload| {
+            if !R::ROLES.contains(&peer.role) {
+                tracing::warn!(method = R::NAME, ?peer, "refused a request of another role");
+                let reason = format!("role {:?} cannot call {}", peer.role, R::NAME);
+                return Ok(refuse_request(Error::Unauthorized(reason)));
+            }
+            let (runtime, metrics, start) = (runtime.clone(), metrics.clone(), runtime.now());
+            metrics.record_start();
+            let response = handler(peer, decode(message)?, payload);
+            Ok(Box::pin(async move {
+                let result = response.await;
+                metrics.record_end(&result, runtime.now() - start);
+                result
+                    .and_then(|(value, payload)| {
+                        OutgoingFrame::encode(&Ok::<_, Error>(value), payload)
+                    })
+                    .unwrap_or_else(OutgoingFrame::encode_error)
+            }))
+        });
+        let previous = self.handlers.insert(R::METHOD, handler);
+        assert!(previous.is_none(), "method {} ({}) has two handlers", R::METHOD, R::NAME);
+    }
+
+    /// Fails if `message` is malformed.
+    pub(crate) fn start_request(
+        &self,
+        runtime: &Runtime,
+        peer: Peer,
+        method: u16,
+        message: &[u8],
+        payload: Bytes,
+    ) -> Result<PendingResponse> {
+        match self.handlers.get(&method) {
+            Some(handler) => handler(runtime, peer, message, payload),
+            None => Ok(refuse_request(Error::Invalid(format!("node has no method {method}")))),
+        }
+    }
+}

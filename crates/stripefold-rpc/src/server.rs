@@ -1,0 +1,108 @@
+//! Accepts and authenticates connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::{counter, gauge};
+use stripefold_platform::{IncomingConnection, Listener, Network, Runtime, Task};
+use stripefold_protocol::{ClusterId, Error, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::Router;
+use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
+use crate::server_connection::{RequestBudget, serve_connection};
+
+const MAX_CONNECTION_COUNT: usize = 32_768;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Dropping it closes the listener and its connections.
+pub struct Server {
+    revoked_certificates: watch::Sender<Vec<u64>>,
+    _accept_task: Task,
+}
+
+pub(crate) struct ServerState {
+    pub runtime: Runtime,
+    pub router: Router,
+    pub budget: RequestBudget,
+    /// Closed when the [`Server`] is dropped.
+    pub revoked_certificates: watch::Receiver<Vec<u64>>,
+    cluster_id: ClusterId,
+}
+
+impl Server {
+    pub async fn start(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        cluster_id: ClusterId,
+        listen_address: &str,
+        router: Router,
+    ) -> Result<Self> {
+        let listener = network.listen(listen_address).await.map_err(|error| {
+            Error::Unavailable(format!("cannot listen on {listen_address}: {error}"))
+        })?;
+        let (sender, revoked_certificates) = watch::channel(Vec::new());
+        let state = Arc::new(ServerState {
+            runtime: runtime.clone(),
+            router,
+            budget: RequestBudget::create_for_server(),
+            revoked_certificates,
+            cluster_id,
+        });
+        let _accept_task = runtime.spawn_scoped(accept_connections(state, listener));
+        Ok(Self { revoked_certificates: sender, _accept_task })
+    }
+
+    /// Closes the connections of these certificates and refuses new ones.
+    pub fn set_revoked_certificates(&self, certificate_ids: &[u64]) {
+        if *self.revoked_certificates.borrow() != certificate_ids {
+            self.revoked_certificates.send_replace(certificate_ids.to_vec());
+        }
+    }
+}
+
+async fn accept_connections(state: Arc<ServerState>, mut listener: Box<dyn Listener>) {
+    let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = connection_slots.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok(incoming) => state.runtime.spawn(run_connection(state.clone(), incoming, permit)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                state.runtime.sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn run_connection(
+    state: Arc<ServerState>,
+    incoming: IncomingConnection,
+    _permit: OwnedSemaphorePermit,
+) {
+    let IncomingConnection { remote_address, handshake } = incoming;
+    let handshake = async {
+        let mut connection = handshake.await?;
+        let certificate_id = connection.peer.certificate_id;
+        let is_revoked = state.revoked_certificates.borrow().contains(&certificate_id);
+        exchange_greetings(&mut connection, state.cluster_id, is_revoked).await?;
+        Ok(connection)
+    };
+    let result = state.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    let error = match result.unwrap_or_else(|_| Err(create_timeout_error())) {
+        Ok(connection) => {
+            let open_connections = gauge!("stripefold_rpc_server_connections");
+            open_connections.increment(1);
+            let error = serve_connection(&state, connection).await;
+            open_connections.decrement(1);
+            error
+        }
+        Err(error) => error,
+    };
+    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
+        counter!("stripefold_rpc_server_rejected_connections_total").increment(1);
+        tracing::warn!(remote_address, reason = error.to_string(), "rejected a connection");
+    } else {
+        tracing::debug!(remote_address, reason = error.to_string(), "connection closed");
+    }
+}

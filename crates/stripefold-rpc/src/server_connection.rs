@@ -1,0 +1,183 @@
+//! Serves one connection. A single task reads requests, polls their handlers and writes the
+//! responses, so a request needs no hand-off and responses that are ready together share a write.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Join, Ready, join, ready};
+use futures::stream::{FuturesUnordered, unfold};
+use futures::StreamExt;
+use stripefold_platform::Connection;
+use stripefold_protocol::{Error, Role};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
+
+use crate::frame::{FrameKind, Header, OutgoingFrame, Reader, SendQueue, create_protocol_error};
+use crate::server::ServerState;
+
+/// Longer than the client's idle timeout, so that the client normally closes first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// No request is read while the peer leaves this many response bytes unread.
+const MAX_UNSENT_LENGTH: usize = 16 << 20;
+/// Responses are written when no request is readable, or after this many requests or bytes.
+const FLUSH_REQUEST_COUNT: usize = 64;
+const FLUSH_LENGTH: usize = 64 << 10;
+/// Added to each request's length, which makes a byte limit a limit of the count too.
+const REQUEST_OVERHEAD: usize = 2048;
+const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
+
+/// Limits the bytes of unanswered requests.
+///
+/// A bulk request waits for its share before it is read, which slows the sender down through TCP.
+/// A small one is refused with `Busy` instead, because it can be a long poll: waiting for those to
+/// end would block the very request that ends them.
+pub(crate) struct RequestBudget {
+    small: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+}
+
+impl RequestBudget {
+    fn new(small_bytes: usize, bulk_bytes: usize) -> Self {
+        let [small, bulk] = [small_bytes, bulk_bytes].map(Semaphore::new).map(Arc::new);
+        Self { small, bulk }
+    }
+
+    pub fn create_for_server() -> Self {
+        Self::new(512 << 20, 512 << 20)
+    }
+
+    fn create_for_connection() -> Self {
+        Self::new(32 << 20, 64 << 20)
+    }
+
+    async fn acquire(&self, header: &Header) -> Option<OwnedSemaphorePermit> {
+        let cost = (header.get_body_length() + REQUEST_OVERHEAD) as u32;
+        if header.payload_length == 0 && header.message_length <= MAX_SMALL_REQUEST_LENGTH {
+            self.small.clone().try_acquire_many_owned(cost).ok()
+        } else {
+            self.bulk.clone().acquire_many_owned(cost).await.ok()
+        }
+    }
+}
+
+/// A request's share of the connection's budget and of the server's.
+type Admission = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
+type RunningRequest = Join<BoxFuture<'static, OutgoingFrame>, Ready<(Header, Admission)>>;
+
+struct IncomingFrame {
+    header: Header,
+    message: Bytes,
+    payload: Bytes,
+    admission: Option<Admission>,
+}
+
+async fn read_frame(
+    reader: &mut Reader,
+    connection_budget: &RequestBudget,
+    server_budget: Option<&RequestBudget>,
+) -> io::Result<IncomingFrame> {
+    let header = Header::read(reader).await?;
+    let admission = async {
+        let connection_permit = connection_budget.acquire(&header).await?;
+        match server_budget {
+            Some(budget) => Some((connection_permit, Some(budget.acquire(&header).await?))),
+            None => Some((connection_permit, None)),
+        }
+    };
+    let admission = admission.await;
+    let (message, payload) = header.read_body(reader, || ()).await?;
+    Ok(IncomingFrame { header, message, payload, admission })
+}
+
+/// Returns the reason for which the connection ended.
+pub(crate) async fn serve_connection(state: &ServerState, connection: Connection) -> io::Error {
+    let certificate_id = connection.peer.certificate_id;
+    let mut revoked_certificates = state.revoked_certificates.clone();
+    let revocation = async {
+        revoked_certificates.wait_for(|revoked| revoked.contains(&certificate_id)).await.is_ok()
+    };
+    let mut running = FuturesUnordered::new();
+    let error = tokio::select! {
+        biased;
+        is_revoked = revocation => match is_revoked {
+            true => create_protocol_error(format!("certificate {certificate_id:016x} is revoked")),
+            false => io::Error::other("server stopped"),
+        },
+        Err(error) = serve_requests(state, connection, &mut running) => error,
+    };
+    if !running.is_empty() {
+        state.runtime.spawn(running.for_each(|_| ready(())));
+    }
+    error
+}
+
+async fn serve_requests(
+    state: &ServerState,
+    connection: Connection,
+    running: &mut FuturesUnordered<RunningRequest>,
+) -> io::Result<Infallible> {
+    let Connection { reader, mut writer, peer } = connection;
+    let connection_budget = &RequestBudget::create_for_connection();
+    // Clients' requests wait for Raft and repair traffic, so they must not be able to block it.
+    let server_budget = (peer.role != Role::Node).then_some(&state.budget);
+    let mut frames = pin!(unfold(reader, |mut reader| async move {
+        Some((read_frame(&mut reader, connection_budget, server_budget).await, reader))
+    }));
+    let mut queue = SendQueue::default();
+    let (mut needs_flush, mut unflushed_request_count) = (false, 0);
+    let (mut idle_timer, mut is_idle) = (state.runtime.sleep(IDLE_TIMEOUT), true);
+    loop {
+        needs_flush |= queue.get_length() > 0;
+        if needs_flush
+            && (unflushed_request_count >= FLUSH_REQUEST_COUNT || queue.get_length() >= FLUSH_LENGTH)
+        {
+            let write = poll_fn(|context| queue.poll_write(&mut writer, context));
+            needs_flush = futures::poll!(write)?.is_pending();
+            unflushed_request_count = 0;
+        }
+        let can_read = queue.get_length() < MAX_UNSENT_LENGTH;
+        tokio::select! {
+            biased;
+            // Tokio's cooperative budget could suspend a first poll and so reorder requests.
+            Some((response, (header, _))) = unconstrained(running.next()) => {
+                queue.push(FrameKind::Response, header.method, header.call_id, response);
+            }
+            Some(frame) = frames.next(), if can_read => {
+                let IncomingFrame { header, message, payload, admission } = frame?;
+                (is_idle, unflushed_request_count) = (false, unflushed_request_count + 1);
+                match (header.kind, admission) {
+                    (FrameKind::Request, Some(admission)) => {
+                        let response = state
+                            .router
+                            .start_request(&state.runtime, peer, header.method, &message, payload)
+                            .map_err(|error| create_protocol_error(error.to_string()))?;
+                        running.push(join(response, ready((header, admission))));
+                    }
+                    (FrameKind::Request, None) => {
+                        let response = OutgoingFrame::encode_error(Error::Busy);
+                        queue.push(FrameKind::Response, header.method, header.call_id, response);
+                    }
+                    (FrameKind::Ping, _) => {
+                        queue.push(FrameKind::Pong, 0, 0, OutgoingFrame::create_empty());
+                    }
+                    (kind, _) => return Err(create_protocol_error(format!("unexpected {kind:?}"))),
+                }
+            }
+            result = poll_fn(|context| queue.poll_write(&mut writer, context)), if needs_flush => {
+                result?;
+                (needs_flush, unflushed_request_count) = (false, 0);
+            }
+            () = &mut idle_timer => {
+                if is_idle {
+                    return Err(io::Error::other(format!("idle for {IDLE_TIMEOUT:?}")));
+                }
+                (idle_timer, is_idle) = (state.runtime.sleep(IDLE_TIMEOUT), true);
+            }
+        }
+    }
+}

@@ -99,7 +99,8 @@ impl RpcClient {
             let mut connections = self.0.connections.write();
             let previous = connections.get(address);
             previous.cloned().filter(is_usable).unwrap_or_else(|| {
-                let is_suspected = connections.get(address).is_some_and(|old| old.check_suspicion());
+                let is_suspected =
+                    connections.get(address).is_some_and(|old| old.check_suspicion());
                 let connection = ClientConnection::open(&self.0.dialer, address, is_suspected);
                 connections.insert(address.clone(), connection.clone());
                 connection

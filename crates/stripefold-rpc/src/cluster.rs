@@ -13,7 +13,7 @@ use stripefold_protocol::{
     Address, ClusterConfig, ClusterMap, Error, Membership, NodeKind, PlacementGroup, RaftGroupId,
     Settings,
 };
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::RpcClient;
 use crate::leader::LeaderRoute;
@@ -37,6 +37,8 @@ pub(crate) struct ClusterState {
     rpc: RpcClient,
     config: ClusterConfig,
     map: watch::Sender<Arc<ClusterMap>>,
+    /// Unlike `map`, it wakes its waiters in a deterministic order.
+    map_change: Notify,
     required_map_version: watch::Sender<u64>,
     last_map_error: Mutex<Option<Error>>,
     pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
@@ -49,6 +51,7 @@ impl ClusterClient {
             runtime,
             config,
             map: watch::Sender::default(),
+map_change: Notify::new(),
             required_map_version: watch::Sender::new(1),
             last_map_error: Mutex::default(),
             routes: RwLock::default(),
@@ -89,9 +92,7 @@ impl ClusterClient {
     /// Has no timeout.
     pub async fn wait_for_map_version(&self, version: u64) -> Arc<ClusterMap> {
         self.require_map_version(version);
-        let mut maps = self.watch_map();
-        let map = maps.wait_for(|map| map.version >= version).await;
-        map.expect("self holds the sender").clone()
+loop { let map_change = self.state.map_change.notified(); let map = self.get_map(); if map.version >= version { return map; } map_change.await; }
     }
 
     /// Asks several metadata nodes for the map until it has `version`.
@@ -137,6 +138,7 @@ impl ClusterState {
             *current = map;
             true
         });
+        self.map_change.notify_waiters();
     }
 
     fn choose_map_source(&self, cursor: usize) -> Option<Address> {

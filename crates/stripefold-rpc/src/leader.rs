@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 use crate::ClusterClient;
 use crate::client_connection::PING_DELAY;
@@ -23,20 +23,22 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct LeaderRoute {
-    leader: watch::Sender<Option<NodeId>>,
+    leader: Mutex<Option<NodeId>>,
+    /// Unlike a `watch` channel, it wakes its waiters in a deterministic order.
+    leader_change: Notify,
     /// The earliest time of the next probe, and the number of probes so far.
     probes: Mutex<(Instant, usize)>,
 }
 
 impl LeaderRoute {
     fn set_leader(&self, leader: NodeId) {
-        if *self.leader.borrow() != Some(leader) {
-            self.leader.send_replace(Some(leader));
+        if self.leader.lock().replace(leader) != Some(leader) {
+            self.leader_change.notify_waiters();
         }
     }
 
     fn forget_leader(&self, node: NodeId) {
-        self.leader.send_if_modified(|leader| leader.take_if(|leader| *leader == node).is_some());
+        if self.leader.lock().take_if(|leader| *leader == node).is_some() { self.leader_change.notify_waiters(); }
     }
 
     /// Returns the replica to probe, if it is time for a probe and a replica is eligible.
@@ -84,7 +86,7 @@ impl RetryTimes {
 impl ClusterClient {
     /// The last known leader; at first the map's preferred leader. `None` during a search.
     pub fn get_leader_hint(&self, group: RaftGroupId) -> Option<NodeId> {
-        *self.get_route(group).leader.borrow()
+        *self.get_route(group).leader.lock()
     }
 
     pub fn note_leader(&self, group: RaftGroupId, leader: NodeId) {
@@ -101,7 +103,6 @@ impl ClusterClient {
     ) -> Result<R::Response> {
         let (group, runtime, rpc) = (group.into(), self.get_runtime(), self.get_rpc());
         let (route, start) = (self.get_route(group), runtime.now());
-        let mut leaders = route.leader.subscribe();
         let mut attempts = FuturesUnordered::new();
         let mut retry_times = RetryTimes::default();
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -112,7 +113,8 @@ impl ClusterClient {
                 let map_error = || self.get_last_map_error();
                 return Err(last_error.or_else(map_error).unwrap_or(Error::Timeout));
             }
-            let leader = *leaders.borrow_and_update();
+            let leader_change = route.leader_change.notified();
+let leader = *route.leader.lock();
             let leader = leader.and_then(|node| Some((node, self.find_address(node)?)));
             let is_searching = leader.as_ref().is_none_or(|(_, address)| {
                 now - start >= MIN_PROBE_INTERVAL && rpc.is_suspected(address)
@@ -137,7 +139,7 @@ impl ClusterClient {
             let (node, result) = tokio::select! {
                 biased;
                 Some(attempt) = attempts.next() => attempt,
-                _ = leaders.changed() => continue,
+                () = leader_change => continue,
                 () = runtime.sleep_until(wake_time) => continue,
             };
             match result {
@@ -145,7 +147,8 @@ impl ClusterClient {
                     self.update_route(&route, node, &error);
                     retry_times.set(node, Some(runtime.now() + runtime.add_jitter(retry_delay)));
                     // The delay of a search stays short, so that a new leader is used at once.
-                    let max_delay = if error == Error::Busy { MAX_RETRY_DELAY } else { probe_interval };
+                    let max_delay =
+                        if error == Error::Busy { MAX_RETRY_DELAY } else { probe_interval };
                     retry_delay = (retry_delay * 2).min(max_delay);
                     last_error = Some(error);
                 }
@@ -183,8 +186,8 @@ impl ClusterClient {
             return route.clone();
         }
         let preferred_leader = self.get_map().get_replicas(group).first().copied();
-        let leader = watch::Sender::new(preferred_leader);
-        let route = Arc::new(LeaderRoute { leader, probes: Mutex::default() });
+        let leader = Mutex::new(preferred_leader);
+        let route = Arc::new(LeaderRoute { leader, leader_change: Notify::new(), probes: Mutex::default() });
         self.state.routes.write().entry(group).or_insert(route).clone()
     }
 }

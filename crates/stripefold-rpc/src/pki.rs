@@ -110,7 +110,10 @@ fn parse_certificates<const COUNT: usize>(
         .collect::<Result<Vec<_>, _>>()
         .map_err(|error| create_protocol_error(format!("invalid PEM data: {error}")))?;
     certificates.try_into().map_err(|certificates: Vec<_>| {
-        create_protocol_error(format!("found {} certificates, expected {COUNT}", certificates.len()))
+        create_protocol_error(format!(
+            "found {} certificates, expected {COUNT}",
+            certificates.len()
+        ))
     })
 }
 

@@ -13,12 +13,12 @@ use crate::frame::OutgoingFrame;
 use crate::method_metrics::MethodMetrics;
 
 type PendingResponse = BoxFuture<'static, OutgoingFrame>;
-type Handler = Box<dyn Fn(&Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
+type Handler = Arc<dyn Fn(&Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
 
 /// Handlers run on their connection's task and start in arrival order, so one that blocks or
 /// computes for long delays that connection. A started handler runs to completion even if the
 /// caller leaves.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
 }
@@ -50,7 +50,7 @@ impl Router {
         F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
     {
         let metrics = Arc::new(MethodMetrics::register("server", R::NAME));
-        let handler: Handler = Box::new(move |runtime, peer, message, payload| {
+        let handler: Handler = Arc::new(move |runtime, peer, message, payload| {
             if !R::ROLES.contains(&peer.role) {
                 tracing::warn!(method = R::NAME, ?peer, "refused a request of another role");
                 let reason = format!("role {:?} cannot call {}", peer.role, R::NAME);

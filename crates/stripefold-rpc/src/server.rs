@@ -14,7 +14,8 @@ use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetin
 use crate::server_connection::{RequestBudget, serve_connection};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Dropping it closes the listener and its connections.
 pub struct Server {
@@ -39,7 +40,7 @@ impl Server {
         listen_address: &str,
         router: Router,
     ) -> Result<Self> {
-        let listener = network.listen(listen_address).await.map_err(|error| {
+        let listener = listen(&runtime, &*network, listen_address).await.map_err(|error| {
             Error::Unavailable(format!("cannot listen on {listen_address}: {error}"))
         })?;
         let (sender, revoked_certificates) = watch::channel(Vec::new());
@@ -62,6 +63,19 @@ impl Server {
     }
 }
 
+/// Waits briefly for the address, because a predecessor releases it asynchronously.
+async fn listen(runtime: &Runtime, network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {
+    let deadline = runtime.now() + LISTEN_TIMEOUT;
+    loop {
+        match network.listen(address).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && runtime.now() < deadline => {
+                runtime.sleep(RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 async fn accept_connections(state: Arc<ServerState>, mut listener: Box<dyn Listener>) {
     let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     while let Ok(permit) = connection_slots.clone().acquire_owned().await {
@@ -69,7 +83,7 @@ async fn accept_connections(state: Arc<ServerState>, mut listener: Box<dyn Liste
             Ok(incoming) => state.runtime.spawn(run_connection(state.clone(), incoming, permit)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                state.runtime.sleep(ACCEPT_RETRY_DELAY).await;
+                state.runtime.sleep(RETRY_DELAY).await;
             }
         }
     }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{BoxFuture, Join, Ready, join, ready};
 use futures::stream::{FuturesUnordered, unfold};
-use futures::StreamExt;
 use stripefold_platform::Connection;
 use stripefold_protocol::{Error, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -134,7 +134,8 @@ async fn serve_requests(
     loop {
         needs_flush |= queue.get_length() > 0;
         if needs_flush
-            && (unflushed_request_count >= FLUSH_REQUEST_COUNT || queue.get_length() >= FLUSH_LENGTH)
+            && (unflushed_request_count >= FLUSH_REQUEST_COUNT
+                || queue.get_length() >= FLUSH_LENGTH)
         {
             let write = poll_fn(|context| queue.poll_write(&mut writer, context));
             needs_flush = futures::poll!(write)?.is_pending();

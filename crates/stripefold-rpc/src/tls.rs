@@ -43,6 +43,7 @@ impl TlsNetwork {
     }
 
     fn configure(credentials: &Credentials) -> Result<Self, Box<dyn std::error::Error>> {
+        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256],
             ..ring::default_provider()

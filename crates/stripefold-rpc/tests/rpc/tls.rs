@@ -1,0 +1,185 @@
+//! Authentication and invalid input, on loopback sockets.
+
+use std::net::TcpListener;
+
+use bytes::{BufMut, Bytes};
+use futures::future::join_all;
+use stripefold_protocol::{Address, Error, Request};
+use stripefold_rpc::pki::{CertificateAuthority, Credentials};
+use stripefold_rpc::{MAX_FRAME_LENGTH, RpcClient, Server, TlsNetwork};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+
+struct Fixture {
+    runtime: Runtime,
+    authority: CertificateAuthority,
+    address: Address,
+    server: Server,
+}
+
+impl Fixture {
+    async fn start(server_role: Role) -> Self {
+        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
+        let authority = CertificateAuthority::generate(CLUSTER_ID).unwrap();
+        let network = TlsNetwork::create(&authority.issue(server_role, "server").unwrap()).unwrap();
+        let authority = CertificateAuthority::from_pem(&authority.to_pem()).unwrap();
+        // No other socket takes the port of a loopback address that only this test uses.
+        let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+        let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+        let router = create_router(&runtime);
+        let server = Server::start(runtime.clone(), network, CLUSTER_ID, &address, router);
+        Self { server: server.await.unwrap(), runtime, authority, address: address.into() }
+    }
+
+    fn issue_credentials(&self, role: Role) -> Credentials {
+        self.authority.issue(role, "test").unwrap()
+    }
+
+    fn create_client(&self, credentials: &Credentials, cluster_id: ClusterId) -> RpcClient {
+        RpcClient::new(self.runtime.clone(), TlsNetwork::create(credentials).unwrap(), cluster_id)
+    }
+
+    async fn call_echo(&self, client: &RpcClient) -> Result<u64, Error> {
+        client.call(&self.address, &Echo(5), TIMEOUT).await
+    }
+
+    async fn assert_refused(&self, client: &RpcClient, expected_reason: &str) {
+        let result = self.call_echo(client).await;
+        let is_expected =
+            matches!(&result, Err(Error::Unreachable(reason)) if reason.contains(expected_reason));
+        assert!(is_expected, "expected {expected_reason:?}, got {result:?}");
+    }
+}
+
+async fn wait_until_closed(mut reader: impl AsyncRead + Unpin) {
+    let mut received = Vec::new();
+    let read = tokio::time::timeout(TIMEOUT, reader.read_to_end(&mut received));
+    drop(read.await.expect("the server closes the connection"));
+}
+
+fn encode_header(kind: u8, method: u16, message_length: u32, payload_length: u32) -> Vec<u8> {
+    let mut header = vec![kind];
+    header.put_u16_le(method);
+    header.put_u64_le(1);
+    header.put_u32_le(message_length);
+    header.put_u32_le(payload_length);
+    header
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_calls_return_their_own_payloads() {
+    let fixture = Fixture::start(Role::Node).await;
+    let client = fixture.create_client(&fixture.issue_credentials(Role::Client), CLUSTER_ID);
+    let tasks = (0..8).map(|task| {
+        let (client, address) = (client.clone(), fixture.address.clone());
+        tokio::spawn(async move {
+            for length in (0..200).map(|_| rand::random_range(0..1 << rand::random_range(0..21))) {
+                let payload = Bytes::from_iter((0..length).map(|index| (index / 7 + task) as u8));
+                let parts = vec![payload.slice(..length / 2), payload.slice(length / 2..)];
+                let request = Echo(length as u64);
+                let response = client.call_with_payload(&address, &request, parts, TIMEOUT).await;
+                assert!(response.unwrap() == (length as u64, payload));
+            }
+        })
+    });
+    join_all(tasks).await.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test]
+async fn oversized_request_is_refused_by_the_caller() {
+    let fixture = Fixture::start(Role::Node).await;
+    let client = fixture.create_client(&fixture.issue_credentials(Role::Client), CLUSTER_ID);
+    for (length, is_accepted) in [(MAX_FRAME_LENGTH, false), (MAX_FRAME_LENGTH - 2, true)] {
+        let payload = vec![Bytes::from(vec![0; length])];
+        let result = client.call_with_payload(&fixture.address, &Echo(1), payload, TIMEOUT).await;
+        assert_eq!(result.is_ok(), is_accepted);
+    }
+}
+
+#[tokio::test]
+async fn method_roles_are_enforced() {
+    let fixture = Fixture::start(Role::Node).await;
+    for role in [Role::Client, Role::Node, Role::Admin] {
+        let credentials = fixture.issue_credentials(role);
+        let client = fixture.create_client(&credentials, CLUSTER_ID);
+        let result = client.call(&fixture.address, &IdentifyAdmin, TIMEOUT).await;
+        match role {
+            Role::Admin => assert_eq!(result, Ok(credentials.get_identity().certificate_id)),
+            _ => assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn server_needs_the_node_role() {
+    let fixture = Fixture::start(Role::Client).await;
+    let client = fixture.create_client(&fixture.issue_credentials(Role::Client), CLUSTER_ID);
+    fixture.assert_refused(&client, "invalid peer certificate").await;
+}
+
+#[tokio::test]
+async fn other_cluster_and_other_authority_are_refused() {
+    let fixture = Fixture::start(Role::Node).await;
+    let credentials = fixture.issue_credentials(Role::Client);
+    let client = fixture.create_client(&credentials, ClusterId(8));
+    fixture.assert_refused(&client, "belongs to cluster 0000000000000007").await;
+
+    // This client trusts the server, but its own certificate is from another authority.
+    let foreign = CertificateAuthority::generate(CLUSTER_ID).unwrap().issue(Role::Admin, "test");
+    let get_authority_block = |credentials: &Credentials| {
+        credentials.get_pem().split("-----").nth(6).unwrap().to_owned()
+    };
+    let foreign = foreign.unwrap();
+    let pem = foreign
+        .get_pem()
+        .replace(&get_authority_block(&foreign), &get_authority_block(&credentials));
+    let client = fixture.create_client(&Credentials::from_pem(&pem).unwrap(), CLUSTER_ID);
+    assert!(matches!(fixture.call_echo(&client).await, Err(Error::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn revocation_closes_open_connections_and_refuses_new_ones() {
+    let fixture = Fixture::start(Role::Node).await;
+    let credentials = fixture.issue_credentials(Role::Client);
+    let client = fixture.create_client(&credentials, CLUSTER_ID);
+    assert_eq!(fixture.call_echo(&client).await, Ok(5));
+    fixture.server.set_revoked_certificates(&[credentials.get_identity().certificate_id]);
+    fixture.assert_refused(&client, "").await;
+    fixture.assert_refused(&client, "certificate of this process is revoked").await;
+    let other = fixture.create_client(&fixture.issue_credentials(Role::Client), CLUSTER_ID);
+    assert_eq!(fixture.call_echo(&other).await, Ok(5));
+}
+
+#[tokio::test]
+async fn invalid_input_closes_only_its_own_connection() {
+    let fixture = Fixture::start(Role::Node).await;
+    let credentials = fixture.issue_credentials(Role::Client);
+    let client = fixture.create_client(&credentials, CLUSTER_ID);
+    assert_eq!(fixture.call_echo(&client).await, Ok(5));
+
+    let mut plaintext = tokio::net::TcpStream::connect(&*fixture.address).await.unwrap();
+    plaintext.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    wait_until_closed(plaintext).await;
+
+    let after_greeting = |frame: Vec<u8>| {
+        [&b"SFRP\x01\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0], &frame].concat()
+    };
+    let inputs = [
+        vec![0xff; 64],
+        [&b"SFRP\x63\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat(),
+        after_greeting(encode_header(9, Echo::METHOD, 0, 0)),
+        after_greeting(encode_header(2, Echo::METHOD, 0, 0)),
+        after_greeting(encode_header(1, Echo::METHOD, u32::MAX, u32::MAX)),
+        after_greeting(encode_header(1, Echo::METHOD, 1, MAX_FRAME_LENGTH as u32)),
+        after_greeting([encode_header(1, Echo::METHOD, 2, 0), vec![0xff, 0xff]].concat()),
+    ];
+    for input in inputs {
+        let network = TlsNetwork::create(&credentials).unwrap();
+        let mut connection = network.connect(&fixture.address).await.unwrap();
+        connection.writer.write_all(&input).await.unwrap();
+        connection.writer.flush().await.unwrap();
+        wait_until_closed(connection.reader).await;
+        assert_eq!(fixture.call_echo(&client).await, Ok(5));
+    }
+}

@@ -51,7 +51,7 @@ impl ClusterClient {
             runtime,
             config,
             map: watch::Sender::default(),
-map_change: Notify::new(),
+            map_change: Notify::new(),
             required_map_version: watch::Sender::new(1),
             last_map_error: Mutex::default(),
             routes: RwLock::default(),
@@ -92,7 +92,14 @@ map_change: Notify::new(),
     /// Has no timeout.
     pub async fn wait_for_map_version(&self, version: u64) -> Arc<ClusterMap> {
         self.require_map_version(version);
-loop { let map_change = self.state.map_change.notified(); let map = self.get_map(); if map.version >= version { return map; } map_change.await; }
+        loop {
+            let map_change = self.state.map_change.notified();
+            let map = self.get_map();
+            if map.version >= version {
+                return map;
+            }
+            map_change.await;
+        }
     }
 
     /// Asks several metadata nodes for the map until it has `version`.

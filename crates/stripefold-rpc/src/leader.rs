@@ -38,7 +38,9 @@ impl LeaderRoute {
     }
 
     fn forget_leader(&self, node: NodeId) {
-        if self.leader.lock().take_if(|leader| *leader == node).is_some() { self.leader_change.notify_waiters(); }
+        if self.leader.lock().take_if(|leader| *leader == node).is_some() {
+            self.leader_change.notify_waiters();
+        }
     }
 
     /// Returns the replica to probe, if it is time for a probe and a replica is eligible.
@@ -114,7 +116,7 @@ impl ClusterClient {
                 return Err(last_error.or_else(map_error).unwrap_or(Error::Timeout));
             }
             let leader_change = route.leader_change.notified();
-let leader = *route.leader.lock();
+            let leader = *route.leader.lock();
             let leader = leader.and_then(|node| Some((node, self.find_address(node)?)));
             let is_searching = leader.as_ref().is_none_or(|(_, address)| {
                 now - start >= MIN_PROBE_INTERVAL && rpc.is_suspected(address)
@@ -187,7 +189,11 @@ let leader = *route.leader.lock();
         }
         let preferred_leader = self.get_map().get_replicas(group).first().copied();
         let leader = Mutex::new(preferred_leader);
-        let route = Arc::new(LeaderRoute { leader, leader_change: Notify::new(), probes: Mutex::default() });
+        let route = Arc::new(LeaderRoute {
+            leader,
+            leader_change: Notify::new(),
+            probes: Mutex::default(),
+        });
         self.state.routes.write().entry(group).or_insert(route).clone()
     }
 }

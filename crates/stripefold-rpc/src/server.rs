@@ -64,7 +64,11 @@ impl Server {
 }
 
 /// Waits briefly for the address, because a predecessor releases it asynchronously.
-async fn listen(runtime: &Runtime, network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {
+async fn listen(
+    runtime: &Runtime,
+    network: &dyn Network,
+    address: &str,
+) -> io::Result<Box<dyn Listener>> {
     let deadline = runtime.now() + LISTEN_TIMEOUT;
     loop {
         match network.listen(address).await {

@@ -25,7 +25,8 @@ fn simulate<F: Future<Output = ()>>(test: impl Fn(Fixture) -> F) {
         let machine = world.add_machine("server");
         let NodePlatform { runtime, network, .. } = machine.start(Role::Node);
         let router = create_router(&runtime);
-        let _server = Server::start(runtime, network, CLUSTER_ID, "server:1", router).await.unwrap();
+        let _server =
+            Server::start(runtime, network, CLUSTER_ID, "server:1", router).await.unwrap();
         let NodePlatform { runtime, network, .. } = world.add_machine("client").start(Role::Client);
         let client = RpcClient::new(runtime, network, CLUSTER_ID);
         test(Fixture { world, machine, address: "server:1".into(), client }).await;
@@ -57,8 +58,9 @@ fn handler_completes_after_its_caller_has_left() {
 fn excess_long_polls_are_refused_without_blocking_the_connection() {
     simulate(|Fixture { world, client, address, .. }| async move {
         let long_poll = Increment(Duration::from_secs(10));
-        let mut calls =
-            FuturesUnordered::from_iter((0..20_000).map(|_| client.call(&address, &long_poll, TIMEOUT)));
+        let mut calls = FuturesUnordered::from_iter(
+            (0..20_000).map(|_| client.call(&address, &long_poll, TIMEOUT)),
+        );
         assert_eq!(calls.next().await, Some(Err(Error::Busy)));
         let payload = vec![Bytes::from_static(b"bulk")];
         client.call_with_payload(&address, &Echo(1), payload, TIMEOUT).await.unwrap();
@@ -72,8 +74,8 @@ fn excess_long_polls_are_refused_without_blocking_the_connection() {
 fn bulk_requests_over_the_budget_wait() {
     simulate(|Fixture { world, client, address, .. }| async move {
         let (request, payload) = (Increment(Duration::from_secs(1)), Bytes::from(vec![0; 1 << 20]));
-        let calls =
-            (0..100).map(|_| client.call_with_payload(&address, &request, vec![payload.clone()], TIMEOUT));
+        let calls = (0..100)
+            .map(|_| client.call_with_payload(&address, &request, vec![payload.clone()], TIMEOUT));
         assert_eq!(FuturesUnordered::from_iter(calls).map(Result::unwrap).count().await, 100);
         assert!(world.now() >= Duration::from_secs(2), "100 MiB were admitted at once");
     });

@@ -127,9 +127,8 @@ async fn other_cluster_and_other_authority_are_refused() {
 
     // This client trusts the server, but its own certificate is from another authority.
     let foreign = CertificateAuthority::generate(CLUSTER_ID).unwrap().issue(Role::Admin, "test");
-    let get_authority_block = |credentials: &Credentials| {
-        credentials.get_pem().split("-----").nth(6).unwrap().to_owned()
-    };
+    let get_authority_block =
+        |credentials: &Credentials| credentials.get_pem().split("-----").nth(6).unwrap().to_owned();
     let foreign = foreign.unwrap();
     let pem = foreign
         .get_pem()

@@ -1,0 +1,259 @@
+//! The state of a mount, and the requests that need more than one call of the client.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bytes::Bytes;
+use fuser::{FileAttr, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
+use futures::future::try_join_all;
+use metrics::{Counter, counter};
+use stripefold_client::{
+    AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, FileHandle, LookupReply,
+    OpenOptions, OpenReply,
+};
+use stripefold_protocol::metadata::{AttributeChanges, NewInode};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
+
+use crate::convert::to_attributes;
+use crate::dispatch::Interrupts;
+use crate::invalidation::Invalidator;
+use crate::locks::LockingHandles;
+use crate::response::{Listing, OpenedFile};
+
+/// fuser does not report the size of the kernel's buffer, which is one page or that of `getdents`.
+pub const READDIR_ENTRY_COUNT: usize = 512;
+const READDIRPLUS_ENTRY_COUNT: usize = 64;
+const MAX_CREATE_ATTEMPTS: usize = 8;
+const SETID_FILTER_WORDS: usize = 1024;
+
+pub struct Adapter {
+    pub client: Client,
+    pub invalidator: Invalidator,
+    pub interrupts: Interrupts,
+    pub locking_handles: LockingHandles,
+    /// From Linux 6.6 a direct write invalidates the page cache, and a direct handle can be mapped.
+    pub is_direct_io_coherent: AtomicBool,
+    pub request_count: Counter,
+    pub io_error_count: Counter,
+    /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
+    /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
+    setid_filter: [AtomicU64; SETID_FILTER_WORDS],
+}
+
+/// The mode after a write, truncation or change of owner, if that differs.
+fn compute_unprivileged_mode(inode: &Inode) -> Option<u16> {
+    let is_group_executable = inode.mode & 0o010 != 0;
+    let mode = inode.mode & !if is_group_executable { 0o6000 } else { 0o4000 };
+    (mode != inode.mode && inode.kind != FileKind::Directory).then_some(mode)
+}
+
+impl Adapter {
+    pub fn new(client: Client, invalidator: Invalidator) -> Self {
+        Self {
+            client,
+            invalidator,
+            interrupts: Interrupts::default(),
+            locking_handles: LockingHandles::default(),
+            is_direct_io_coherent: AtomicBool::new(false),
+            request_count: counter!("stripefold_fuse_requests_total"),
+            io_error_count: counter!("stripefold_fuse_io_errors_total"),
+            setid_filter: std::array::from_fn(|_| AtomicU64::new(0)),
+        }
+    }
+
+    fn get_setid_bit(&self, inode: InodeId) -> (&AtomicU64, u64) {
+        let hash = inode.0 ^ inode.0 >> 48;
+        (&self.setid_filter[(hash / 64) as usize % SETID_FILTER_WORDS], 1 << (hash % 64))
+    }
+
+    /// All attributes that the kernel receives pass through here.
+    pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
+        if compute_unprivileged_mode(inode).is_some() {
+            let (word, bit) = self.get_setid_bit(inode.id);
+            word.fetch_or(bit, Relaxed);
+        }
+        to_attributes(inode)
+    }
+
+    async fn fetch_unprivileged_mode(&self, inode: InodeId) -> Result<Option<u16>> {
+        let (word, bit) = self.get_setid_bit(inode);
+        if word.load(Relaxed) & bit == 0 {
+            return Ok(None);
+        }
+        Ok(compute_unprivileged_mode(&self.client.get_attributes(inode).await?.inode))
+    }
+
+    async fn clear_setid_bits(&self, inode: InodeId) -> Result<()> {
+        if let mode @ Some(_) = self.fetch_unprivileged_mode(inode).await? {
+            let changes = AttributeChanges { mode, ..Default::default() };
+            self.client.set_attributes(inode, None, changes).await?;
+            self.invalidator.drop_attributes(inode)?;
+        }
+        Ok(())
+    }
+
+    pub async fn set_attributes(
+        &self,
+        inode: InodeId,
+        size: Option<u64>,
+        mut changes: AttributeChanges,
+        should_clear_setid: bool,
+    ) -> Result<AttributeReply> {
+        // `chown(-1, -1)`, and `fallocate` of a setuid file, arrive as a SETATTR without fields.
+        let is_empty = size.is_none() && changes == AttributeChanges::default();
+        if (should_clear_setid || is_empty) && changes.mode.is_none() {
+            changes.mode = self.fetch_unprivileged_mode(inode).await?;
+        }
+        self.client.set_attributes(inode, size, changes).await
+    }
+
+    pub async fn open(
+        &self,
+        inode: InodeId,
+        flags: OpenFlags,
+        should_clear_setid: bool,
+    ) -> Result<OpenedFile> {
+        if should_clear_setid {
+            self.clear_setid_bits(inode).await?;
+        }
+        let should_truncate = flags.0 & libc::O_TRUNC != 0;
+        let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
+        let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
+        if !reply.is_size_current {
+            // OPEN carries no attributes. This makes the kernel fetch the size before it reads.
+            let _ = self.invalidator.drop_attributes(inode);
+        }
+        let mut file = self.describe_open_file(reply, flags);
+        // FLUSH commits, and releases the closing process's POSIX locks.
+        let needs_flush = is_writable || self.locking_handles.contains_inode(inode);
+        file.flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
+        Ok(file)
+    }
+
+    fn describe_open_file(&self, reply: OpenReply, open_flags: OpenFlags) -> OpenedFile {
+        // The page cache would split an append at a page boundary, and hold it at an offset that
+        // another mount can take. For other write-only handles it only adds a copy.
+        let is_direct = match open_flags.acc_mode() {
+            OpenAccMode::O_RDONLY => false,
+            _ if open_flags.0 & libc::O_APPEND != 0 => true,
+            OpenAccMode::O_WRONLY => self.is_direct_io_coherent.load(Relaxed),
+            OpenAccMode::O_RDWR => false,
+        };
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, reply.is_page_cache_current);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
+        OpenedFile { handle: reply.handle, flags }
+    }
+
+    /// The kernel has found `name` absent, but another mount can create it first.
+    pub async fn create(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+        flags: OpenFlags,
+    ) -> Result<(EntryReply, OpenedFile)> {
+        for _ in 0..MAX_CREATE_ATTEMPTS {
+            match self.client.create(directory, name, inode.clone()).await {
+                Ok((entry, file)) => return Ok((entry, self.describe_open_file(file, flags))),
+                Err(Error::Posix(Errno::Exists)) if flags.0 & libc::O_EXCL == 0 => {}
+                Err(error) => return Err(error),
+            }
+            let LookupReply::Found(mut entry) = self.client.lookup(directory, name).await? else {
+                continue;
+            };
+            // The kernel checks no permission after CREATE. It repeats the open after ESTALE, but
+            // only once, so the common case of the caller's own file is handled here.
+            let existing = entry.attributes.inode.clone();
+            let is_permitted = existing.uid == inode.uid && existing.mode & 0o6600 == 0o600;
+            if existing.kind != FileKind::Regular || !is_permitted {
+                break;
+            }
+            // An invalidation must not wait for this reply while the open waits for another mount.
+            entry.validity = Default::default();
+            entry.attributes.validity = Default::default();
+            let file = self.open(existing.id, flags, false).await?;
+            if flags.0 & libc::O_TRUNC != 0 {
+                entry.attributes.inode = Inode { size: 0, ..Inode::clone(&existing) }.into();
+            }
+            return Ok((entry, file));
+        }
+        Err(Errno::Stale.into())
+    }
+
+    pub async fn write(
+        &self,
+        inode: InodeId,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+    ) -> Result<u32> {
+        let length = data.len() as u32;
+        if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+            self.clear_setid_bits(inode).await?;
+        }
+        // The write-back of a mapped page uses any handle, and carries no flags.
+        if flags.0 & libc::O_APPEND != 0 {
+            self.client.append(handle, &data).await?;
+            if !self.is_direct_io_coherent.load(Relaxed) {
+                // Not awaited: a handle that got O_APPEND from `fcntl` holds a page lock now.
+                let invalidator = self.invalidator.clone();
+                let task = async move { drop(invalidator.drop_pages(inode).await) };
+                self.client.get_runtime().spawn(task);
+            }
+        } else {
+            self.client.write(handle, offset, &data).await?;
+        }
+        // The kernel sends no FSYNC after a direct write. O_SYNC includes this bit.
+        if flags.0 & libc::O_DSYNC != 0 {
+            self.client.fsync(handle).await?;
+        }
+        Ok(length)
+    }
+
+    pub async fn list_entries(
+        &self,
+        directory: InodeId,
+        handle: DirectoryHandle,
+        cookie: u64,
+        max_count: usize,
+    ) -> Result<Listing<DirectoryEntry>> {
+        let mut dot_entries = Vec::new();
+        if cookie < 2 {
+            let parent = self.client.get_attributes(directory).await?.inode.parent;
+            dot_entries.extend(&[(1, ".", directory), (2, "..", parent)][cookie as usize..]);
+        }
+        let entries = self.client.read_directory(handle, cookie, max_count).await?;
+        Ok(Listing { dot_entries, entries })
+    }
+
+    pub async fn list_entries_with_attributes(
+        &self,
+        directory: InodeId,
+        handle: DirectoryHandle,
+        mut cookie: u64,
+    ) -> Result<Listing<(u64, Name, EntryReply)>> {
+        loop {
+            let Listing { dot_entries, entries } =
+                self.list_entries(directory, handle, cookie, READDIRPLUS_ENTRY_COUNT).await?;
+            let last_cookie = entries.last().map(|entry| entry.cookie);
+            let lookups = entries.iter().map(|entry| self.client.lookup(directory, &entry.name));
+            let replies = try_join_all(lookups).await?;
+            let entries: Vec<_> = std::iter::zip(entries, replies)
+                .filter_map(|(entry, reply)| match reply {
+                    LookupReply::Found(found) => Some((entry.cookie, entry.name, found)),
+                    LookupReply::Absent(_) => None,
+                })
+                .collect();
+            match last_cookie {
+                // All were removed meanwhile, and an empty reply would end the listing.
+                Some(last_cookie) if entries.is_empty() && dot_entries.is_empty() => {
+                    cookie = last_cookie;
+                }
+                _ => return Ok(Listing { dot_entries, entries }),
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Execution and interruption of requests.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+use fuser::Request;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_platform::{BoxFuture, Runtime};
+use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
+use tokio::sync::watch;
+
+use crate::adapter::Adapter;
+use crate::procfs;
+use crate::response::{ErrorReply, Response};
+
+/// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct Caller {
+    /// Increases with each request.
+    pub request_id: u64,
+    pub thread_id: u32,
+}
+
+impl Caller {
+    /// False for a thread outside the mount's PID namespace.
+    pub fn is_visible(self) -> bool {
+        self.thread_id != 0
+    }
+}
+
+/// Whether each pending request has been interrupted.
+#[derive(Default)]
+pub struct Interrupts(Mutex<FxHashMap<u64, watch::Sender<bool>>>);
+
+impl Interrupts {
+    pub fn interrupt(&self, request_id: u64) {
+        if let Some(sender) = self.0.lock().get(&request_id) {
+            sender.send_replace(true);
+        }
+    }
+
+    /// `Call::run` registers a request in this way before its handler returns, after which fuser
+    /// repeats an interrupt that arrived earlier.
+    pub async fn wait_for_interrupt(&self, caller: Caller) {
+        let mut receiver = self.0.lock().entry(caller.request_id).or_default().subscribe();
+        let _ = receiver.wait_for(|is_interrupted| *is_interrupted).await;
+    }
+}
+
+/// One request of the kernel.
+pub struct Call {
+    pub adapter: Arc<Adapter>,
+    pub caller: Caller,
+    /// The inode that the request addresses: the directory, if it carries a name.
+    pub inode: InodeId,
+    /// The entries that the request changes.
+    pub entries: Vec<(InodeId, Name)>,
+}
+
+impl Call {
+    pub fn new(adapter: &Arc<Adapter>, request: &Request, inode: InodeId) -> Self {
+        let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
+        adapter.invalidator.record_request(caller);
+        Self { adapter: adapter.clone(), caller, inode, entries: Vec::new() }
+    }
+
+    /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
+    /// so that no program sees `EINTR` for an operation that takes effect.
+    pub fn run<R, T>(self, reply: R, operation: impl Future<Output = Result<T>> + Send + 'static)
+    where
+        R: ErrorReply,
+        T: Response<R>,
+    {
+        let adapter = self.adapter.clone();
+        adapter.request_count.increment(1);
+        let task = async move {
+            let mut is_registered = false;
+            let mut operation = pin!(operation);
+            let result = {
+                let termination = pin!(async {
+                    is_registered = true;
+                    self.wait_for_fatal_signal().await
+                });
+                match select(operation.as_mut(), termination).await {
+                    Either::Left((result, _)) => Some(result),
+                    Either::Right(_) => None,
+                }
+            };
+            if is_registered {
+                self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
+            }
+            match result {
+                Some(Ok(response)) => response.send(reply, &self),
+                Some(Err(error)) => self.send_error(reply, &error),
+                None => {
+                    reply.send_error(Errno::Interrupted);
+                    if let Ok(response) = operation.await {
+                        response.discard(&self.adapter);
+                        self.invalidate_changes().await;
+                    }
+                }
+            }
+        };
+        poll_then_spawn(adapter.client.get_runtime(), Box::pin(task));
+    }
+
+    pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {
+        if error.to_errno() == Errno::Io {
+            self.adapter.io_error_count.increment(1);
+            tracing::warn!(inode = %self.inode, %error, "request failed with EIO");
+        }
+        reply.send_error(error.to_errno());
+    }
+
+    async fn wait_for_fatal_signal(&self) {
+        self.adapter.interrupts.wait_for_interrupt(self.caller).await;
+        loop {
+            self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL).await;
+            if procfs::has_fatal_signal(self.caller.thread_id) {
+                return;
+            }
+        }
+    }
+
+    /// The kernel was told that the request failed, so its caches lack the request's effects.
+    async fn invalidate_changes(self) {
+        let invalidator = &self.adapter.invalidator;
+        let mut result = invalidator.drop_pages(self.inode).await;
+        for (directory, name) in self.entries {
+            result = result.and(invalidator.expire_entries(directory, vec![name]).await);
+        }
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot invalidate after an interrupted request");
+        }
+    }
+}
+
+/// Polls `future` on this thread, and moves it to the runtime when it is first woken. A cache hit
+/// then wakes no other thread, and a miss wakes none until its reply arrives.
+fn poll_then_spawn(runtime: &Runtime, mut future: BoxFuture<'static, ()>) {
+    let task = Arc::new(DeferredTask { runtime: runtime.clone(), state: Mutex::default() });
+    let waker = Waker::from(task.clone());
+    if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+        task.update(|state| state.future = Some(future));
+    }
+}
+
+struct DeferredTask {
+    runtime: Runtime,
+    state: Mutex<TaskState>,
+}
+
+#[derive(Default)]
+struct TaskState {
+    future: Option<BoxFuture<'static, ()>>,
+    is_woken: bool,
+}
+
+impl DeferredTask {
+    fn update(&self, change: impl FnOnce(&mut TaskState)) {
+        let mut state = self.state.lock();
+        change(&mut state);
+        if state.is_woken
+            && let Some(future) = state.future.take()
+        {
+            drop(state);
+            self.runtime.spawn(future);
+        }
+    }
+}
+
+impl Wake for DeferredTask {
+    fn wake(self: Arc<Self>) {
+        self.update(|state| state.is_woken = true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn task_completes_whether_it_is_woken_during_or_after_the_first_poll() {
+        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
+        for yields_first in [false, true] {
+            let (input_sender, input) = oneshot::channel();
+            let (output_sender, output) = oneshot::channel();
+            let task = async move {
+                if yields_first {
+                    let waker = std::future::poll_fn(|context| context.waker().clone().into());
+                    Waker::wake(waker.await);
+                }
+                output_sender.send(input.await).unwrap();
+            };
+            poll_then_spawn(&runtime, Box::pin(task));
+            input_sender.send(7).unwrap();
+            assert_eq!(output.await, Ok(Ok(7)));
+        }
+    }
+}

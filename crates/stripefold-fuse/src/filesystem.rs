@@ -1,0 +1,433 @@
+//! The mapping of FUSE requests to calls of the client.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use fuser::*;
+use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
+use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
+use stripefold_protocol::{InodeId, Name};
+
+use crate::adapter::{Adapter, READDIR_ENTRY_COUNT};
+use crate::convert::*;
+use crate::dispatch::Call;
+use crate::response::{ChangedAttributes, ErrorReply, XattrData};
+
+/// The kernel's default limit for one READ or WRITE.
+pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
+/// Limits concurrent readahead, page write-back and RELEASE requests.
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
+
+/// WRITEBACK_CACHE is absent because the kernel would ignore a size that another mount has changed.
+const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_DO_READDIRPLUS)
+    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+
+pub struct RequestHandler(pub Arc<Adapter>);
+
+/// Answers `$reply` with the result of `$operation`, an expression that can await and use
+/// `$adapter`.
+macro_rules! respond {
+    ($call:expr, $reply:ident, |$adapter:ident| $operation:expr) => {{
+        let call: Call = $call;
+        let $adapter = call.adapter.clone();
+        call.run($reply, async move { $operation });
+    }};
+}
+
+/// Unwraps a converted argument, or answers `$reply` with the error and returns.
+macro_rules! validate {
+    ($reply:ident, $result:expr) => {
+        match $result {
+            Ok(value) => value,
+            Err(error) => return $reply.send_error(error.to_errno()),
+        }
+    };
+}
+
+fn to_id(inode: INodeNo) -> InodeId {
+    InodeId(inode.0)
+}
+
+fn to_handle(handle: FileHandle) -> client::FileHandle {
+    client::FileHandle(handle.0)
+}
+
+/// ACLs would not be enforced. The kernel asks for file capabilities before writes, and refusing
+/// to store them makes that answer local.
+fn is_xattr_supported(name: &OsStr) -> bool {
+    !name.as_bytes().starts_with(b"system.") && name != "security.capability"
+}
+
+impl RequestHandler {
+    fn begin(&self, request: &Request, inode: INodeNo) -> Call {
+        Call::new(&self.0, request, to_id(inode))
+    }
+
+    fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> Call {
+        Call { entries: vec![(to_id(directory), name.clone())], ..self.begin(request, directory) }
+    }
+
+    fn make_node(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        inode: NewInode,
+        reply: ReplyEntry,
+    ) {
+        let name = validate!(reply, parse_name(name));
+        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+            adapter.client.make_node(to_id(parent), &name, inode).await
+        });
+    }
+
+    fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {
+        let (caller, inode) = (call.caller, call.inode);
+        respond!(call, reply, |adapter| {
+            adapter.set_lock(caller, inode, to_handle(handle), lock, wait).await
+        });
+    }
+
+    fn change_xattr(
+        call: Call,
+        name: &OsStr,
+        value: Option<Vec<u8>>,
+        condition: XattrCondition,
+        reply: ReplyEmpty,
+    ) {
+        if !is_xattr_supported(name) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let (inode, name) = (call.inode, name.to_owned());
+        respond!(call, reply, |adapter| {
+            adapter.client.set_xattr(inode, name.as_bytes(), value.as_deref(), condition).await
+        });
+    }
+}
+
+// The signatures are fuser's. One parameter per line would double the length of this list.
+#[rustfmt::skip]
+impl Filesystem for RequestHandler {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let offered = config.capabilities();
+        let _ = config.add_capabilities(CAPABILITIES & offered);
+        // Concurrent parts of one direct write could reorder an append.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        let _ = config.set_max_write(MAX_REQUEST_BYTES);
+        let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
+        let is_coherent = offered.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        self.0.is_direct_io_coherent.store(is_coherent, Relaxed);
+        if !offered.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY) {
+            tracing::warn!("kernel is older than 6.2: lease revocations wait for entry timeouts");
+        }
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.0.interrupts.interrupt(request_id.0);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = validate!(reply, parse_name(name));
+        respond!(self.begin(request, parent), reply, |adapter| {
+            adapter.client.lookup(to_id(parent), &name).await
+        });
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.get_attributes(to_id(inode)).await
+        });
+    }
+
+    fn setattr(
+        &self, request: &Request, inode: INodeNo, fields: SetAttr, _: Option<FileHandle>,
+        should_clear_setid: bool, reply: ReplyAttr,
+    ) {
+        let changes = to_attribute_changes(&fields);
+        respond!(self.begin(request, inode), reply, |adapter| {
+            let update = adapter.set_attributes(to_id(inode), fields.size, changes, should_clear_setid);
+            update.await.map(ChangedAttributes)
+        });
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.read_link(to_id(inode)).await
+        });
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode,
+        _: Mode, device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let inode = NewInode { device, ..to_new_inode(kind, mode, owner) };
+        self.make_node(request, parent, name, inode, reply);
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let inode = to_new_inode(FileType::Directory, mode, owner);
+        self.make_node(request, parent, name, inode, reply);
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let mut inode = to_new_inode(FileType::Symlink, Mode::from_bits_retain(0o777), owner);
+        inode.symlink_target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
+        self.make_node(request, parent, name, inode, reply);
+    }
+
+    fn link(
+        &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
+    ) {
+        let name = validate!(reply, parse_name(name));
+        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+            adapter.client.link(to_id(inode), to_id(parent), &name).await
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = validate!(reply, parse_name(name));
+        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+            adapter.client.unlink(to_id(parent), &name).await
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = validate!(reply, parse_name(name));
+        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+            adapter.client.remove_directory(to_id(parent), &name).await
+        });
+    }
+
+    fn rename(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo,
+        new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        let name = validate!(reply, parse_name(name));
+        let new_name = validate!(reply, parse_name(new_name));
+        let mode = validate!(reply, to_rename_mode(flags));
+        let mut call = self.begin_change(request, parent, &name);
+        call.entries.push((to_id(new_parent), new_name.clone()));
+        respond!(call, reply, |adapter| {
+            adapter.client.rename(to_id(parent), &name, to_id(new_parent), &new_name, mode).await
+        });
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        flags: OpenFlags, _: bool, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let name = validate!(reply, parse_name(name));
+        let inode = to_new_inode(FileType::RegularFile, mode, owner);
+        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+            adapter.create(to_id(parent), &name, inode, flags).await
+        });
+    }
+
+    fn open(
+        &self, request: &Request, inode: INodeNo, flags: OpenFlags, should_clear_setid: bool,
+        reply: ReplyOpen,
+    ) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.open(to_id(inode), flags, should_clear_setid).await
+        });
+    }
+
+    fn read(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
+        _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
+    ) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.read(to_handle(handle), offset, length as usize).await
+        });
+    }
+
+    fn write(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
+        write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let data = Bytes::copy_from_slice(data);
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.write(to_id(inode), to_handle(handle), offset, data, write_flags, flags).await
+        });
+    }
+
+    fn flush(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.flush(to_handle(handle), owner.0).await
+        });
+    }
+
+    fn fsync(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
+    ) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.fsync(to_handle(handle)).await
+        });
+    }
+
+    fn release(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, _: OpenFlags,
+        _: Option<LockOwner>, _: bool, reply: ReplyEmpty,
+    ) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.release(to_id(inode), to_handle(handle)).await
+        });
+    }
+
+    fn fallocate(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u64,
+        flags: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let mode = validate!(reply, to_allocate_mode(flags));
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.allocate(to_handle(handle), offset, length, mode).await
+        });
+    }
+
+    fn lseek(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let target = if whence == Whence::Data { SeekTarget::Data } else { SeekTarget::Hole };
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.seek(to_handle(handle), offset, target).await
+        });
+    }
+
+    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let handle = self.0.client.open_directory(to_id(inode));
+        reply.opened(FileHandle(handle.0), FopenFlags::empty());
+    }
+
+    fn readdir(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, cookie: u64,
+        reply: ReplyDirectory,
+    ) {
+        let handle = DirectoryHandle(handle.0);
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.list_entries(to_id(inode), handle, cookie, READDIR_ENTRY_COUNT).await
+        });
+    }
+
+    fn readdirplus(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, cookie: u64,
+        reply: ReplyDirectoryPlus,
+    ) {
+        let handle = DirectoryHandle(handle.0);
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.list_entries_with_attributes(to_id(inode), handle, cookie).await
+        });
+    }
+
+    fn releasedir(
+        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
+    ) {
+        self.0.client.release_directory(DirectoryHandle(handle.0));
+        reply.ok();
+    }
+
+    /// A change of a directory is durable when it returns.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        respond!(self.begin(request, inode), reply, |adapter| adapter.client.get_statistics().await);
+    }
+
+    fn setxattr(
+        &self, request: &Request, inode: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
+        _: u32, _: bool, reply: ReplyEmpty,
+    ) {
+        let condition = validate!(reply, to_xattr_condition(flags));
+        Self::change_xattr(self.begin(request, inode), name, Some(value.into()), condition, reply);
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        Self::change_xattr(self.begin(request, inode), name, None, XattrCondition::MustExist, reply);
+    }
+
+    fn getxattr(
+        &self, request: &Request, inode: INodeNo, name: &OsStr, buffer_length: u32,
+        reply: ReplyXattr,
+    ) {
+        if !is_xattr_supported(name) {
+            return reply.error(Errno::ENODATA);
+        }
+        let name = name.to_owned();
+        respond!(self.begin(request, inode), reply, |adapter| {
+            let bytes = adapter.client.get_xattr(to_id(inode), name.as_bytes()).await?;
+            Ok(XattrData { bytes, buffer_length })
+        });
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, buffer_length: u32, reply: ReplyXattr) {
+        let is_root = request.uid() == Some(0);
+        respond!(self.begin(request, inode), reply, |adapter| {
+            let names = adapter.client.list_xattrs(to_id(inode)).await?;
+            let visible = names.iter().filter(|name| is_root || !name.starts_with(b"trusted."));
+            let bytes = visible.flat_map(|name| name.iter().copied().chain([0])).collect();
+            Ok(XattrData { bytes, buffer_length })
+        });
+    }
+
+    fn getlk(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner, start: u64,
+        end: u64, lock_type: LockType, reply: ReplyLock,
+    ) {
+        let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
+        let lock = FileLock { class, mode, owner: owner.0, pid: 0, start, end };
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.find_lock_conflict(to_handle(handle), lock).await
+        });
+    }
+
+    fn setlk(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner, start: u64,
+        end: u64, lock_type: LockType, pid: u32, should_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
+        let lock = FileLock { class, mode, owner: owner.0, pid, start, end };
+        Self::change_lock(self.begin(request, inode), handle, lock, should_wait, reply);
+    }
+
+    fn flock(
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner,
+        lock_type: LockType, pid: u32, should_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (class, mode) = (LockClass::Flock, to_lock_mode(lock_type));
+        let lock = FileLock { class, mode, owner: owner.0, pid, start: 0, end: i64::MAX as u64 };
+        Self::change_lock(self.begin(request, inode), handle, lock, should_wait, reply);
+    }
+
+    /// `isatty` arrives here, and fuser's default would log each call.
+    fn ioctl(
+        &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
+        reply: ReplyIoctl,
+    ) {
+        reply.error(Errno::ENOTTY);
+    }
+}

@@ -1,0 +1,214 @@
+//! Invalidation of the kernel's caches.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::{INodeNo, Notifier};
+use futures::future::pending;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_client::KernelCache;
+use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_protocol::{InodeId, Name};
+
+use crate::dispatch::Caller;
+use crate::procfs;
+
+/// How long entry invalidation waits for the directory lock before it increments the epoch.
+const EPOCH_DELAY: Duration = Duration::from_millis(20);
+/// A reply of this age counts as applied, whatever the state of its thread.
+const MAX_APPLY_DELAY: Duration = Duration::from_secs(1);
+/// The CPU time within which a woken thread applies a reply, with a wide margin.
+const APPLY_CPU_NANOSECONDS: u64 = 1_000_000;
+const REPLY_SHARD_COUNT: usize = 64;
+
+/// What a reply lets the kernel cache.
+#[derive(Clone, Copy)]
+pub enum Cached {
+    Attributes(InodeId),
+    Entry {
+        directory: InodeId,
+        inode: InodeId,
+    },
+    /// Entries of the directory, and the attributes of their inodes.
+    Listing(InodeId),
+}
+
+#[derive(Clone, Copy)]
+struct SentReply {
+    caller: Caller,
+    time: Instant,
+    cached: Cached,
+}
+
+#[derive(Clone)]
+pub struct Invalidator(Arc<State>);
+
+struct State {
+    runtime: Runtime,
+    notifier: OnceLock<Notifier>,
+    use_epoch: bool,
+    /// The last reply to each thread. The kernel applies a reply in the requesting thread, after
+    /// the write to /dev/fuse has returned, and so can overwrite an invalidation that follows it.
+    sent_replies: [Mutex<FxHashMap<u32, SentReply>>; REPLY_SHARD_COUNT],
+}
+
+impl Invalidator {
+    pub fn new(runtime: Runtime, use_epoch: bool) -> Self {
+        let sent_replies = std::array::from_fn(|_| Mutex::default());
+        Self(Arc::new(State { runtime, notifier: OnceLock::new(), use_epoch, sent_replies }))
+    }
+
+    pub fn connect(&self, notifier: Notifier) {
+        self.0.notifier.get_or_init(|| notifier);
+    }
+
+    /// Call before sending a reply with a non-zero timeout.
+    pub fn record_reply(&self, caller: Caller, cached: Cached) {
+        let time = self.0.runtime.now();
+        let mut replies = self.get_reply_shard(caller).lock();
+        if replies.len() == replies.capacity() {
+            replies.retain(|_, reply| time - reply.time < MAX_APPLY_DELAY);
+        }
+        replies.insert(caller.thread_id, SentReply { caller, time, cached });
+    }
+
+    /// A later request of a thread proves that it has applied its last reply.
+    pub fn record_request(&self, caller: Caller) {
+        let mut replies = self.get_reply_shard(caller).lock();
+        let is_later = |reply: &SentReply| reply.caller.request_id < caller.request_id;
+        if caller.is_visible() && replies.get(&caller.thread_id).is_some_and(is_later) {
+            replies.remove(&caller.thread_id);
+        }
+    }
+
+    fn get_reply_shard(&self, caller: Caller) -> &Mutex<FxHashMap<u32, SentReply>> {
+        &self.0.sent_replies[caller.thread_id as usize % REPLY_SHARD_COUNT]
+    }
+
+    /// Never blocks.
+    pub fn drop_attributes(&self, inode: InodeId) -> io::Result<()> {
+        self.0.notifier.wait().inval_inode(INodeNo(inode.0), -1, 0)
+    }
+
+    /// Waits for reads and writes of the pages, and writes dirty mapped pages back first.
+    pub async fn drop_pages(&self, inode: InodeId) -> io::Result<()> {
+        let state = self.0.clone();
+        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), 0, 0);
+        self.0.runtime.run_blocking(job).await
+    }
+
+    /// Waits for the directory lock, which the kernel holds during a request that changes the
+    /// directory. Expiry, unlike removal, keeps working directories and submounts attached.
+    pub async fn expire_entries(&self, directory: InodeId, names: Vec<Name>) -> io::Result<()> {
+        let state = self.0.clone();
+        let names = Arc::new(names);
+        // The job ends early if this future is dropped.
+        let remaining_names = Arc::downgrade(&names);
+        let job = move || {
+            (0..).map_while(|index| remaining_names.upgrade()?.get(index).cloned()).try_for_each(
+                |name| {
+                    let name = OsStr::from_bytes(name.as_bytes());
+                    state.notifier.wait().expire_entry(INodeNo(directory.0), name)
+                },
+            )
+        };
+        self.0.runtime.run_blocking(job).await
+    }
+
+    async fn wait_until_applied(&self, is_affected: impl Fn(Cached) -> bool) {
+        let mut replies = Vec::new();
+        for shard in &self.0.sent_replies {
+            let shard = shard.lock();
+            let affected = shard.values().filter(|reply| is_affected(reply.cached));
+            replies.extend(affected.map(|reply| (*reply, None)));
+        }
+        loop {
+            replies.retain_mut(|(reply, cpu_time)| !self.is_applied(reply, cpu_time));
+            if replies.is_empty() {
+                return;
+            }
+            self.0.runtime.sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// `initial_cpu_time` is the thread's CPU time at the first call.
+    fn is_applied(&self, reply: &SentReply, initial_cpu_time: &mut Option<u64>) -> bool {
+        let Caller { thread_id, request_id } = reply.caller;
+        if self.0.runtime.now() - reply.time >= MAX_APPLY_DELAY {
+            return true;
+        }
+        if !reply.caller.is_visible() {
+            return false;
+        }
+        let last_reply = self.get_reply_shard(reply.caller).lock().get(&thread_id).copied();
+        last_reply.is_none_or(|last_reply| last_reply.caller.request_id != request_id)
+            || !procfs::is_running_or_blocked(thread_id)
+            || procfs::read_cpu_nanoseconds(thread_id).is_some_and(|cpu_time| {
+                cpu_time >= *initial_cpu_time.get_or_insert(cpu_time) + APPLY_CPU_NANOSECONDS
+            })
+    }
+
+    async fn increment_epoch_after_delay(&self) -> io::Result<()> {
+        if self.0.use_epoch {
+            self.0.runtime.sleep(EPOCH_DELAY).await;
+            if self.0.notifier.wait().inc_epoch().is_ok() {
+                metrics::counter!("stripefold_fuse_epoch_invalidations_total").increment(1);
+                return Ok(());
+            }
+        }
+        pending().await
+    }
+}
+
+/// After a failed invalidation only the kernel's timeout ends the caching, and the client waits
+/// for that. A closed connection has no cache.
+async fn complete_if_invalidated(result: io::Result<()>) {
+    if let Err(error) = result
+        && error.raw_os_error() != Some(libc::ENODEV)
+    {
+        tracing::debug!(%error, "kernel refused an invalidation");
+        pending().await
+    }
+}
+
+impl KernelCache for Invalidator {
+    fn invalidate_attributes(&self, inodes: Vec<InodeId>) -> BoxFuture<'static, ()> {
+        let this = self.clone();
+        Box::pin(async move {
+            let inodes = FxHashSet::from_iter(inodes);
+            this.wait_until_applied(|cached| match cached {
+                Cached::Attributes(inode) | Cached::Entry { inode, .. } => inodes.contains(&inode),
+                Cached::Listing(_) => true,
+            })
+            .await;
+            let result = inodes.iter().try_for_each(|inode| this.drop_attributes(*inode));
+            complete_if_invalidated(result).await;
+        })
+    }
+
+    fn invalidate_entries(&self, parent: InodeId, names: Vec<Name>) -> BoxFuture<'static, ()> {
+        let this = self.clone();
+        Box::pin(async move {
+            let expiry = async {
+                this.wait_until_applied(|cached| match cached {
+                    Cached::Attributes(_) => false,
+                    Cached::Entry { directory, .. } | Cached::Listing(directory) => {
+                        directory == parent
+                    }
+                })
+                .await;
+                this.expire_entries(parent, names).await
+            };
+            let result = tokio::select! {
+                biased;
+                result = expiry => result,
+                result = this.increment_epoch_after_delay() => result,
+            };
+            complete_if_invalidated(result).await;
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Mounting and unmounting.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Fuse, FusedFuture};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use stripefold_client::Client;
+
+use crate::adapter::Adapter;
+use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
+use crate::invalidation::Invalidator;
+
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// The source column of the mount table.
+    pub source: String,
+    /// Lets other users access the mount. The default is true for root.
+    pub allow_other: bool,
+    pub is_read_only: bool,
+    /// Honors setuid and setgid bits on exec.
+    pub allow_suid: bool,
+    /// Lets device nodes be opened.
+    pub allow_devices: bool,
+    /// Ends the wait of two mounts that change one leased directory at once after 20 ms instead of
+    /// the entry timeout. Off because the kernel then detaches every mount below this one and can
+    /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
+    pub use_epoch_invalidation: bool,
+    /// Threads that read requests from the kernel.
+    pub thread_count: usize,
+}
+
+impl Default for MountOptions {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            source: "stripefold".to_owned(),
+            allow_other: rustix::process::geteuid().is_root(),
+            is_read_only: false,
+            allow_suid: false,
+            allow_devices: false,
+            use_epoch_invalidation: false,
+            thread_count: core_count.clamp(2, 16),
+        }
+    }
+}
+
+impl MountOptions {
+    fn to_config(&self) -> Config {
+        let mut config = Config::default();
+        config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads = Some(self.thread_count.max(1));
+        config.mount_options = vec![
+            MountOption::FSName(self.source.clone()),
+            MountOption::Subtype("stripefold".to_owned()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+            if self.is_read_only { MountOption::RO } else { MountOption::RW },
+            if self.allow_suid { MountOption::Suid } else { MountOption::NoSuid },
+            if self.allow_devices { MountOption::Dev } else { MountOption::NoDev },
+        ];
+        config
+    }
+}
+
+/// A mounted file system. Dropping it unmounts.
+pub struct Mount {
+    unmounter: SessionUnmounter,
+    session_result: Fuse<oneshot::Receiver<io::Result<()>>>,
+}
+
+impl Mount {
+    /// Detaches the mount. Files that are open keep working until they are closed.
+    pub fn unmount(&mut self) -> io::Result<()> {
+        self.unmounter.unmount()
+    }
+
+    /// Completes when the kernel has closed the connection. Cancel-safe.
+    pub async fn wait_until_unmounted(&mut self) -> io::Result<()> {
+        if self.session_result.is_terminated() {
+            return Ok(());
+        }
+        (&mut self.session_result).await.map_err(|_| io::Error::other("FUSE thread panicked"))?
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if let Err(error) = self.unmount() {
+            tracing::warn!(%error, "cannot unmount");
+        }
+    }
+}
+
+/// Checks that this process can mount. The error says what to do.
+pub fn check_fuse_available() -> io::Result<()> {
+    if let Err(error) = std::fs::File::options().read(true).write(true).open("/dev/fuse") {
+        let remedy = match error.kind() {
+            io::ErrorKind::PermissionDenied => "run as root, or run `sudo chmod 666 /dev/fuse`",
+            _ => "run `sudo modprobe fuse`, or start the container with `--device /dev/fuse`",
+        };
+        return Err(io::Error::new(
+            error.kind(),
+            format!("cannot open /dev/fuse: {error}; {remedy}"),
+        ));
+    }
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let has_helper = std::env::split_paths(&search_path)
+        .any(|directory| ["fusermount3", "fusermount"].iter().any(|n| directory.join(n).exists()));
+    if !has_helper && !rustix::process::geteuid().is_root() {
+        let message = "fusermount3 is not in PATH; run `sudo apt install fuse3`, or run as root";
+        return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    }
+    Ok(())
+}
+
+/// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.
+pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::Result<Mount> {
+    check_fuse_available()?;
+    let invalidator =
+        Invalidator::new(client.get_runtime().clone(), options.use_epoch_invalidation);
+    let handler = RequestHandler(Arc::new(Adapter::new(client.clone(), invalidator.clone())));
+    let mut session = Session::new(handler, mountpoint, &options.to_config())
+        .map_err(|error| explain_mount_error(error, mountpoint))?;
+    invalidator.connect(session.notifier());
+    client.set_kernel_cache(Arc::new(invalidator));
+
+    let unmounter = session.unmount_callable();
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new()
+        .name("fuse-session".to_owned())
+        .spawn(move || drop(sender.send(session.run())))?;
+    if let Err(error) = raise_readahead(mountpoint) {
+        tracing::debug!(%error, "kernel readahead stays at its default");
+    }
+    Ok(Mount { unmounter, session_result: receiver.fuse() })
+}
+
+fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {
+    let remedy = match error.kind() {
+        io::ErrorKind::NotFound => "; create the directory first",
+        io::ErrorKind::NotConnected => "; remove the dead mount with `umount -f -l` first",
+        io::ErrorKind::PermissionDenied => {
+            "; mount on a directory that you own, or as root (a container needs `--cap-add SYS_ADMIN`)"
+        }
+        _ => "",
+    };
+    io::Error::new(error.kind(), format!("cannot mount on {mountpoint:?}: {error}{remedy}"))
+}
+
+/// INIT can only lower the readahead of 128 KiB. Raising it through sysfs needs root.
+fn raise_readahead(mountpoint: &Path) -> io::Result<()> {
+    let status = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
+    let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
+    std::fs::write(path, (MAX_REQUEST_BYTES >> 10).to_string())
+}

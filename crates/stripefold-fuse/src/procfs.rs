@@ -1,0 +1,75 @@
+//! The state of a thread that made a request, which the FUSE protocol does not report.
+
+/// Signals whose default action does not end the process.
+const NONFATAL_SIGNALS: [i32; 8] = [
+    libc::SIGCHLD,
+    libc::SIGCONT,
+    libc::SIGURG,
+    libc::SIGWINCH,
+    libc::SIGSTOP,
+    libc::SIGTSTP,
+    libc::SIGTTIN,
+    libc::SIGTTOU,
+];
+
+fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
+    // The file contains the thread's name, which need not be UTF-8.
+    let bytes = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/{name}")).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// True if the thread will not return to user space, so that nothing observes its call's result.
+pub fn has_fatal_signal(thread_id: u32) -> bool {
+    read_thread_file(thread_id, "status").and_then(|status| parse_fatal_signals(&status)) > Some(0)
+}
+
+fn parse_fatal_signals(status: &str) -> Option<u64> {
+    let get_mask = |key: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
+        u64::from_str_radix(value.trim(), 16).ok()
+    };
+    let pending = get_mask("SigPnd:")? | get_mask("ShdPnd:")?;
+    let handled = get_mask("SigBlk:")? | get_mask("SigIgn:")? | get_mask("SigCgt:")?;
+    let nonfatal: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
+    Some(pending & !handled & !nonfatal)
+}
+
+/// False if the thread is in an interruptible sleep, stopped or gone.
+pub fn is_running_or_blocked(thread_id: u32) -> bool {
+    read_thread_file(thread_id, "stat").is_some_and(|stat| {
+        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'D']))
+    })
+}
+
+pub fn read_cpu_nanoseconds(thread_id: u32) -> Option<u64> {
+    read_thread_file(thread_id, "schedstat")?.split(' ').next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unhandled_terminating_signals_are_fatal() {
+        let is_fatal = |signal: i32, caught: u64| {
+            let pending = 1u64 << (signal - 1);
+            let status = format!(
+                "SigPnd:\t0\nShdPnd:\t{pending:x}\nSigBlk:\t0\nSigIgn:\t0\nSigCgt:\t{caught:x}\n"
+            );
+            parse_fatal_signals(&status).unwrap() != 0
+        };
+        assert!(is_fatal(libc::SIGKILL, 0));
+        assert!(is_fatal(libc::SIGALRM, 0));
+        assert!(!is_fatal(libc::SIGALRM, 1 << (libc::SIGALRM - 1)));
+        assert!(!is_fatal(libc::SIGCHLD, 0));
+    }
+
+    #[test]
+    fn current_thread_is_running() {
+        // SAFETY: gettid has no preconditions.
+        let thread_id = unsafe { libc::gettid() } as u32;
+        assert!(is_running_or_blocked(thread_id));
+        assert!(!has_fatal_signal(thread_id));
+        assert!(!is_running_or_blocked(u32::MAX));
+    }
+}

@@ -18,6 +18,13 @@ mod store;
 mod transactions;
 mod workflows;
 
+#[cfg(test)]
+mod file_tests;
+#[cfg(test)]
+mod namespace_tests;
+#[cfg(test)]
+mod test_cluster;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};

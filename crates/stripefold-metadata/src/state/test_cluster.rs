@@ -1,0 +1,219 @@
+//! Shards without Raft, whose transactions a test advances one round at a time.
+
+use bytes::Bytes;
+use stripefold_protocol::metadata::*;
+use stripefold_protocol::*;
+use stripefold_raft::{GroupStore, StateMachine};
+
+use super::*;
+use crate::requests::ExecuteStep;
+
+pub const OWNER: u64 = 7;
+/// Each shard's first entry configures it, and its next two open these sessions.
+pub const SESSIONS: [SessionId; 2] = [SessionId(2), SessionId(3)];
+
+struct Replica {
+    state: ShardState,
+    store: GroupStore,
+    index: u64,
+    next_sequence: [u64; 2],
+}
+
+pub struct TestCluster(Vec<Replica>);
+
+impl TestCluster {
+    pub fn new(shard_count: u16, directory_split_entries: u64) -> Self {
+        let create_replica = |shard| {
+            let store = GroupStore::new_in_memory();
+            let state = ShardState::load(ShardId(shard).into(), 0, &store).unwrap();
+            Replica { state, store, index: 0, next_sequence: [0; 2] }
+        };
+        let mut cluster = Self((0..shard_count).map(create_replica).collect());
+        for shard in cluster.list_shards() {
+            cluster.apply(
+                shard,
+                Command::Configure(Configuration { shard_count, directory_split_entries }),
+            );
+            cluster.apply(shard, Command::OpenSession { owner: OWNER });
+            cluster.apply(shard, Command::OpenSession { owner: OWNER });
+        }
+        cluster
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        splits::list_shards(self.0.len() as u16)
+    }
+
+    pub fn apply(&mut self, shard: ShardId, command: Command) -> Output {
+        let replica = &mut self.0[usize::from(shard.0)];
+        replica.index += 1;
+        let entry = encode(&LogEntry { time: Timestamp(0), command });
+        replica.state.apply(replica.index, &entry, &mut replica.store).unwrap()
+    }
+
+    /// Discards the in-memory state of every shard.
+    pub fn restart(&mut self) {
+        for replica in &mut self.0 {
+            replica.state =
+                ShardState::load(replica.state.id.into(), replica.index, &replica.store).unwrap();
+        }
+    }
+
+    pub fn get_reader(&self, shard: ShardId) -> Reader<'_> {
+        let Replica { state, store, index, .. } = &self.0[usize::from(shard.0)];
+        Reader { state, store, index: *index }
+    }
+
+    pub fn get_inode(&self, id: InodeId) -> Option<Inode> {
+        self.get_reader(id.get_shard()).read_inode(id).unwrap()
+    }
+
+    pub fn find_entry_shard(&self, directory: InodeId, name: &Name) -> ShardId {
+        let partitions =
+            self.get_inode(directory).map(|inode| inode.partitions).unwrap_or_default();
+        get_entry_shard(directory, &partitions, name)
+    }
+
+    pub fn build_request(&mut self, shard: ShardId, client: usize, operation: Operation) -> Mutate {
+        let next_sequence = &mut self.0[usize::from(shard.0)].next_sequence[client];
+        *next_sequence += 1;
+        Mutate {
+            session: SessionHandle { shard, id: SESSIONS[client] },
+            cache: CacheId(client as u64 + 1),
+            sequence: *next_sequence - 1,
+            completed_below: 0,
+            stripe_watermark: 0,
+            observed_time: Timestamp(0),
+            operation,
+        }
+    }
+
+    /// Returns `None` while the transaction is running.
+    pub fn submit(&mut self, request: &Mutate) -> Option<Result<Effects>> {
+        let command =
+            Command::Mutate { owner: OWNER, is_disk_full: false, request: request.clone() };
+        match self.apply(request.session.shard, command).reply {
+            Reply::Progress(Progress::Finished(outcome)) => {
+                Some(outcome.result.map(|output| output.effects))
+            }
+            Reply::Refused(error) => Some(Err(error)),
+            _ => None,
+        }
+    }
+
+    pub fn list_transactions(&self) -> Vec<(ShardId, u64)> {
+        let list = |replica: &Replica| {
+            replica
+                .state
+                .transactions
+                .keys()
+                .map(|number| (replica.state.id, *number))
+                .collect::<Vec<_>>()
+        };
+        self.0.iter().flat_map(list).collect()
+    }
+
+    /// Delivers every step and logs every result twice, as after a failover.
+    pub fn advance_transaction(&mut self, coordinator: ShardId, number: u64) {
+        let state = self.get_reader(coordinator).state;
+        let (transaction, finished_below) =
+            (state.transactions[&number].clone(), state.get_oldest_transaction_number());
+        let round = transaction.get_round();
+        for _ in 0..2 {
+            let mut results = Vec::new();
+            for ((shard, step), position) in transaction.outbox.iter().cloned().zip(0..) {
+                let id = StepId { coordinator, transaction: number, round: round as u32, position };
+                let request = ExecuteStep {
+                    shard,
+                    id,
+                    finished_below,
+                    cache: transaction.cache,
+                    observed_time: transaction.time,
+                    step,
+                };
+                let Reply::Progress(Progress::Finished(outcome)) =
+                    self.apply(shard, Command::ExecuteStep(request)).reply
+                else {
+                    panic!("step {id:?} was refused");
+                };
+                results.push(outcome.result);
+            }
+            self.apply(coordinator, Command::ResumeTransaction { number, round, results });
+        }
+    }
+
+    pub fn finish_transactions(&mut self) {
+        while let Some((shard, number)) = self.list_transactions().pop() {
+            self.advance_transaction(shard, number);
+        }
+    }
+
+    pub fn mutate(
+        &mut self,
+        shard: ShardId,
+        client: usize,
+        operation: Operation,
+    ) -> Result<Effects> {
+        let request = self.build_request(shard, client, operation);
+        self.submit(&request);
+        self.finish_transactions();
+        self.submit(&request).unwrap()
+    }
+
+    pub fn create(&mut self, directory: InodeId, name: &str, kind: FileKind) -> InodeId {
+        let name = Name::new(name.as_bytes()).unwrap();
+        let shard = self.find_entry_shard(directory, &name);
+        let effects = self.mutate(shard, 0, build_create(directory, name, kind)).unwrap();
+        effects.entries[0].entry.unwrap().inode
+    }
+
+    /// Purges and deletes everything in the garbage queues.
+    pub fn collect_garbage(&mut self) {
+        for shard in self.list_shards() {
+            while self.get_reader(shard).has_garbage() {
+                let inodes = self.get_reader(shard).list_garbage(
+                    GarbageQueue::UnlinkedInodes,
+                    0,
+                    u64::MAX,
+                    100,
+                );
+                self.apply(shard, Command::PurgeInodes(inodes.unwrap()));
+                for queue in [GarbageQueue::RetainedStripes, GarbageQueue::DeletableStripes] {
+                    let stripes =
+                        self.get_reader(shard).list_garbage(queue, 0, u64::MAX, 100).unwrap();
+                    self.apply(
+                        shard,
+                        Command::FinishDeletions(
+                            stripes.into_iter().map(|item| (item, true)).collect(),
+                        ),
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn list_entries(&self, directory: InodeId) -> Vec<(Name, Entry)> {
+        let partitions = self.get_inode(directory).unwrap().partitions;
+        let is_split = !partitions.is_empty();
+        let shards = if is_split { partitions } else { vec![directory.get_shard()] };
+        let read_partition = |shard| {
+            let request = ReadDirectory {
+                shard,
+                directory,
+                is_split,
+                start: DirectoryPosition::AtHash(0),
+                should_include_inodes: false,
+            };
+            let page = self.get_reader(shard).read_directory(&request).unwrap().value;
+            assert_eq!((page.is_last, page.entry_count), (true, page.entries.len() as u64));
+            page.entries.into_iter().map(|(name, found)| (name, found.entry))
+        };
+        shards.into_iter().flat_map(read_partition).collect()
+    }
+}
+
+pub fn build_create(directory: InodeId, name: Name, kind: FileKind) -> Operation {
+    let inode =
+        NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, symlink_target: Bytes::new() };
+    Operation::Create { directory, name, inode }
+}

@@ -2,6 +2,7 @@
 #![allow(dead_code, unused_variables)]
 
 mod client;
+mod data;
 mod kernel;
 mod metadata;
 mod types;

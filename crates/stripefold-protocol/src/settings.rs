@@ -77,6 +77,8 @@ pub struct Settings {
     pub min_fragment_size: ByteSize,
     /// Limits a client's written but uncommitted bytes.
     pub write_buffer_size: ByteSize,
+    /// Limits a client's prefetched bytes. 0 disables readahead.
+    pub read_ahead_size: ByteSize,
 
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
@@ -108,6 +110,7 @@ impl Default for Settings {
             inline_limit: ByteSize::kib(1),
             min_fragment_size: ByteSize::kib(32),
             write_buffer_size: ByteSize::mib(128),
+            read_ahead_size: ByteSize::mib(64),
 
             metadata_cache_size: ByteSize::mib(128),
             request_timeout: Duration::from_secs(20),
@@ -146,6 +149,7 @@ impl Settings {
             ByteSize(1),
             ByteSize(MAX_FRAGMENT_LENGTH.into()),
         )?;
+        check_range("read_ahead_size", self.read_ahead_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("write_buffer_size", self.write_buffer_size, ByteSize::mib(1), ByteSize::tib(1))
     }
 

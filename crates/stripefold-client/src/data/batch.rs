@@ -1,0 +1,216 @@
+//! Uncommitted changes of a file. The bytes of one batch normally become one stripe.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_platform::{Instant, Task};
+use stripefold_protocol::metadata::{AttributeChanges, FileChange};
+use stripefold_protocol::{ExtentData, Result};
+use tokio::sync::oneshot;
+
+use super::budget::Charge;
+use super::stripe_writer::StoredData;
+use crate::metadata::Session;
+
+/// Keeps linear searches of a batch short.
+const MAX_CHANGE_COUNT: usize = 512;
+
+/// `bytes` are ranges of the batch's buffer.
+#[derive(Clone, Debug)]
+pub(super) enum Change {
+    Write {
+        offset: u64,
+        bytes: Range<usize>,
+    },
+    /// `expected_end` is set when the commit is sent. From then on an inode from the shard may or
+    /// may not include these bytes.
+    Append {
+        bytes: Range<usize>,
+        expected_end: Option<u64>,
+    },
+    SetSize(u64),
+    Extend(u64),
+    PunchHole(Range<u64>),
+}
+
+impl Change {
+    pub fn apply_to_size(&self, size: u64) -> u64 {
+        match self {
+            Self::Write { offset, bytes } => size.max(offset + bytes.len() as u64),
+            Self::Append { bytes, expected_end: None } => size.saturating_add(bytes.len() as u64),
+            Self::Append { expected_end: Some(end), .. } | Self::Extend(end) => size.max(*end),
+            Self::SetSize(new_size) => *new_size,
+            Self::PunchHole(_) => size,
+        }
+    }
+
+    /// The file range that the change can overwrite.
+    pub fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
+            Self::Append { .. } => 0..u64::MAX,
+            Self::SetSize(size) => *size..u64::MAX,
+            Self::Extend(_) => 0..0,
+            Self::PunchHole(range) => range.clone(),
+        }
+    }
+}
+
+pub(super) enum Buffer {
+    Open(Vec<u8>),
+    Sealed(Bytes),
+}
+
+pub(super) struct Batch {
+    pub changes: Vec<Change>,
+    /// Applied after `changes`.
+    pub attributes: AttributeChanges,
+    pub buffer: Buffer,
+    pub charge: Charge,
+    /// The session that holds the file's locks. No other session may commit the batch.
+    pub fence: Option<Arc<Session>>,
+    pub start_time: Instant,
+    /// True if a call has returned success for a change in the batch.
+    pub is_acknowledged: bool,
+    /// Started when the batch is sealed, unless its bytes are stored inline.
+    pub upload: Option<Task<Result<StoredData>>>,
+    pub waiters: Vec<oneshot::Sender<Result<()>>>,
+}
+
+impl Batch {
+    pub fn new(fence: Option<Arc<Session>>, start_time: Instant, buffer: Vec<u8>) -> Self {
+        Self {
+            changes: Vec::new(),
+            attributes: AttributeChanges::default(),
+            buffer: Buffer::Open(buffer),
+            charge: Charge::default(),
+            fence,
+            start_time,
+            is_acknowledged: false,
+            upload: None,
+            waiters: Vec::new(),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.buffer, Buffer::Open(_))
+    }
+
+    pub fn is_full(&self, capacity: usize) -> bool {
+        self.charge.get_length() >= capacity || self.changes.len() >= MAX_CHANGE_COUNT
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        match &self.buffer {
+            Buffer::Open(bytes) => bytes,
+            Buffer::Sealed(bytes) => bytes,
+        }
+    }
+
+    /// Copies only from an open batch.
+    pub fn slice(&self, range: Range<usize>) -> Bytes {
+        match &self.buffer {
+            Buffer::Open(bytes) => Bytes::copy_from_slice(&bytes[range]),
+            Buffer::Sealed(bytes) => bytes.slice(range),
+        }
+    }
+
+    pub fn seal(&mut self) -> Bytes {
+        if let Buffer::Open(bytes) = &mut self.buffer {
+            // The budget counts only the length.
+            if bytes.capacity() > 2 * bytes.len() {
+                bytes.shrink_to_fit();
+            }
+            self.buffer = Buffer::Sealed(std::mem::take(bytes).into());
+        }
+        self.slice(0..self.get_bytes().len())
+    }
+
+    pub fn add_change(&mut self, change: Change) {
+        self.attributes.mtime = None;
+        self.changes.push(change);
+    }
+
+    /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
+    pub fn add_data(&mut self, offset: Option<u64>, data: &[u8]) {
+        let Buffer::Open(buffer) = &mut self.buffer else { unreachable!("the batch is sealed") };
+        self.attributes.mtime = None;
+        if let Some(index) = offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
+        {
+            return buffer[index..index + data.len()].copy_from_slice(data);
+        }
+        let added = buffer.len()..buffer.len() + data.len();
+        buffer.extend_from_slice(data);
+        // The bytes of the last change are at the end of the buffer.
+        match (self.changes.last_mut(), offset) {
+            (Some(Change::Append { bytes, .. }), None) => bytes.end = added.end,
+            (Some(Change::Write { offset: start, bytes }), Some(offset))
+                if *start + bytes.len() as u64 == offset =>
+            {
+                bytes.end = added.end;
+            }
+            (_, Some(offset)) => self.changes.push(Change::Write { offset, bytes: added }),
+            (_, None) => self.changes.push(Change::Append { bytes: added, expected_end: None }),
+        }
+    }
+}
+
+/// The buffer index of `offset`, if the latest change of the written range is a write that
+/// contains all of it.
+fn locate_overwrite(changes: &[Change], offset: u64, data: &[u8]) -> Option<usize> {
+    let end = offset + data.len() as u64;
+    let overlaps =
+        |change: &&Change| change.get_range().start < end && offset < change.get_range().end;
+    match changes.iter().rfind(overlaps)? {
+        Change::Write { offset: start, bytes }
+            if *start <= offset && end <= start + bytes.len() as u64 =>
+        {
+            Some(bytes.start + (offset - start) as usize)
+        }
+        _ => None,
+    }
+}
+
+/// Applies `later` on top of `attributes`.
+pub(super) fn merge_attributes(attributes: &mut AttributeChanges, later: AttributeChanges) {
+    attributes.mode = later.mode.or(attributes.mode);
+    attributes.uid = later.uid.or(attributes.uid);
+    attributes.gid = later.gid.or(attributes.gid);
+    attributes.atime = later.atime.or(attributes.atime);
+    attributes.mtime = later.mtime.or(attributes.mtime);
+}
+
+/// Converts `changes` for a commit. Their bytes are in `stored`, or else inline from `data`.
+pub(super) fn convert_changes(
+    changes: &[Change],
+    data: &Bytes,
+    stored: Option<&StoredData>,
+    output: &mut Vec<FileChange>,
+) {
+    let get_extents = |bytes: &Range<usize>| match stored {
+        Some(stored) => stored.slice(bytes.start, bytes.end).collect(),
+        None => vec![ExtentData::Inline(data.slice(bytes.clone()))],
+    };
+    for change in changes {
+        match change {
+            Change::Write { offset, bytes } => {
+                let mut offset = *offset;
+                for data in get_extents(bytes) {
+                    let length = data.get_length();
+                    output.push(FileChange::Write { offset, data });
+                    offset += length;
+                }
+            }
+            Change::Append { bytes, .. } => {
+                output
+                    .extend(get_extents(bytes).into_iter().map(|data| FileChange::Append { data }));
+            }
+            Change::SetSize(size) => output.push(FileChange::SetSize { size: *size }),
+            Change::Extend(size) => output.push(FileChange::Extend { size: *size }),
+            Change::PunchHole(Range { start, end }) => {
+                output.push(FileChange::PunchHole { offset: *start, length: end - start });
+            }
+        }
+    }
+}

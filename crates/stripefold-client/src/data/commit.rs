@@ -1,0 +1,194 @@
+//! Commits a file's batches in order, so that other clients see a prefix of its changes.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, select};
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
+};
+use stripefold_protocol::{Error, Result};
+
+use super::batch::{Change, convert_changes, merge_attributes};
+use super::file::{File, FileState};
+use super::stripe_writer::{StoredData, store_data};
+use crate::metadata::Session;
+
+/// How long a batch stays open without a flush. Its upload and commit follow within about 1 s.
+const MAX_OPEN_DURATION: Duration = Duration::from_millis(800);
+const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
+
+/// The part of a commit that comes from one batch.
+struct Part {
+    changes: Vec<Change>,
+    data: Bytes,
+    /// `None` if the data is inline.
+    stored: Option<StoredData>,
+}
+
+/// The first batches of a file, which stay in its queue for readers until they are committed.
+#[derive(Default)]
+struct Commit {
+    parts: Vec<Part>,
+    attributes: AttributeChanges,
+    fence: Option<Arc<Session>>,
+}
+
+impl File {
+    /// Runs until the queue is empty.
+    pub(super) async fn commit_batches(self: Arc<Self>) {
+        loop {
+            while let Some(seal_time) = self.seal_first_batch_if_due() {
+                let timer = self.context.runtime.sleep_until(seal_time);
+                select(std::pin::pin!(self.batch_sealed.notified()), timer).await;
+            }
+            let result = match std::future::poll_fn(|task| self.poll_commit(task)).await {
+                Ok(mut commit) => self.send_commit(&mut commit).await.map(|ok| (commit, ok)),
+                Err(error) => Err(error),
+            };
+            let mut state = self.state.lock();
+            let (batch_count, result) = match result {
+                Ok((commit, effects)) => {
+                    self.apply_effects(&mut state, &commit, effects);
+                    (commit.parts.len(), Ok(()))
+                }
+                // Later batches are dropped too, because they would leave a gap.
+                Err(error) => {
+                    self.record_failure(&mut state, &error);
+                    (state.batches.len(), Err(error))
+                }
+            };
+            let batches: Vec<_> = state.batches.drain(..batch_count).collect();
+            let is_done = state.batches.is_empty();
+            drop(state);
+            for waiter in batches.into_iter().flat_map(|batch| batch.waiters) {
+                let _ = waiter.send(result.clone());
+            }
+            if is_done {
+                return;
+            }
+        }
+    }
+
+    pub(super) async fn upload(
+        self: Arc<Self>,
+        fence: Option<Arc<Session>>,
+        data: Bytes,
+    ) -> Result<StoredData> {
+        let deadline = self.context.compute_deadline();
+        let session = self.get_session(&fence).await?;
+        store_data(&self.context, &session, &data, deadline).await
+    }
+
+    async fn get_session(&self, fence: &Option<Arc<Session>>) -> Result<Arc<Session>> {
+        match fence {
+            Some(session) if session.is_expired() => Err(Error::SessionExpired),
+            Some(session) => Ok(session.clone()),
+            None => self.context.metadata.get_session(self.id.get_shard()).await,
+        }
+    }
+
+    /// Returns the time at which the first batch is due if it is still open.
+    fn seal_first_batch_if_due(self: &Arc<Self>) -> Option<Instant> {
+        let mut state = self.state.lock();
+        let batch = state.batches.front().filter(|batch| batch.is_open())?;
+        let seal_time = batch.start_time + MAX_OPEN_DURATION;
+        if self.context.runtime.now() < seal_time {
+            return Some(seal_time);
+        }
+        self.seal_batch(&mut state);
+        None
+    }
+
+    /// Waits for the upload of the first batch, and adds the following batches that are ready.
+    fn poll_commit(&self, task: &mut std::task::Context<'_>) -> Poll<Result<Commit>> {
+        let mut state = self.state.lock();
+        let mut size = state.inode.size;
+        let mut commit = Commit { fence: state.batches[0].fence.clone(), ..Commit::default() };
+        let (mut change_count, mut inline_length) = (0, 0);
+        for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
+            change_count += batch.changes.len();
+            inline_length += if batch.upload.is_none() { batch.get_bytes().len() } else { 0 };
+            if change_count > MAX_COMMIT_CHANGE_COUNT
+                || inline_length as u64 > MAX_COMMIT_INLINE_BYTES
+                || batch.fence.as_ref().map(Arc::as_ptr) != commit.fence.as_ref().map(Arc::as_ptr)
+            {
+                break;
+            }
+            let stored = match batch.upload.as_mut().map(|upload| std::pin::pin!(upload).poll(task))
+            {
+                None => None,
+                Some(Poll::Pending) => break,
+                Some(Poll::Ready(result)) => Some(result?),
+            };
+            for change in &mut batch.changes {
+                size = change.apply_to_size(size);
+                if let Change::Append { expected_end, .. } = change {
+                    *expected_end = Some(size);
+                }
+                commit.attributes.mtime = None;
+            }
+            merge_attributes(&mut commit.attributes, batch.attributes);
+            commit.parts.push(Part { changes: batch.changes.clone(), data: batch.seal(), stored });
+        }
+        if commit.parts.is_empty() { Poll::Pending } else { Poll::Ready(Ok(commit)) }
+    }
+
+    async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
+        let context = &self.context;
+        let deadline = context.compute_deadline();
+        loop {
+            let session = self.get_session(&commit.fence).await?;
+            let rewrites = commit.parts.iter_mut().filter_map(|part| {
+                let stored = part.stored.as_mut()?;
+                let (session, data) = (&session, &part.data);
+                (!stored.is_committable(&context.nodes, session)).then_some(async move {
+                    store_data(context, session, data, deadline).await.map(|new| *stored = new)
+                })
+            });
+            let results = join_all(rewrites.collect::<Vec<_>>()).await;
+            if !results.is_empty() {
+                // Another holder can have failed in the meantime.
+                results.into_iter().collect::<Result<()>>()?;
+                continue;
+            }
+
+            let (mut changes, mut reservations) = (Vec::new(), Vec::new());
+            for part in &mut commit.parts {
+                convert_changes(&part.changes, &part.data, part.stored.as_ref(), &mut changes);
+                part.stored
+                    .iter_mut()
+                    .for_each(|stored| reservations.append(&mut stored.reservations));
+            }
+            let operation =
+                Operation::Commit { inode: self.id, changes, attributes: commit.attributes };
+            match context.metadata.mutate_in_session(&session, operation, reservations).await {
+                Err(Error::SessionExpired)
+                    if commit.fence.is_none() && context.runtime.now() < deadline => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn apply_effects(&self, state: &mut FileState, commit: &Commit, effects: Effects) {
+        let previous_extent_count = state.inode.extent_count;
+        for inode in effects.inodes.into_iter().filter(|inode| inode.id == self.id) {
+            state.adopt_inode(&Arc::new(inode));
+        }
+        let changes = commit.parts.iter().flat_map(|part| &part.changes);
+        self.context.record_commit(&state.inode, previous_extent_count, changes);
+    }
+
+    fn record_failure(&self, state: &mut FileState, error: &Error) {
+        // Any other change is reported to the caller that still waits for it.
+        if state.batches.iter().any(|batch| batch.is_acknowledged) {
+            tracing::error!(inode = %self.id, %error, "buffered writes could not be committed");
+            metrics::counter!("stripefold_client_write_failures_total").increment(1);
+            state.failure_count += 1;
+            state.last_failure = Some(error.clone());
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Pages of a file's extent map.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use stripefold_protocol::metadata::{ExtentPage, MAX_PAGE_LENGTH};
+use stripefold_protocol::{Errno, Error, Extent, Inode, Result};
+
+use super::file::File;
+use crate::SeekTarget;
+
+/// The number of extents to request at a time from a map that needs several pages.
+const WINDOW_EXTENT_COUNT: u64 = 64;
+const MAX_CACHED_EXTENT_COUNT: usize = 4 * MAX_PAGE_LENGTH;
+
+/// A range of one version of the extent map.
+#[derive(Clone)]
+pub(super) enum ExtentView {
+    /// An inode that includes its extents.
+    Complete(Arc<Inode>),
+    Partial {
+        start: u64,
+        page: Arc<ExtentPage>,
+    },
+}
+
+impl ExtentView {
+    pub fn get_inode(&self) -> &Inode {
+        match self {
+            Self::Complete(inode) => inode,
+            Self::Partial { page, .. } => &page.inode,
+        }
+    }
+
+    /// The file range for which the view is complete.
+    pub fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Complete(_) => 0..u64::MAX,
+            Self::Partial { start, page } if page.covered_end >= page.inode.size => {
+                *start..u64::MAX
+            }
+            Self::Partial { start, page } => *start..page.covered_end,
+        }
+    }
+
+    fn get_extents(&self) -> &[Extent] {
+        match self {
+            Self::Complete(inode) => inode.extents.as_deref().unwrap_or_default(),
+            Self::Partial { page, .. } => &page.extents,
+        }
+    }
+
+    /// The extents that overlap `range`, not clipped.
+    pub fn iterate(&self, range: Range<u64>) -> impl Iterator<Item = &Extent> {
+        let extents = self.get_extents();
+        let first_index = extents.partition_point(|extent| extent.get_end() <= range.start);
+        extents[first_index..].iter().take_while(move |extent| extent.offset < range.end)
+    }
+
+    /// True if the view has the bytes of `inode` or newer ones.
+    fn is_current(&self, inode: &Inode) -> bool {
+        let own = self.get_inode();
+        // A compaction changes only the count.
+        own.version >= inode.version
+            || (own.data_version == inode.data_version && own.extent_count == inode.extent_count)
+    }
+}
+
+/// Recent pages of an open file. They need no lease, because an open revalidates the inode.
+#[derive(Default)]
+pub(super) struct PageCache(VecDeque<ExtentView>);
+
+impl PageCache {
+    fn find(&self, inode: &Inode, offset: u64) -> Option<&ExtentView> {
+        self.0.iter().find(|view| view.get_range().contains(&offset) && view.is_current(inode))
+    }
+
+    fn insert(&mut self, inode: &Inode, view: ExtentView) {
+        self.0.push_front(view);
+        let mut extent_count = 0;
+        self.0.retain(|view| {
+            extent_count += view.get_extents().len().max(WINDOW_EXTENT_COUNT as usize);
+            extent_count <= MAX_CACHED_EXTENT_COUNT && view.is_current(inode)
+        });
+    }
+}
+
+impl File {
+    /// Returns a view that covers `offset` and is no older than the file's inode.
+    pub(super) async fn get_extent_view(&self, offset: u64) -> Result<ExtentView> {
+        let inode = {
+            let state = self.state.lock();
+            if state.inode.extents.is_some() {
+                return Ok(ExtentView::Complete(state.inode.clone()));
+            }
+            if let Some(view) = state.pages.find(&state.inode, offset) {
+                return Ok(view.clone());
+            }
+            state.inode.clone()
+        };
+        let view = self.fetch_extent_view(choose_window(&inode, offset), false).await?;
+        if view.get_range().contains(&offset) && view.is_current(&inode) {
+            return Ok(view);
+        }
+        self.refetch_extent_view(offset).await
+    }
+
+    /// Asks the shard for the extents from `offset`.
+    pub(super) async fn refetch_extent_view(&self, offset: u64) -> Result<ExtentView> {
+        let view = self.fetch_extent_view(offset..u64::MAX, true).await?;
+        if !view.get_range().contains(&offset) {
+            return Err(Error::Corrupt(format!("extent page at offset {offset} is empty")));
+        }
+        Ok(view)
+    }
+
+    async fn fetch_extent_view(
+        &self,
+        range: Range<u64>,
+        should_refetch: bool,
+    ) -> Result<ExtentView> {
+        let metadata = &self.context.metadata;
+        let page = metadata.get_extents(self.id, range.start, range.end, should_refetch).await?;
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        state.adopt_inode(&Arc::new(page.inode.clone()));
+        let view = ExtentView::Partial { start: range.start, page };
+        state.pages.insert(&state.inode, view.clone());
+        Ok(view)
+    }
+
+    pub(super) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<u64> {
+        self.commit().await?;
+        self.revalidate(&self.context.metadata.get_inode(self.id).await?);
+        let mut position = offset;
+        loop {
+            let view = self.get_extent_view(position).await?;
+            let size = view.get_inode().size;
+            if offset >= size {
+                return Err(Errno::NoSuchOffset.into());
+            }
+            let covered_end = view.get_range().end.min(size);
+            for extent in view.iterate(position..covered_end) {
+                match target {
+                    SeekTarget::Data => return Ok(position.max(extent.offset)),
+                    SeekTarget::Hole if extent.offset > position => return Ok(position),
+                    SeekTarget::Hole => position = extent.get_end(),
+                }
+            }
+            match target {
+                SeekTarget::Data if covered_end == size => return Err(Errno::NoSuchOffset.into()),
+                SeekTarget::Data => position = covered_end,
+                SeekTarget::Hole if position < covered_end || position >= size => {
+                    return Ok(position.min(size));
+                }
+                SeekTarget::Hole => {}
+            }
+        }
+    }
+}
+
+/// An aligned range around `offset`, so that random reads share pages.
+fn choose_window(inode: &Inode, offset: u64) -> Range<u64> {
+    if inode.extent_count <= 4 * WINDOW_EXTENT_COUNT {
+        return 0..u64::MAX;
+    }
+    let length = (inode.size / (inode.extent_count / WINDOW_EXTENT_COUNT)).next_power_of_two();
+    let start = offset - offset % length;
+    start..start.saturating_add(length)
+}

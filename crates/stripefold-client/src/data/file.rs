@@ -1,0 +1,148 @@
+//! The state that all handles of one inode share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Error, Inode, InodeId, Result, Timestamp};
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use super::Context;
+use super::batch::Batch;
+use super::extents::PageCache;
+use super::readahead::StreamDetector;
+use crate::metadata::Session;
+
+pub(super) struct File {
+    pub id: InodeId,
+    pub context: Arc<Context>,
+    pub budget: Arc<Semaphore>,
+    pub batch_sealed: Notify,
+    pub state: Mutex<FileState>,
+}
+
+pub(super) struct FileState {
+    /// The newest committed state that this client has seen.
+    pub inode: Arc<Inode>,
+    pub validation_time: Instant,
+    /// In commit order. Only the last can be open. A commit task runs while this is not empty.
+    pub batches: VecDeque<Batch>,
+    /// This client's wall clock at the last uncommitted change.
+    pub change_time: Timestamp,
+    pub fence: Option<Arc<Session>>,
+    /// True if the last batch was filled, so that the next one probably needs its full capacity.
+    pub is_streaming: bool,
+    /// How often acknowledged changes were lost, and the latest cause.
+    pub failure_count: u64,
+    pub last_failure: Option<Error>,
+    pub pages: PageCache,
+    pub streams: StreamDetector,
+}
+
+impl FileState {
+    pub fn adopt_inode(&mut self, inode: &Arc<Inode>) {
+        if inode.version > self.inode.version {
+            self.inode = inode.clone();
+        }
+    }
+}
+
+impl File {
+    pub fn new(context: Arc<Context>, inode: Arc<Inode>) -> Self {
+        Self {
+            id: inode.id,
+            budget: context.write_budget.create_file_budget(),
+            batch_sealed: Notify::new(),
+            state: Mutex::new(FileState {
+                inode,
+                validation_time: context.runtime.now(),
+                batches: VecDeque::new(),
+                change_time: Timestamp::default(),
+                fence: None,
+                is_streaming: false,
+                failure_count: 0,
+                last_failure: None,
+                pages: PageCache::default(),
+                streams: StreamDetector::default(),
+            }),
+            context,
+        }
+    }
+
+    /// `inode` is the current committed state.
+    pub fn revalidate(&self, inode: &Arc<Inode>) {
+        let mut state = self.state.lock();
+        state.adopt_inode(inode);
+        state.validation_time = self.context.runtime.now();
+    }
+
+    /// Returns the inode with the uncommitted changes, and whether there are any.
+    pub fn get_overlaid_inode(&self) -> (Arc<Inode>, bool) {
+        let state = self.state.lock();
+        match state.batches.is_empty() {
+            true => (state.inode.clone(), false),
+            false => (Arc::new(state.overlay_inode()), true),
+        }
+    }
+
+    /// Returns the batch that takes the next change.
+    pub fn open_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
+        let runtime = &self.context.runtime;
+        if state.batches.is_empty() {
+            runtime.spawn(self.clone().commit_batches());
+        }
+        if !state.batches.back().is_some_and(Batch::is_open) {
+            let capacity =
+                usize::from(state.is_streaming) * self.context.write_budget.batch_capacity;
+            let buffer = Vec::with_capacity(capacity);
+            state.batches.push_back(Batch::new(state.fence.clone(), runtime.now(), buffer));
+        }
+        state.change_time = runtime.read_wall_clock();
+        state.batches.back_mut().expect("an open batch exists")
+    }
+
+    /// Closes the open batch, if there is one, and starts its upload.
+    pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
+        let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
+        let data = batch.seal();
+        state.is_streaming = data.len() > self.context.write_budget.batch_capacity / 2;
+        if data.len() as u64 > self.context.get_settings().inline_limit.as_u64() {
+            let upload = self.clone().upload(batch.fence.clone(), data);
+            batch.upload = Some(self.context.runtime.spawn_scoped(upload));
+        }
+        self.batch_sealed.notify_one();
+    }
+
+    /// Starts to commit all changes so far, and returns the outcome. Sends nothing if there are none.
+    pub fn start_commit(
+        self: &Arc<Self>,
+        state: &mut FileState,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
+        self.seal_batch(state);
+        let receiver = state.batches.back_mut().map(|batch| {
+            let (sender, receiver) = oneshot::channel();
+            batch.waiters.retain(|waiter| !waiter.is_closed());
+            batch.waiters.push(sender);
+            receiver
+        });
+        async move {
+            let Some(receiver) = receiver else { return Ok(()) };
+            receiver.await.unwrap_or_else(|_| Err(Error::Unavailable("client stopped".to_owned())))
+        }
+    }
+
+    pub fn commit(self: &Arc<Self>) -> impl Future<Output = Result<()>> + Send + use<> {
+        self.start_commit(&mut self.state.lock())
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        let mut files = self.context.files.lock();
+        // The entry can already belong to a newer `File`.
+        if files.get(&self.id).is_some_and(|file| file.strong_count() == 0) {
+            files.remove(&self.id);
+        }
+    }
+}

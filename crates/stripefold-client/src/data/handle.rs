@@ -1,0 +1,165 @@
+//! The operations on an open file.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result};
+
+use super::batch::{Change, merge_attributes};
+use super::file::{File, FileState};
+use crate::metadata::Session;
+use crate::{AllocateMode, SeekTarget};
+
+/// One handle of a regular file.
+///
+/// After buffered writes are lost, every write and close of the handles that were open fails, so
+/// that no data is stored behind the gap. An `fsync` reports the loss and clears it for its handle.
+pub(crate) struct OpenFile {
+    file: Arc<File>,
+    /// The file's `failure_count` at the open or the last `fsync`.
+    seen_failure_count: AtomicU64,
+}
+
+impl OpenFile {
+    pub(super) fn new(file: Arc<File>) -> Self {
+        let seen_failure_count = AtomicU64::new(file.state.lock().failure_count);
+        Self { file, seen_failure_count }
+    }
+
+    /// Later reads see at least the committed state `inode`.
+    pub fn revalidate(&self, inode: Arc<Inode>) {
+        self.file.revalidate(&inode);
+    }
+
+    /// Only `session`, which holds a lock on the file, may commit the changes that follow.
+    pub fn bind_session(&self, session: Option<Arc<Session>>) {
+        let mut state = self.file.state.lock();
+        if state.fence.as_ref().map(Arc::as_ptr) != session.as_ref().map(Arc::as_ptr) {
+            self.file.seal_batch(&mut state);
+            state.fence = session;
+        }
+    }
+
+    /// True if a page cache can hold bytes that were never stored.
+    pub fn has_lost_writes(&self) -> bool {
+        self.file.state.lock().failure_count > 0
+    }
+
+    /// Short only at the end of the file.
+    pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.file.read(offset..offset.saturating_add(length as u64)).await
+    }
+
+    pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
+        self.file.seek(offset, target).await
+    }
+
+    pub async fn write(&self, mut offset: u64, data: &[u8]) -> Result<()> {
+        compute_end(offset, data.len() as u64)?;
+        for chunk in data.chunks(self.file.context.write_budget.batch_capacity) {
+            self.buffer_data(Some(offset), chunk).await?;
+            offset += chunk.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// `data` goes into one commit, so no other client's append comes between its bytes.
+    pub async fn append(&self, data: &[u8]) -> Result<()> {
+        compute_end(self.file.state.lock().inode.size, data.len() as u64)?;
+        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data).await }
+    }
+
+    /// Commits at once, unless `attributes` alone can join uncommitted data.
+    pub async fn set_attributes(
+        &self,
+        size: Option<u64>,
+        attributes: AttributeChanges,
+    ) -> Result<Arc<Inode>> {
+        let size = size.map(|size| compute_end(0, size)).transpose()?;
+        let commit = {
+            let mut state = self.file.state.lock();
+            let is_deferred = size.is_none() && !state.batches.is_empty();
+            let batch = self.file.open_batch(&mut state);
+            batch.is_acknowledged |= is_deferred;
+            size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));
+            merge_attributes(&mut batch.attributes, attributes);
+            (!is_deferred).then(|| self.file.start_commit(&mut state))
+        };
+        if let Some(commit) = commit {
+            commit.await?;
+        }
+        Ok(self.file.get_overlaid_inode().0)
+    }
+
+    /// Reserves no space: every write goes to a new stripe.
+    pub async fn allocate(&self, offset: u64, length: u64, mode: AllocateMode) -> Result<()> {
+        if length == 0 {
+            return Err(Errno::InvalidArgument.into());
+        }
+        let end = compute_end(offset, length)?;
+        let changes = match mode {
+            AllocateMode::KeepSize => return Ok(()),
+            AllocateMode::Extend => vec![Change::Extend(end)],
+            AllocateMode::PunchHole => vec![Change::PunchHole(offset..end)],
+            AllocateMode::ZeroRange => vec![Change::PunchHole(offset..end), Change::Extend(end)],
+        };
+        let commit = {
+            let mut state = self.file.state.lock();
+            let batch = self.file.open_batch(&mut state);
+            changes.into_iter().for_each(|change| batch.add_change(change));
+            self.file.start_commit(&mut state)
+        };
+        commit.await
+    }
+
+    /// The `close` of one descriptor. An error stays, because a duplicate can be closed first.
+    pub async fn flush(&self) -> Result<()> {
+        self.file.commit().await?;
+        self.check_failure(&self.file.state.lock())
+    }
+
+    /// `fsync`.
+    pub async fn sync(&self) -> Result<()> {
+        let result = self.file.commit().await;
+        let state = self.file.state.lock();
+        let result = result.and(self.check_failure(&state));
+        self.seen_failure_count.store(state.failure_count, Ordering::Relaxed);
+        result
+    }
+
+    fn check_failure(&self, state: &FileState) -> Result<()> {
+        let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
+        state.last_failure.as_ref().filter(|_| is_unseen).cloned().map_or(Ok(()), Err)
+    }
+
+    async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
+        let file = &self.file;
+        let budget = &file.context.write_budget;
+        let relieve_pressure = || file.context.relieve_write_pressure();
+        let charge = budget.charge(&file.budget, data.len(), relieve_pressure).await;
+        let mut state = file.state.lock();
+        self.check_failure(&state)?;
+        let open_batch = state.batches.back().filter(|batch| batch.is_open());
+        if open_batch.is_some_and(|batch| {
+            !batch.get_bytes().is_empty()
+                && batch.get_bytes().len() + data.len() > budget.batch_capacity
+        }) {
+            file.seal_batch(&mut state);
+        }
+        let batch = file.open_batch(&mut state);
+        batch.is_acknowledged = true;
+        batch.charge.merge(charge);
+        batch.add_data(offset, data);
+        if batch.is_full(budget.batch_capacity) {
+            file.seal_batch(&mut state);
+        }
+        Ok(())
+    }
+}
+
+fn compute_end(offset: u64, length: u64) -> Result<u64> {
+    let end = offset.checked_add(length).filter(|&end| end <= MAX_FILE_SIZE);
+    end.ok_or(Errno::FileTooLarge.into())
+}

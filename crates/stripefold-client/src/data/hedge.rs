@@ -1,0 +1,87 @@
+//! When a request to a storage node is slow enough to be hedged, and how often that may happen.
+
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// Applies until the first response of a class arrives.
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const MIN_STALL_DELAY: Duration = Duration::from_millis(60);
+/// One hedge is earned per this many responses. A hedge costs up to k + m requests.
+const RESPONSES_PER_HEDGE: u32 = 100;
+const MAX_SAVED_HEDGES: u32 = 32;
+const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
+
+/// Requests with comparable latency.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RequestClass(usize);
+
+impl RequestClass {
+    pub fn for_read(length: usize) -> Self {
+        Self(usize::from(length > MAX_SMALL_REQUEST_LENGTH))
+    }
+
+    pub fn for_write(length: usize) -> Self {
+        Self(2 + usize::from(length > MAX_SMALL_REQUEST_LENGTH))
+    }
+}
+
+/// Smoothed like TCP's round-trip time (RFC 6298).
+#[derive(Clone, Copy)]
+struct LatencyEstimate {
+    mean: Duration,
+    deviation: Duration,
+    /// The latest start time of a request that has been answered.
+    latest_answered_start: Instant,
+}
+
+pub(super) struct HedgePolicy {
+    estimates: [Option<LatencyEstimate>; 4],
+    /// In units of one response.
+    budget: u32,
+}
+
+impl Default for HedgePolicy {
+    fn default() -> Self {
+        Self { estimates: [None; 4], budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE }
+    }
+}
+
+impl HedgePolicy {
+    pub fn record_response(&mut self, class: RequestClass, start: Instant, now: Instant) {
+        self.budget = (self.budget + 1).min(MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE);
+        // The response of a node that was paused must not delay later hedges.
+        let latency = (now - start).min(2 * self.get_hedge_delay(class));
+        let estimate = self.estimates[class.0].get_or_insert(LatencyEstimate {
+            mean: latency,
+            deviation: latency / 4,
+            latest_answered_start: start,
+        });
+        estimate.deviation = (estimate.deviation * 15 + latency.abs_diff(estimate.mean)) / 16;
+        estimate.mean = (estimate.mean * 15 + latency) / 16;
+        estimate.latest_answered_start = estimate.latest_answered_start.max(start);
+    }
+
+    pub fn get_hedge_delay(&self, class: RequestClass) -> Duration {
+        self.estimates[class.0].map_or(INITIAL_HEDGE_DELAY, |estimate| {
+            MIN_HEDGE_DELAY.max(2 * estimate.mean + 4 * estimate.deviation)
+        })
+    }
+
+    /// An upper bound of the network's round-trip time, or zero before the first response.
+    pub fn get_smallest_mean_latency(&self) -> Duration {
+        self.estimates.iter().flatten().map(|estimate| estimate.mean).min().unwrap_or_default()
+    }
+
+    /// True if a request is far overdue although requests that started no earlier were answered,
+    /// which points to one node's disk and not to overload.
+    pub fn is_stalled(&self, class: RequestClass, start: Instant, now: Instant) -> bool {
+        self.estimates[class.0].is_some_and(|estimate| estimate.latest_answered_start >= start)
+            && now - start >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class))
+    }
+
+    pub fn try_spend_hedge(&mut self) -> bool {
+        self.budget.checked_sub(RESPONSES_PER_HEDGE).map(|rest| self.budget = rest).is_some()
+    }
+}

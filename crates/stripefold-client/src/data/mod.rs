@@ -1,0 +1,144 @@
+//! File data: buffered writes, ordered commits, verified reads. See docs/design/data-path.md.
+
+mod batch;
+mod budget;
+mod commit;
+mod compaction;
+mod extents;
+mod file;
+mod handle;
+mod hedge;
+mod nodes;
+mod overlay;
+mod placement;
+mod read;
+mod readahead;
+mod stripe_reader;
+mod stripe_writer;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::{Inode, InodeId, Result, Settings};
+use tokio::sync::Semaphore;
+
+use self::budget::WriteBudget;
+use self::compaction::Compactor;
+use self::file::File;
+pub(crate) use self::handle::OpenFile;
+use self::nodes::StorageNodes;
+use self::readahead::Prefetches;
+use crate::metadata::Metadata;
+
+/// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
+const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The regular files that are open or have uncommitted changes.
+pub(crate) struct Files(Arc<Context>);
+
+/// What all files of a client share.
+struct Context {
+    runtime: Runtime,
+    metadata: Arc<Metadata>,
+    nodes: Arc<StorageNodes>,
+    files: Mutex<FxHashMap<InodeId, Weak<File>>>,
+    write_budget: WriteBudget,
+    upload_permits: Semaphore,
+    prefetches: Prefetches,
+    compactor: Compactor,
+}
+
+impl Files {
+    pub fn new(metadata: Arc<Metadata>) -> Self {
+        let cluster = metadata.get_cluster().clone();
+        let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64();
+        Self(Arc::new(Context {
+            runtime: cluster.get_runtime().clone(),
+            metadata,
+            nodes: StorageNodes::new(cluster),
+            files: Mutex::default(),
+            write_budget: WriteBudget::new(write_buffer_size as usize),
+            upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
+            prefetches: Prefetches::default(),
+            compactor: Compactor::default(),
+        }))
+    }
+
+    /// `inode` is the current committed state.
+    pub fn open(&self, inode: Arc<Inode>) -> OpenFile {
+        let file = {
+            let mut files = self.0.files.lock();
+            let entry = files.entry(inode.id).or_default();
+            entry.upgrade().unwrap_or_else(|| {
+                let file = Arc::new(File::new(self.0.clone(), inode.clone()));
+                *entry = Arc::downgrade(&file);
+                file
+            })
+        };
+        file.revalidate(&inode);
+        OpenFile::new(file)
+    }
+
+    /// Applies uncommitted changes to the committed state `inode`, and returns whether there are
+    /// any. Later reads see at least `inode`.
+    pub fn overlay(&self, inode: Arc<Inode>) -> (Arc<Inode>, bool) {
+        let Some(file) = self.find_file(inode.id) else { return (inode, false) };
+        file.revalidate(&inode);
+        file.get_overlaid_inode()
+    }
+
+    /// Commits the changes of `inode`, if it has any.
+    pub async fn commit(&self, inode: InodeId) -> Result<()> {
+        match self.find_file(inode) {
+            Some(file) => file.commit().await,
+            None => Ok(()),
+        }
+    }
+
+    pub async fn flush_all(&self) -> Result<()> {
+        let commits: Vec<_> = self.0.list_files().iter().map(File::commit).collect();
+        join_all(commits).await.into_iter().collect()
+    }
+
+    fn find_file(&self, inode: InodeId) -> Option<Arc<File>> {
+        self.0.files.lock().get(&inode).and_then(Weak::upgrade)
+    }
+}
+
+impl Context {
+    fn get_settings(&self) -> &Settings {
+        self.nodes.cluster.get_settings()
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        self.runtime.now() + self.get_settings().request_timeout
+    }
+
+    fn list_files(&self) -> Vec<Arc<File>> {
+        self.files.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Seals the open batches if they hold so much of the write budget that uploads run dry.
+    fn relieve_write_pressure(&self) {
+        let files = self.list_files();
+        let get_open_length = |file: &Arc<File>| {
+            let state = file.state.lock();
+            let batch = state.batches.back().filter(|batch| batch.is_open());
+            batch.map_or(0, |batch| batch.charge.get_length() as u64)
+        };
+        let open_length: u64 = files.iter().map(get_open_length).sum();
+        if open_length >= self.get_settings().write_buffer_size.as_u64() / 2 {
+            files.iter().for_each(|file| file.seal_batch(&mut file.state.lock()));
+        }
+    }
+}
+
+/// Exponential backoff with jitter.
+fn get_retry_delay(runtime: &Runtime, failure_count: u32) -> Duration {
+    runtime.add_jitter(MAX_RETRY_DELAY.min(Duration::from_millis(2 << failure_count.min(8))))
+}

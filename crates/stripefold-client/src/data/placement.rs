@@ -1,0 +1,135 @@
+//! The choice of a placement group and slots for new stripes.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::{
+    ClusterMap, Codec, Errno, Error, Node, NodeId, PlacementGroup, Result, Stripe, StripeId,
+};
+
+use super::nodes::{Health, StorageNodes};
+
+/// The search ends after this many groups unless none of them is usable.
+const SAMPLE_COUNT: usize = 16;
+/// Free space decides between this many groups that allow the full k.
+const CHOICE_COUNT: usize = 2;
+
+/// Exactly k + m slots of one group, at one epoch.
+pub(super) struct Placement {
+    pub group: Arc<PlacementGroup>,
+    /// Slot indexes with their holders.
+    members: Vec<(usize, Arc<Node>)>,
+    rotation: u8,
+}
+
+impl Placement {
+    pub fn get_data_count(&self) -> u8 {
+        self.members.len() as u8 - self.group.code.parity_count
+    }
+
+    pub fn describe_stripe(&self, id: StripeId, length: u32) -> Stripe {
+        Stripe {
+            id,
+            group: self.group.id,
+            codec: Codec::CauchyReedSolomon,
+            data_count: self.get_data_count(),
+            parity_count: self.group.code.parity_count,
+            slot_mask: self.members.iter().fold(0, |mask, (slot, _)| mask | 1 << slot),
+            rotation: self.rotation,
+            length,
+        }
+    }
+
+    pub fn get_holder(&self, slot: usize) -> &Arc<Node> {
+        let member = self.members.iter().find(|member| member.0 == slot);
+        &member.expect("slot is in the slot mask of this placement").1
+    }
+
+    /// True if a holder is down or has lost its slot.
+    pub fn has_failed_holder(&self, nodes: &Arc<StorageNodes>) -> bool {
+        let (map, now) = (nodes.cluster.get_map(), nodes.runtime.now());
+        let group = map.get_placement_group(self.group.id).unwrap_or(&self.group);
+        self.members.iter().any(|(slot, node)| {
+            group.slots.get(*slot).is_none_or(|slot| slot.holder != node.id)
+                || nodes.check_health(map.nodes.get(&node.id).unwrap_or(node), now) == Health::Down
+        })
+    }
+}
+
+struct Search<'a> {
+    nodes: &'a Arc<StorageNodes>,
+    map: Arc<ClusterMap>,
+    now: Instant,
+    excluded_nodes: &'a [NodeId],
+    /// The k at which fragments still have `min_fragment_size`.
+    max_data_count: usize,
+}
+
+/// Fails with `NoSpace` if only full nodes prevent a placement, and otherwise with `Unavailable`.
+pub(super) fn choose_placement(
+    nodes: &Arc<StorageNodes>,
+    length: usize,
+    excluded_nodes: &[NodeId],
+) -> Result<Placement> {
+    let min_fragment_size = nodes.cluster.get_settings().min_fragment_size.as_u64() as usize;
+    let search = Search {
+        nodes,
+        map: nodes.cluster.get_map(),
+        now: nodes.runtime.now(),
+        excluded_nodes,
+        max_data_count: (length / min_fragment_size).max(1),
+    };
+    let placement = search.find(Health::Healthy, false);
+    if let Some(placement) = placement.or_else(|| search.find(Health::Impaired, false)) {
+        return Ok(placement);
+    }
+    // A node that is only silent can have space, and can answer soon.
+    if search.find(Health::Silent, false).is_none() && search.find(Health::Impaired, true).is_some()
+    {
+        return Err(Errno::NoSpace.into());
+    }
+    Err(Error::Unavailable("no placement group has m + 1 live storage nodes".to_owned()))
+}
+
+impl Search<'_> {
+    fn find(&self, worst_health: Health, should_use_full_nodes: bool) -> Option<Placement> {
+        let groups = &self.map.placement_groups;
+        let runtime = &self.nodes.runtime;
+        let first_index = runtime.generate_index(groups.len());
+        let random_indexes = (0..SAMPLE_COUNT).map(|_| runtime.generate_index(groups.len()));
+        let all_indexes = (0..groups.len()).map(|step| (first_index + step) % groups.len());
+        let mut candidates = Vec::new();
+        let mut full_width_count = 0;
+        for (step, index) in random_indexes.chain(all_indexes).enumerate() {
+            if full_width_count == CHOICE_COUNT || (step >= SAMPLE_COUNT && !candidates.is_empty())
+            {
+                break;
+            }
+            let Some(group) = groups.get(index).filter(|group| group.is_writable) else { continue };
+            let data_count = self.max_data_count.min(group.code.data_count.into());
+            let parity_count = usize::from(group.code.parity_count);
+            let first_slot = runtime.generate_index(group.slots.len());
+            let members: Vec<_> = (first_slot..group.slots.len())
+                .chain(0..first_slot)
+                .filter_map(|slot| Some((slot, self.map.nodes.get(&group.slots[slot].holder)?)))
+                .filter(|(_, node)| {
+                    !self.excluded_nodes.contains(&node.id)
+                        && self.nodes.check_health(node, self.now) <= worst_health
+                        && (should_use_full_nodes || !self.nodes.is_full(node.id, self.now))
+                })
+                .take(data_count + parity_count)
+                .map(|(slot, node)| (slot, node.clone()))
+                .collect();
+            full_width_count += usize::from(members.len() == data_count + parity_count);
+            if members.len() > parity_count {
+                let rotation = runtime.generate_index(members.len()) as u8;
+                candidates.push(Placement { group: group.clone(), members, rotation });
+            }
+        }
+        candidates.into_iter().min_by_key(|placement| {
+            let used_percents = placement.members.iter().map(|(_, node)| node.used_percent);
+            (Reverse(placement.get_data_count()), used_percents.max())
+        })
+    }
+}

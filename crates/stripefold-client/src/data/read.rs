@@ -1,0 +1,142 @@
+//! Reads of a file range.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefold_platform::Instant;
+use stripefold_protocol::{Error, Extent, ExtentData, Result};
+
+use super::extents::ExtentView;
+use super::file::File;
+use super::stripe_reader::{Piece, read_piece};
+use super::{Context, get_retry_delay};
+
+/// How long a file that stays open is read without checking for other clients' commits.
+const MAX_INODE_AGE: Duration = Duration::from_secs(1);
+/// How long a read retries when every source has answered or refused the connection.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_PIECES: usize = 64;
+
+impl File {
+    pub(super) async fn read(self: &Arc<Self>, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let (has_appends, needs_revalidation) = {
+            let state = self.state.lock();
+            let is_old = self.context.runtime.now() - state.validation_time > MAX_INODE_AGE;
+            let is_at_end = range.start >= state.inode.size && state.batches.is_empty();
+            (state.has_appends(), is_old || is_at_end)
+        };
+        if has_appends {
+            // Only the commit determines the offsets of appended bytes.
+            self.commit().await?;
+        } else if needs_revalidation {
+            self.revalidate(&self.context.metadata.get_inode(self.id).await?);
+        }
+        // Taken first, so that a change that is committed in between is in both parts.
+        let overlay = self.state.lock().create_read_overlay(&range);
+        let committed = match overlay.covers(&range) {
+            true => Bytes::new(),
+            false => self.read_committed(range.clone()).await?,
+        };
+        Ok(overlay.apply(&range, committed))
+    }
+
+    /// Each part takes its bytes and the file size from one view, so a concurrent truncation makes
+    /// the read short and never fills it with zeros.
+    async fn read_committed(&self, range: Range<u64>) -> Result<Bytes> {
+        let runtime = &self.context.runtime;
+        let deadline = self.context.compute_deadline();
+        let mut refusal_deadline = None;
+        let (mut parts, mut position, mut failure_count) = (Vec::new(), range.start, 0);
+        let mut view = self.get_extent_view(position).await?;
+        self.read_ahead(&view, &range);
+        loop {
+            let size = view.get_inode().size;
+            let end = range.end.min(size).min(view.get_range().end).max(position);
+            match self.context.read_extents(&view, position..end, deadline).await {
+                Ok(new_parts) => {
+                    parts.extend(new_parts);
+                    position = end;
+                    if position >= range.end.min(size) {
+                        return Ok(concatenate(parts));
+                    }
+                    view = self.get_extent_view(position).await?;
+                }
+                Err(error) => {
+                    let now = runtime.now();
+                    let is_refused = !error.is_transient()
+                        && now >= *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT);
+                    if is_refused || now >= deadline {
+                        tracing::error!(inode = %self.id, offset = position, %error, "read failed");
+                        return Err(error);
+                    }
+                    if failure_count > 0 {
+                        runtime.sleep(get_retry_delay(runtime, failure_count)).await;
+                    }
+                    failure_count += 1;
+                    // The stripe can have been overwritten or compacted, and then deleted.
+                    if matches!(error, Error::FragmentNotFound | Error::Unavailable(_)) {
+                        view = self.refetch_extent_view(position).await?;
+                    }
+                }
+            }
+        }
+    }
+}
+
+enum Part {
+    Ready(Bytes),
+    Stored(Piece),
+}
+
+impl Context {
+    /// Returns the consecutive parts of `range`, which `view` covers.
+    pub(super) async fn read_extents(
+        &self,
+        view: &ExtentView,
+        range: Range<u64>,
+        deadline: Instant,
+    ) -> Result<Vec<Bytes>> {
+        let create_hole = |length: u64| Part::Ready(vec![0; length as usize].into());
+        let (mut parts, mut position) = (Vec::new(), range.start);
+        for extent in view.iterate(range.clone()) {
+            let Some(extent) = extent.intersect(position, range.end) else { continue };
+            if extent.offset > position {
+                parts.push(create_hole(extent.offset - position));
+            }
+            position = extent.get_end();
+            match extent {
+                Extent { data: ExtentData::Inline(bytes), .. } => parts.push(Part::Ready(bytes)),
+                Extent { data: ExtentData::Stripe { stripe, offset, length }, .. } => {
+                    let pieces = Piece::split_range(stripe, offset, length)?;
+                    parts.extend(pieces.into_iter().map(Part::Stored));
+                }
+            }
+        }
+        if range.end > position {
+            parts.push(create_hole(range.end - position));
+        }
+        let reads = stream::iter(parts).map(|part| self.read_part(part, deadline));
+        reads.buffered(MAX_CONCURRENT_PIECES).try_collect().await
+    }
+
+    async fn read_part(&self, part: Part, deadline: Instant) -> Result<Bytes> {
+        match part {
+            Part::Ready(bytes) => Ok(bytes),
+            Part::Stored(piece) => match self.prefetches.read(&piece).await {
+                Some(bytes) => Ok(bytes),
+                None => read_piece(&self.nodes, piece, deadline).await,
+            },
+        }
+    }
+}
+
+/// Does not copy a single part.
+pub(super) fn concatenate(parts: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[part]| part)
+}

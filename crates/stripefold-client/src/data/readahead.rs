@@ -1,0 +1,164 @@
+//! Readahead for sequential readers. Prefetched bytes are keyed by stripe, so they are never stale.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use stripefold_platform::{Instant, Task};
+use stripefold_protocol::{ExtentData, StripeId};
+
+use super::Context;
+use super::extents::ExtentView;
+use super::file::File;
+use super::stripe_reader::{Piece, read_piece};
+
+const MAX_STREAM_COUNT: usize = 4;
+const MAX_WINDOW_LENGTH: u64 = 8 << 20;
+const WINDOW_GROWTH_FACTOR: u64 = 4;
+/// Limits the requests of a stream over a fragmented file.
+const MIN_ENTRY_WEIGHT: usize = 16 << 10;
+/// A younger entry is not evicted, so that many streams do not evict each other's data.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    read_end: u64,
+    window_length: u64,
+    prefetch_end: u64,
+}
+
+/// The recent readers of one file, the latest first.
+#[derive(Default)]
+pub(super) struct StreamDetector(VecDeque<Stream>);
+
+impl StreamDetector {
+    /// Returns the stream that `range` continues or begins. A random read gets an empty window.
+    fn record_read(&mut self, range: &Range<u64>) -> &mut Stream {
+        // The kernel sends several reads of a stream at a time, and they can arrive reordered.
+        let is_continued = |stream: &Stream| {
+            range.start.abs_diff(stream.read_end) <= stream.window_length / 2 && range.start > 0
+        };
+        let continued = self.0.iter().position(is_continued).and_then(|index| self.0.remove(index));
+        let mut stream = continued.unwrap_or_default();
+        if continued.is_some() || range.start == 0 {
+            let length = stream.window_length.max(range.end - range.start);
+            stream.window_length =
+                length.saturating_mul(WINDOW_GROWTH_FACTOR).min(MAX_WINDOW_LENGTH);
+        }
+        stream.read_end = stream.read_end.max(range.end);
+        self.0.truncate(MAX_STREAM_COUNT - 1);
+        self.0.push_front(stream);
+        &mut self.0[0]
+    }
+}
+
+impl File {
+    /// Prefetches the whole pieces that overlap the window of the stream that reads `range`.
+    pub(super) fn read_ahead(&self, view: &ExtentView, range: &Range<u64>) {
+        let mut state = self.state.lock();
+        let stream = state.streams.record_read(range);
+        let size = view.get_inode().size;
+        let start = stream.prefetch_end.max(range.start);
+        let end = stream.read_end.saturating_add(stream.window_length).min(view.get_range().end);
+        // A read that reaches the end of the file is faster without a task.
+        if stream.window_length == 0 || range.end >= size || start >= end {
+            return;
+        }
+        for extent in view.iterate(start..end).filter_map(|extent| extent.intersect(start, size)) {
+            let ExtentData::Stripe { stripe, offset, length } = extent.data else { continue };
+            for piece in Piece::split_range(stripe, offset, length).unwrap_or_default() {
+                let piece_offset = extent.offset + u64::from(piece.start - offset);
+                if piece_offset >= end || !self.context.prefetch(piece) {
+                    return;
+                }
+                stream.prefetch_end = piece_offset + piece.get_length() as u64;
+            }
+        }
+    }
+}
+
+struct Entry {
+    piece: Piece,
+    /// `None` after an error, which the reader then meets in its own request.
+    bytes: Shared<Task<Option<Bytes>>>,
+    unread_length: usize,
+    start_time: Instant,
+}
+
+/// A stripe and the end of a piece.
+type Key = (StripeId, u32);
+
+#[derive(Default)]
+struct Entries {
+    by_key: BTreeMap<Key, Entry>,
+    by_age: std::collections::BTreeSet<(Instant, Key)>,
+    weight: usize,
+}
+
+/// The pieces that are prefetched and not read yet, within `read_ahead_size`.
+#[derive(Default)]
+pub(super) struct Prefetches(Mutex<Entries>);
+
+impl Entries {
+    fn remove(&mut self, key: Key) {
+        if let Some(entry) = self.by_key.remove(&key) {
+            self.by_age.remove(&(entry.start_time, key));
+            self.weight -= get_weight(&entry.piece);
+        }
+    }
+}
+
+impl Prefetches {
+    /// Returns the bytes of `piece` if a prefetch contains all of them.
+    pub async fn read(&self, piece: &Piece) -> Option<Bytes> {
+        let (bytes, start) = {
+            let mut entries = self.0.lock();
+            let id = piece.stripe.id;
+            let (&key, entry) =
+                entries.by_key.range_mut((id, piece.end)..=(id, u32::MAX)).next()?;
+            let start = piece.start.checked_sub(entry.piece.start)? as usize;
+            let bytes = entry.bytes.clone();
+            entry.unread_length = entry.unread_length.saturating_sub(piece.get_length());
+            if entry.unread_length == 0 {
+                entries.remove(key);
+            }
+            (bytes, start)
+        };
+        Some(bytes.await?.slice(start..start + piece.get_length()))
+    }
+}
+
+impl Context {
+    /// Returns false if there is no room for `piece`.
+    fn prefetch(&self, piece: Piece) -> bool {
+        let limit = self.get_settings().read_ahead_size.as_u64() as usize;
+        let (key, now) = ((piece.stripe.id, piece.end), self.runtime.now());
+        let mut entries = self.prefetches.0.lock();
+        if entries.by_key.get(&key).is_some_and(|entry| entry.piece.start <= piece.start) {
+            return true;
+        }
+        entries.remove(key);
+        while entries.weight + get_weight(&piece) > limit {
+            match entries.by_age.first() {
+                Some(&(time, oldest)) if now - time >= MIN_EVICTION_AGE => entries.remove(oldest),
+                _ => return false,
+            }
+        }
+        let (nodes, deadline) = (self.nodes.clone(), self.compute_deadline());
+        let read = async move { read_piece(&nodes, piece, deadline).await.ok() };
+        let bytes = self.runtime.spawn_scoped(read).shared();
+        let unread_length = piece.get_length();
+        entries.by_key.insert(key, Entry { piece, bytes, unread_length, start_time: now });
+        entries.by_age.insert((now, key));
+        entries.weight += get_weight(&piece);
+        true
+    }
+}
+
+fn get_weight(piece: &Piece) -> usize {
+    piece.get_length().max(MIN_ENTRY_WEIGHT)
+}

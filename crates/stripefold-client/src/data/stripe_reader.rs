@@ -1,0 +1,220 @@
+//! Verified reads of a range of one fragment, from its holders or by decoding (I4).
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::stream::FuturesUnordered;
+use metrics::counter;
+use stripefold_erasure::{Decoder, FragmentBlocks};
+use stripefold_platform::Instant;
+use stripefold_protocol::storage::{ReadFragment, RepairFragment};
+use stripefold_protocol::{BLOCK_SIZE, Error, Node, Result, Stripe};
+
+use super::hedge::RequestClass;
+use super::nodes::{Call, Health, StorageNodes};
+
+/// A non-empty range of a stripe's user data that lies within one data fragment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Piece {
+    pub stripe: Stripe,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl Piece {
+    /// Splits a range of user data at the fragment boundaries.
+    pub fn split_range(stripe: Stripe, offset: u32, length: u32) -> Result<Vec<Self>> {
+        stripe.validate()?;
+        let end = offset.saturating_add(length);
+        if length == 0 || end > stripe.length {
+            return Err(Error::Corrupt(format!("extent {offset}..{end} is outside {stripe:?}")));
+        }
+        let fragment_length = stripe.get_fragment_length();
+        let indexes = offset / fragment_length..end.div_ceil(fragment_length);
+        let get_piece = |index: u32| Self {
+            stripe,
+            start: offset.max(index * fragment_length),
+            end: end.min((index + 1) * fragment_length),
+        };
+        Ok(indexes.map(get_piece).collect())
+    }
+
+    pub fn get_length(&self) -> usize {
+        (self.end - self.start) as usize
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Unused,
+    Requested,
+    Late,
+    Valid,
+    Missing,
+    Corrupt,
+    Failed,
+}
+
+/// A node that can hold a fragment.
+struct Source {
+    node: Arc<Node>,
+    fragment_index: u8,
+    /// True for the holder of a complete slot.
+    must_have_fragment: bool,
+    progress: Progress,
+}
+
+/// Asks each source at most once. If they do not suffice, the error is `Busy` or `Timeout` if a
+/// source can still answer, else `FragmentNotFound` if the stripe can be gone, else `Unavailable`.
+pub(super) async fn read_piece(
+    nodes: &Arc<StorageNodes>,
+    piece: Piece,
+    deadline: Instant,
+) -> Result<Bytes> {
+    let stripe = piece.stripe;
+    let target = (piece.start / stripe.get_fragment_length()) as u8;
+    let start = piece.start % stripe.get_fragment_length();
+    let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);
+    let mut sources = list_sources(nodes, &stripe, target);
+    let mut decoder = Decoder::new(&stripe, blocks.clone());
+    let (late_sender, mut late_receiver) = mpsc::unbounded();
+    let mut responses = FuturesUnordered::new();
+    let mut missing_count = usize::from(stripe.data_count);
+    let mut transient_error = None;
+    let result = loop {
+        while let Some(index) = choose_source(&sources, target, missing_count) {
+            let source = &mut sources[index];
+            source.progress = Progress::Requested;
+            let (node, fragment_index) = (source.node.clone(), source.fragment_index);
+            let (blocks, late_sender) = (blocks.clone(), &late_sender);
+            responses.push(async move {
+                let report_late = || drop(late_sender.unbounded_send(index));
+                let class = RequestClass::for_read(piece.get_length());
+                let call = Call { node: &node, class, deadline };
+                (index, read_blocks(nodes, call, stripe, fragment_index, blocks, report_late).await)
+            });
+        }
+        let response = tokio::select! {
+            biased;
+            response = responses.next() => response,
+            Some(index) = late_receiver.next() => {
+                if sources[index].progress == Progress::Requested {
+                    sources[index].progress = Progress::Late;
+                }
+                continue;
+            }
+        };
+        let Some((index, response)) = response else {
+            break Err(transient_error.unwrap_or_else(|| describe_failure(&stripe, &sources)));
+        };
+        let source = &mut sources[index];
+        source.progress = match response {
+            Ok(fragment) => {
+                let is_valid = fragment.verify().is_ok();
+                if is_valid && source.fragment_index == target {
+                    break Ok(fragment.get_data().clone());
+                }
+                // The valid blocks of a corrupt source are still useful.
+                decoder.add_source(fragment)?;
+                missing_count = decoder.count_missing_sources();
+                if is_valid { Progress::Valid } else { Progress::Corrupt }
+            }
+            Err(Error::FragmentNotFound) => Progress::Missing,
+            Err(Error::Corrupt(_)) => Progress::Corrupt,
+            Err(error @ (Error::Busy | Error::Timeout)) => {
+                transient_error = Some(error);
+                Progress::Failed
+            }
+            Err(_) => Progress::Failed,
+        };
+        if missing_count == 0 {
+            counter!("stripefold_client_decoded_reads_total").increment(1);
+            break decoder.decode_data(target);
+        }
+    };
+    report_damage(nodes, &stripe, &sources, result.is_ok());
+    let skipped_length = (start % BLOCK_SIZE) as usize;
+    result.map(|bytes| bytes.slice(skipped_length..skipped_length + piece.get_length()))
+}
+
+async fn read_blocks(
+    nodes: &Arc<StorageNodes>,
+    call: Call<'_>,
+    stripe: Stripe,
+    fragment_index: u8,
+    blocks: Range<u32>,
+    report_late: impl FnOnce(),
+) -> Result<FragmentBlocks> {
+    let (first_block, block_count) = (blocks.start, blocks.len() as u32);
+    let request = ReadFragment { stripe, fragment_index, first_block, block_count };
+    let payload = nodes.call(call, &request, Vec::new(), report_late).await?;
+    FragmentBlocks::parse(&stripe, fragment_index, blocks, payload)
+}
+
+/// In order of preference: healthy nodes first, and among those the holders of `target`.
+fn list_sources(nodes: &Arc<StorageNodes>, stripe: &Stripe, target: u8) -> Vec<Source> {
+    let (map, now) = (nodes.cluster.get_map(), nodes.runtime.now());
+    let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
+    let mut sources = Vec::with_capacity(stripe.get_fragment_count());
+    for (fragment_index, slot_index) in (0..).zip(stripe.iterate_slots()) {
+        let Some(slot) = slots.get(slot_index) else { continue };
+        for id in [&slot.holder].into_iter().chain(&slot.previous_holders) {
+            sources.extend(map.nodes.get(id).map(|node| Source {
+                node: node.clone(),
+                fragment_index,
+                must_have_fragment: slot.is_complete && *id == slot.holder,
+                progress: Progress::Unused,
+            }));
+        }
+    }
+    sources.sort_by_cached_key(|source| -> (Health, bool, bool) {
+        let health = nodes.check_health(&source.node, now);
+        (health, source.fragment_index != target, !source.must_have_fragment)
+    });
+    sources
+}
+
+/// The next source to ask, unless the requests that are not late would suffice.
+fn choose_source(sources: &[Source], target: u8, missing_count: usize) -> Option<usize> {
+    let compute_mask = |progress: Progress| {
+        let matching = sources.iter().filter(|source| source.progress == progress);
+        matching.fold(0u32, |mask, source| mask | 1 << source.fragment_index)
+    };
+    let valid_mask = compute_mask(Progress::Valid);
+    let requested_mask = compute_mask(Progress::Requested) & !valid_mask;
+    if requested_mask >> target & 1 == 1 || requested_mask.count_ones() as usize >= missing_count {
+        return None;
+    }
+    sources.iter().position(|source| {
+        source.progress == Progress::Unused
+            && (valid_mask | requested_mask) >> source.fragment_index & 1 == 0
+    })
+}
+
+fn describe_failure(stripe: &Stripe, sources: &[Source]) -> Error {
+    if sources.iter().any(|source| source.progress == Progress::Missing) {
+        return Error::FragmentNotFound;
+    }
+    let (id, count) = (stripe.id, stripe.data_count);
+    Error::Unavailable(format!("fewer than {count} fragments of stripe {id} are readable"))
+}
+
+fn report_damage(nodes: &StorageNodes, stripe: &Stripe, sources: &[Source], is_readable: bool) {
+    for source in sources {
+        // A missing fragment of an unreadable stripe is usually deleted garbage.
+        let is_lost =
+            source.progress == Progress::Missing && source.must_have_fragment && is_readable;
+        if is_lost || source.progress == Progress::Corrupt {
+            let fragment_index = source.fragment_index;
+            tracing::warn!(
+                node = ?source.node.name, stripe = %stripe.id, fragment_index, is_lost,
+                "damaged fragment"
+            );
+            counter!("stripefold_client_damaged_fragments_total").increment(1);
+            nodes.request_repair(&source.node, RepairFragment { stripe: *stripe, fragment_index });
+        }
+    }
+}

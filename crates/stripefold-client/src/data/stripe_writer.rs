@@ -1,0 +1,186 @@
+//! Stores bytes as stripes whose k + m fragments are all durable (I2).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use metrics::counter;
+use stripefold_erasure::EncodedStripe;
+use stripefold_platform::Instant;
+use stripefold_protocol::storage::WriteFragment;
+use stripefold_protocol::{Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe};
+
+use super::hedge::RequestClass;
+use super::nodes::{Call, StorageNodes};
+use super::placement::{Placement, choose_placement};
+use super::{Context, get_retry_delay};
+use crate::metadata::{Session, StripeReservation};
+
+const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// Shorter uploads do not queue behind streams for `Context::upload_permits`.
+const MIN_THROTTLED_LENGTH: usize = 512 << 10;
+/// Attempts that may fail in quick succession, each on another node, before retries are delayed.
+const IMMEDIATE_RETRY_COUNT: u32 = 3;
+
+/// Durable and uncommitted stripes that hold consecutive bytes.
+pub(super) struct StoredData {
+    stripes: Vec<Stripe>,
+    pub reservations: Vec<StripeReservation>,
+    placement: Placement,
+}
+
+impl StoredData {
+    /// The extents of the bytes `start..end`.
+    pub fn slice(&self, start: usize, end: usize) -> impl Iterator<Item = ExtentData> {
+        let mut stripe_end = 0;
+        self.stripes.iter().filter_map(move |&stripe| {
+            let stripe_start = stripe_end;
+            stripe_end += stripe.length as usize;
+            let (start, end) = (start.max(stripe_start), end.min(stripe_end));
+            (start < end).then(|| ExtentData::Stripe {
+                stripe,
+                offset: (start - stripe_start) as u32,
+                length: (end - start) as u32,
+            })
+        })
+    }
+
+    /// False if the bytes have to be stored again before `session` commits them.
+    pub fn is_committable(&self, nodes: &Arc<StorageNodes>, session: &Arc<Session>) -> bool {
+        self.reservations.first().is_some_and(|first| Arc::ptr_eq(first.get_session(), session))
+            && !self.placement.has_failed_holder(nodes)
+    }
+}
+
+struct Attempt {
+    id: u32,
+    late_nodes: Vec<NodeId>,
+}
+
+/// Writes `data` again under new stripe ids whenever a fragment write fails or is late, and returns
+/// the first attempt that completes. The other attempts become orphans.
+pub(super) async fn store_data(
+    context: &Context,
+    session: &Arc<Session>,
+    data: &Bytes,
+    deadline: Instant,
+) -> Result<StoredData> {
+    let nodes = &context.nodes;
+    let _permit = match data.len() {
+        ..MIN_THROTTLED_LENGTH => None,
+        _ => context.upload_permits.acquire().await.ok(),
+    };
+    let (late_sender, mut late_receiver) = mpsc::unbounded();
+    let mut attempts: Vec<Attempt> = Vec::new();
+    let mut results = FuturesUnordered::new();
+    let mut busy_nodes = Vec::new();
+    let (mut next_id, mut failure_count) = (0, 0u32);
+    let mut next_attempt_time = Instant::default();
+    let mut last_error = Error::Timeout;
+    loop {
+        let now = nodes.runtime.now();
+        if now >= deadline {
+            return Err(last_error);
+        }
+        let needs_attempt = |attempts: &[Attempt]| {
+            attempts.len() < MAX_CONCURRENT_ATTEMPTS
+                && attempts.iter().all(|attempt| !attempt.late_nodes.is_empty())
+        };
+        if needs_attempt(&attempts) && now >= next_attempt_time {
+            let late_nodes = attempts.iter().flat_map(|attempt| &attempt.late_nodes);
+            let excluded_nodes: Vec<_> = late_nodes.copied().chain(busy_nodes.drain(..)).collect();
+            match choose_placement(nodes, data.len(), &excluded_nodes) {
+                Ok(placement) => {
+                    if next_id > 0 {
+                        counter!("stripefold_client_stripe_rewrites_total").increment(1);
+                    }
+                    let (id, late_sender) = (next_id, &late_sender);
+                    next_id += 1;
+                    attempts.push(Attempt { id, late_nodes: Vec::new() });
+                    let report_late = move |node| drop(late_sender.unbounded_send((id, node)));
+                    let result =
+                        write_stripes(nodes, session, data, placement, deadline, report_late);
+                    results.push(result.map(move |result| (id, result)));
+                }
+                Err(error @ Error::Posix(Errno::NoSpace)) if excluded_nodes.is_empty() => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    last_error = error;
+                    next_attempt_time = now + Duration::from_millis(20);
+                }
+            }
+        }
+        let wake_time = if needs_attempt(&attempts) { next_attempt_time } else { deadline };
+        tokio::select! {
+            biased;
+            Some((id, result)) = results.next() => {
+                let (node, error) = match result {
+                    Ok(stored) => return Ok(stored),
+                    Err(failure) => failure,
+                };
+                tracing::debug!(%node, %error, "fragment write failed");
+                attempts.retain(|attempt| attempt.id != id);
+                match &error {
+                    Error::Invalid(_) | Error::Unauthorized(_) => return Err(error),
+                    Error::StaleEpoch(group) => {
+                        nodes.cluster.update_placement_group((**group).clone());
+                    }
+                    _ => busy_nodes.push(node),
+                }
+                failure_count += 1;
+                // Each `NoSpace` removes one node from the choice, so those retries end by themselves.
+                if failure_count > IMMEDIATE_RETRY_COUNT && error != Errno::NoSpace.into() {
+                    let delay = get_retry_delay(&nodes.runtime, failure_count - IMMEDIATE_RETRY_COUNT);
+                    next_attempt_time = nodes.runtime.now() + delay;
+                }
+                last_error = error;
+            }
+            Some((id, node)) = late_receiver.next() => {
+                let attempt = attempts.iter_mut().find(|attempt| attempt.id == id);
+                attempt.into_iter().for_each(|attempt| attempt.late_nodes.push(node));
+            }
+            // The timer is created only if the other branches are pending.
+            () = async { nodes.runtime.sleep_until(wake_time.min(deadline)).await } => {}
+        }
+    }
+}
+
+/// One attempt. It needs several stripes if k is too small for fragments of a valid length.
+async fn write_stripes(
+    nodes: &Arc<StorageNodes>,
+    session: &Arc<Session>,
+    data: &Bytes,
+    placement: Placement,
+    deadline: Instant,
+    report_late: impl Fn(NodeId) + Copy,
+) -> Result<StoredData, (NodeId, Error)> {
+    let max_length = usize::from(placement.get_data_count()) * MAX_FRAGMENT_LENGTH as usize;
+    let (mut stripes, mut reservations, mut writes) = (Vec::new(), Vec::new(), Vec::new());
+    for chunk in data.chunks(max_length) {
+        let reservation = session.reserve_stripe();
+        let stripe = placement.describe_stripe(reservation.get_id(), chunk.len() as u32);
+        let encoded = EncodedStripe::encode(&stripe, data.slice_ref(chunk))
+            .map_err(|error| (NodeId::default(), error))?;
+        let class = RequestClass::for_write(stripe.get_fragment_length() as usize);
+        for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
+            let node = placement.get_holder(slot);
+            let group_epoch = placement.group.epoch;
+            let request = WriteFragment { node: node.id, stripe, fragment_index, group_epoch };
+            let payload = encoded.get_payload(fragment_index);
+            writes.push(async move {
+                let call = Call { node, class, deadline };
+                let result = nodes.call(call, &request, payload, || report_late(node.id)).await;
+                result.map_err(|error| (node.id, error))
+            });
+        }
+        stripes.push(stripe);
+        reservations.push(reservation);
+    }
+    try_join_all(writes).await?;
+    Ok(StoredData { stripes, reservations, placement })
+}

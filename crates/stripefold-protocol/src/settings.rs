@@ -48,6 +48,11 @@ pub struct Settings {
     /// Silence of a leader after which its followers start an election.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
+    /// A leader answers reads without a round trip while its followers' leases last. Turn it off
+    /// if clocks can run more than 20% apart or stand still (journal/leader-lease-reads.md).
+    pub leader_lease_reads: bool,
+    /// The applied log that a metadata node keeps, so that a returning replica needs no snapshot.
+    pub raft_log_retention: ByteSize,
 
     // Metadata.
     /// How long a client may use its cache without a renewal.
@@ -97,6 +102,8 @@ impl Default for Settings {
             node_out_timeout: Duration::from_secs(60),
 
             election_timeout: Duration::from_millis(500),
+            leader_lease_reads: true,
+            raft_log_retention: ByteSize::mib(256),
 
             lease_term: Duration::from_secs(5),
             session_timeout: Duration::from_secs(30),
@@ -133,6 +140,12 @@ impl Settings {
         for (name, value) in durations {
             check_range(name, value, Duration::from_millis(50), Duration::from_secs(1 << 25))?;
         }
+        check_range(
+            "raft_log_retention",
+            self.raft_log_retention,
+            ByteSize::kib(16),
+            ByteSize::gib(16),
+        )?;
         check_range("shard_count", self.shard_count.unwrap_or(2), 2, 1024)?;
         check_range("metadata_replica_count", self.metadata_replica_count.unwrap_or(3), 1, 7)?;
         check_range("directory_split_entries", self.directory_split_entries, 2, 16_384)?;

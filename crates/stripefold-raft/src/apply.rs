@@ -1,0 +1,133 @@
+//! Applies committed entries on threads of their own, because a state machine can block on the disk.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use raft::eraftpb::Entry;
+use stripefold_protocol::{RaftGroupId, Result};
+use tokio::sync::mpsc;
+
+use crate::GroupStore;
+use crate::entry::{EntryId, get_membership_change};
+use crate::group::GroupCore;
+use crate::log_record::read_entries;
+use crate::node::Node;
+use crate::replica::CommittedEntries;
+use crate::state_store::{Checkpoint, StateStore};
+
+const APPLY_THREAD_COUNT: usize = 8;
+
+pub trait StateMachine: Send + Sync + Sized + 'static {
+    type Output: Send + 'static;
+
+    /// Builds the in-memory state at start and after a snapshot. The store is empty for a new group.
+    fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self>;
+
+    /// Deterministic. An error is fatal for the process.
+    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore)
+    -> Result<Self::Output>;
+}
+
+pub(crate) type AnyOutput = Box<dyn Any + Send>;
+
+/// Lets groups with different state machines share a host.
+pub(crate) trait AnyMachine: Any + Send + Sync {
+    fn reload(&mut self, group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<()>;
+    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput>;
+}
+
+impl<M: StateMachine> AnyMachine for M {
+    fn reload(&mut self, group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<()> {
+        *self = M::load(group, applied_index, store)?;
+        Ok(())
+    }
+
+    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput> {
+        Ok(Box::new(StateMachine::apply(self, index, command, store)?))
+    }
+}
+
+pub(crate) struct AppliedState {
+    /// `None` until the group is opened.
+    pub machine: Option<Box<dyn AnyMachine>>,
+    pub store: GroupStore,
+    /// What the next checkpoint writes.
+    pub checkpoint: Checkpoint,
+    /// The applied index of the last written checkpoint.
+    pub written_index: u64,
+}
+
+impl AppliedState {
+    pub fn new(store: &Arc<StateStore>, checkpoint: Checkpoint) -> Self {
+        Self {
+            machine: None,
+            store: GroupStore::new(store.clone(), checkpoint.key_space),
+            written_index: checkpoint.applied.index,
+            checkpoint,
+        }
+    }
+
+    /// Returns one output per applied entry. Entries that a snapshot has overtaken are skipped.
+    fn apply_entries(&mut self, entries: &[Entry]) -> Result<Vec<AnyOutput>> {
+        let mut outputs = Vec::with_capacity(entries.len());
+        let checkpoint = &mut self.checkpoint;
+        let Some(machine) = &mut self.machine else { return Ok(outputs) };
+        for entry in entries {
+            if entry.index != checkpoint.applied.index + 1 || checkpoint.is_removed {
+                break;
+            }
+            outputs.push(match get_membership_change(entry) {
+                Some(change) => Box::new(checkpoint.members.apply_change(change)),
+                None if entry.data.is_empty() => Box::new(()),
+                None => machine.apply(entry.index, &entry.data, &mut self.store)?,
+            });
+            checkpoint.applied = EntryId { term: entry.term, index: entry.index };
+        }
+        Ok(outputs)
+    }
+}
+
+type ApplyReceiver = mpsc::UnboundedReceiver<Arc<GroupCore>>;
+
+/// A group is in its queue at most once, which bounds the queues.
+pub(crate) struct ApplyQueues(Vec<mpsc::UnboundedSender<Arc<GroupCore>>>);
+
+impl ApplyQueues {
+    pub fn new() -> (Self, Vec<ApplyReceiver>) {
+        let (senders, receivers) =
+            (0..APPLY_THREAD_COUNT).map(|_| mpsc::unbounded_channel()).unzip();
+        (Self(senders), receivers)
+    }
+
+    pub fn schedule_group(&self, group: &Arc<GroupCore>) {
+        // Fails only after the host has stopped.
+        let _ = self.0[group.id.0 as usize % APPLY_THREAD_COUNT].send(group.clone());
+    }
+}
+
+pub(crate) async fn run_applier(node: Arc<Node>, mut queue: ApplyReceiver) -> Result<()> {
+    while let Some(group) = queue.recv().await {
+        node.checkpoints.wait_for_overlay_memory().await;
+        apply_batch(&node, &group)?;
+    }
+    Ok(())
+}
+
+fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
+    let committed = group.replica.lock().get_committed_entries();
+    let entries = match committed {
+        CommittedEntries::Cached(entries) => entries,
+        CommittedEntries::Stored(ranges) => read_entries(node, group, &ranges)?,
+    };
+    let mut state = group.applied.write();
+    let size_before = state.store.get_active_size();
+    let outputs = state.apply_entries(&entries)?;
+    node.checkpoints.record_change(size_before, state.store.get_active_size());
+    drop(state);
+    let completions =
+        group.update(node, |replica| replica.finish_apply(&entries[..outputs.len()], outputs));
+    for (sender, output) in completions {
+        let _ = sender.send(Ok(output));
+    }
+    Ok(())
+}

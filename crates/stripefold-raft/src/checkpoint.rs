@@ -1,0 +1,130 @@
+//! Writes the overlays to the store, and then removes the log segments that the store covers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use metrics::{gauge, histogram};
+use stripefold_protocol::Result;
+use tokio::sync::Notify;
+
+use crate::group::GroupCore;
+use crate::node::Node;
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The total size of the overlays that starts a checkpoint early.
+const EARLY_CHECKPOINT_SIZE: usize = 32 << 20;
+/// The total size of the overlays at which applying waits for a checkpoint.
+const MAX_OVERLAY_SIZE: usize = 256 << 20;
+/// How far the log can outgrow `raft_log_retention` for a follower that is catching up.
+const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct CheckpointSignals {
+    overlay_size: AtomicUsize,
+    changed: Notify,
+    oversized: Notify,
+    released: Notify,
+}
+
+impl CheckpointSignals {
+    /// Called under the write lock of a group whose overlay changed its size.
+    pub fn record_change(&self, size_before: usize, size_after: usize) {
+        let growth = size_after.wrapping_sub(size_before);
+        let total = self.overlay_size.fetch_add(growth, Ordering::Relaxed).wrapping_add(growth);
+        self.changed.notify_one();
+        if total >= EARLY_CHECKPOINT_SIZE {
+            self.oversized.notify_one();
+        }
+    }
+
+    pub fn release_memory(&self, size: usize) {
+        self.overlay_size.fetch_sub(size, Ordering::Relaxed);
+        self.released.notify_waiters();
+    }
+
+    pub async fn wait_for_overlay_memory(&self) {
+        loop {
+            let released = self.released.notified();
+            if self.overlay_size.load(Ordering::Relaxed) < MAX_OVERLAY_SIZE {
+                return;
+            }
+            released.await;
+        }
+    }
+}
+
+pub(crate) async fn run_checkpointer(node: Arc<Node>) -> Result<()> {
+    let signals = &node.checkpoints;
+    loop {
+        signals.changed.notified().await;
+        let _ =
+            node.runtime.run_with_timeout(CHECKPOINT_INTERVAL, signals.oversized.notified()).await;
+        let start = node.runtime.now();
+        let groups = node.list_groups();
+        let indexes: Vec<u64> =
+            groups.iter().map(|group| write_checkpoint(&node, group)).collect::<Result<_>>()?;
+        node.store.sync().await?;
+        for (group, index) in groups.iter().zip(indexes) {
+            group.replica.lock().record_synced_checkpoint(index);
+        }
+        histogram!("stripefold_raft_checkpoint_seconds").record(node.runtime.now() - start);
+        if !remove_old_segments(&node).await? {
+            signals.changed.notify_one();
+        }
+    }
+}
+
+/// Writes the group's overlay and applied index atomically, without a sync. Returns that index.
+pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
+    let _guard = group.checkpoint_lock.lock();
+    let mut state = group.applied.write();
+    let checkpoint = state.checkpoint.clone();
+    let index = checkpoint.applied.index;
+    if state.written_index == index || checkpoint.is_removed {
+        return Ok(index);
+    }
+    state.written_index = index;
+    let size = state.store.get_active_size();
+    let changes = state.store.freeze();
+    drop(state);
+    node.store.write_checkpoint(group.id, &checkpoint, changes.to_batch(checkpoint.key_space))?;
+    group.applied.write().store.release_frozen();
+    node.checkpoints.release_memory(size);
+    Ok(index)
+}
+
+/// Returns false if a segment beyond the retention is still needed.
+async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
+    let numbers = node.segments.list_numbers();
+    let sealed_numbers = &numbers[..numbers.len().saturating_sub(1)];
+    let lengths: Vec<u64> = sealed_numbers
+        .iter()
+        .map(|number| node.segments.get_file_length(*number))
+        .collect::<Result<_>>()?;
+    let mut log_length: u64 = lengths.iter().sum();
+    gauge!("stripefold_raft_log_bytes").set(log_length as f64);
+    for (&number, length) in sealed_numbers.iter().zip(lengths) {
+        if log_length <= node.log_retention {
+            break;
+        }
+        let keeps_for_followers = log_length <= node.log_retention * CATCH_UP_RETENTION_FACTOR;
+        let groups = node.list_groups();
+        let is_pinned_by = |group: &&Arc<GroupCore>| {
+            !group
+                .update(node, |replica| replica.release_segment(node, number, keeps_for_followers))
+        };
+        if groups.iter().filter(is_pinned_by).count() > 0 {
+            return Ok(false);
+        }
+        // The segment can hold the only copy of a vote or a witnessed counter.
+        for group in &groups {
+            group.update(node, |replica| replica.request_rewrite());
+        }
+        node.witnesses.lock().mark_all_unwritten();
+        node.log_queue.wait_until_durable(node.log_queue.request_batch()).await;
+        node.segments.remove_segment(number).await?;
+        log_length -= length;
+    }
+    Ok(true)
+}

@@ -1,0 +1,109 @@
+//! Log entries as they are sent and stored, and their raft-rs form.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{decode, encode};
+
+use crate::MembershipChange;
+
+/// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
+pub(crate) const MAX_NUMBER: u64 = 1 << 62;
+
+/// Identifies an entry. The order is Raft's "more up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl EntryId {
+    /// The state of a newly founded group. Term 0 is unusable: raft-rs returns it for absent entries.
+    pub const FOUNDING: Self = Self { term: 1, index: 1 };
+
+    pub fn is_valid(self, max_term: u64) -> bool {
+        (1..=max_term).contains(&self.term) && (1..MAX_NUMBER).contains(&self.index)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    /// Empty in a leader's first entry.
+    Command(Bytes),
+    Membership(MembershipChange),
+}
+
+impl Payload {
+    pub fn from_entry(entry: &Entry) -> Self {
+        match get_membership_change(entry) {
+            Some(change) => Self::Membership(change),
+            None => Self::Command(entry.data.clone()),
+        }
+    }
+
+    pub fn into_entry(self, id: EntryId) -> Entry {
+        let (entry_type, data) = match self {
+            Self::Command(command) => (EntryType::EntryNormal, command),
+            Self::Membership(change) => (EntryType::EntryConfChangeV2, encode(&change).into()),
+        };
+        Entry { entry_type, term: id.term, index: id.index, data, ..Default::default() }
+    }
+}
+
+pub(crate) fn get_membership_change(entry: &Entry) -> Option<MembershipChange> {
+    (entry.entry_type != EntryType::EntryNormal).then(|| decode(&entry.data).ok())?
+}
+
+/// The memory of an entry, for cache and queue limits.
+pub(crate) fn get_entry_size(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+/// Consecutive entries with their terms, and the entry before them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EntryRun {
+    pub previous: EntryId,
+    pub entries: Vec<(u64, Payload)>,
+}
+
+impl EntryRun {
+    pub fn new(previous: EntryId, entries: &[Entry]) -> Self {
+        let entries = entries.iter().map(|entry| (entry.term, Payload::from_entry(entry)));
+        Self { previous, entries: entries.collect() }
+    }
+
+    /// Returns at least one run. Each ends with the entry that reaches `target_size`.
+    pub fn split_entries(previous: EntryId, entries: &[Entry], target_size: usize) -> Vec<Self> {
+        let mut runs = Vec::new();
+        let (mut run, mut size) = (Self::new(previous, &[]), 0);
+        for entry in entries {
+            if size >= target_size {
+                let next_run = Self::new(run.get_last_id(), &[]);
+                runs.push(std::mem::replace(&mut run, next_run));
+                size = 0;
+            }
+            size += get_entry_size(entry);
+            run.entries.push((entry.term, Payload::from_entry(entry)));
+        }
+        runs.push(run);
+        runs
+    }
+
+    pub fn get_last_id(&self) -> EntryId {
+        let term = self.entries.last().map_or(self.previous.term, |(term, _)| *term);
+        EntryId { term, index: self.previous.index + self.entries.len() as u64 }
+    }
+
+    pub fn is_valid(&self, max_term: u64) -> bool {
+        let terms = self.entries.iter().map(|(term, _)| *term);
+        self.previous.is_valid(max_term)
+            && [self.previous.term].into_iter().chain(terms).chain([max_term]).is_sorted()
+    }
+
+    pub fn into_entries(self) -> Vec<Entry> {
+        let indexed = self.entries.into_iter().zip(self.previous.index + 1..);
+        indexed
+            .map(|((term, payload), index)| payload.into_entry(EntryId { term, index }))
+            .collect()
+    }
+}

@@ -1,0 +1,176 @@
+//! The handle of one local replica.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
+use tokio::sync::{oneshot, watch};
+
+use crate::apply::AppliedState;
+use crate::node::Node;
+use crate::replica::Replica;
+use crate::snapshot::IncomingSnapshot;
+use crate::{GroupMembers, GroupStore, MembershipChange, StateMachine};
+
+/// The longest command that [`Group::propose`] accepts.
+pub const MAX_COMMAND_LENGTH: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leadership {
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    /// This node leads and has applied an entry of its own term.
+    pub is_serving: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupStatus {
+    pub leadership: Leadership,
+    /// The committed membership. Empty while the replica waits for its first snapshot.
+    pub members: GroupMembers,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    /// Empty unless this node leads.
+    pub followers: BTreeMap<NodeId, FollowerStatus>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FollowerStatus {
+    pub matched_index: u64,
+    /// Answered within the election timeout.
+    pub is_active: bool,
+    /// Active, and near enough to the end of the log to be promoted or to take over.
+    pub is_caught_up: bool,
+}
+
+/// The locks are taken in the order of the fields.
+pub(crate) struct GroupCore {
+    pub id: RaftGroupId,
+    /// Held while a chunk is written, and while the group is removed.
+    pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
+    /// Held while the group's checkpoint is written, so that checkpoints stay in order.
+    pub checkpoint_lock: Mutex<()>,
+    pub applied: RwLock<AppliedState>,
+    pub replica: Mutex<Replica>,
+}
+
+impl GroupCore {
+    pub fn new(id: RaftGroupId, applied: AppliedState, replica: Replica) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            incoming_snapshot: tokio::sync::Mutex::default(),
+            checkpoint_lock: Mutex::default(),
+            applied: RwLock::new(applied),
+            replica: Mutex::new(replica),
+        })
+    }
+
+    /// Changes the replica on the caller's thread, and starts the work that results.
+    pub fn update<T>(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        change: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
+        let mut replica = self.replica.lock();
+        let result = change(&mut replica);
+        replica.dispatch_work(node, self, None);
+        result
+    }
+}
+
+pub struct Group<M> {
+    node: Arc<Node>,
+    core: Arc<GroupCore>,
+    machine_type: PhantomData<fn() -> M>,
+}
+
+impl<M> Clone for Group<M> {
+    fn clone(&self) -> Self {
+        Self { node: self.node.clone(), core: self.core.clone(), machine_type: PhantomData }
+    }
+}
+
+impl<M: StateMachine> Group<M> {
+    /// `core` must hold a machine of type `M`.
+    pub(crate) fn new(node: Arc<Node>, core: Arc<GroupCore>) -> Self {
+        Self { node, core, machine_type: PhantomData }
+    }
+
+    pub fn get_id(&self) -> RaftGroupId {
+        self.core.id
+    }
+
+    /// Enqueued at the call, in call order. Resolves after the local apply. `NotLeader` leaves the
+    /// outcome unknown; `Busy` means overload and has no effect.
+    pub fn propose(
+        &self,
+        command: Bytes,
+    ) -> impl Future<Output = Result<M::Output>> + Send + use<M> {
+        let receiver = match command.len() {
+            1..=MAX_COMMAND_LENGTH => {
+                self.core.update(&self.node, |replica| replica.propose_command(&self.node, command))
+            }
+            length => Err(Error::Invalid(format!(
+                "a command has 1 to {MAX_COMMAND_LENGTH} bytes, but this one has {length}"
+            ))),
+        };
+        async move {
+            let output = receive_result(receiver?).await?;
+            Ok(*output.downcast().expect("the group holds a machine of type M"))
+        }
+    }
+
+    /// Returns once this node, confirmed as leader after the call began, has applied everything
+    /// that was committed before the call.
+    pub async fn confirm_leadership(&self) -> Result<()> {
+        let receiver = self.core.replica.lock().start_read(&self.node)?;
+        match receiver {
+            Some(receiver) => receive_result(receiver).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Passes consistent local state between two entries, and the applied index, to `reader`.
+    pub fn read<T>(&self, reader: impl FnOnce(&M, &GroupStore, u64) -> T) -> T {
+        let state = self.core.applied.read();
+        let machine =
+            state.machine.as_deref().and_then(|machine| (machine as &dyn Any).downcast_ref());
+        let machine = machine.expect("the group holds a machine of type M");
+        reader(machine, &state.store, state.checkpoint.applied.index)
+    }
+
+    /// Closed when the group is removed.
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.core.replica.lock().watch_leadership()
+    }
+
+    /// Changes after each batch of applied entries, on followers too. Closed when the group is removed.
+    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
+        self.core.replica.lock().watch_applied_index()
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        self.core.replica.lock().get_status(&self.node)
+    }
+
+    /// Leader only. Idempotent. `Busy` while another change is in progress.
+    pub async fn change_membership(&self, change: MembershipChange) -> Result<()> {
+        match self.core.update(&self.node, |replica| replica.propose_change(&self.node, change))? {
+            Some(receiver) => receive_result(receiver).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Starts a transfer. `Busy` unless `target` is a voter that has caught up.
+    pub fn transfer_leadership(&self, target: NodeId) -> Result<()> {
+        self.core.update(&self.node, |replica| replica.transfer_leadership(&self.node, target))
+    }
+}
+
+async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
+    receiver.await.unwrap_or(Err(Error::NotLeader { leader: None }))
+}

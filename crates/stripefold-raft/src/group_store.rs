@@ -1,0 +1,178 @@
+//! A group's key range of the shared store, under a write-back overlay.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_platform::{ScanVisitor, WriteBatch};
+use stripefold_protocol::{Error, Result};
+
+use crate::state_store::{KeySpace, StateStore};
+
+/// The memory of an overlay element apart from its key and value.
+const CHANGE_OVERHEAD: usize = 128;
+
+struct Change {
+    value: Option<Bytes>,
+    /// The layers below do not hold the key.
+    is_new: bool,
+}
+
+type Overlay = BTreeMap<Bytes, Change>;
+
+enum Backing {
+    Stored(Arc<StateStore>, KeySpace),
+    Empty,
+    Removed,
+}
+
+/// The durable state of a [`crate::StateMachine`]. Changes reach the disk at the next checkpoint.
+pub struct GroupStore {
+    backing: Backing,
+    active: Overlay,
+    active_size: usize,
+    /// The changes that a checkpoint is writing.
+    frozen: Arc<Overlay>,
+}
+
+/// The changes of one checkpoint.
+pub(crate) struct FrozenChanges(Arc<Overlay>);
+
+impl FrozenChanges {
+    pub fn to_batch(&self, key_space: KeySpace) -> WriteBatch {
+        self.0
+            .iter()
+            .map(|(key, change)| (key_space.add_prefix(key), change.value.clone()))
+            .collect()
+    }
+}
+
+impl GroupStore {
+    pub(crate) fn new(store: Arc<StateStore>, key_space: KeySpace) -> Self {
+        Self { backing: Backing::Stored(store, key_space), ..Self::new_in_memory() }
+    }
+
+    /// A store that is never checkpointed, for running a state machine without Raft.
+    pub fn new_in_memory() -> Self {
+        Self {
+            backing: Backing::Empty,
+            active: Overlay::new(),
+            active_size: 0,
+            frozen: Arc::default(),
+        }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(change) = self.active.get(key).or_else(|| self.frozen.get(key)) {
+            return Ok(change.value.clone());
+        }
+        match &self.backing {
+            Backing::Stored(store, key_space) => store.get(*key_space, key),
+            Backing::Empty => Ok(None),
+            Backing::Removed => Err(Error::NotLeader { leader: None }),
+        }
+    }
+
+    /// Visits the keys in `start..end`.
+    pub fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> Result<()> {
+        if start >= end {
+            return Ok(());
+        }
+        let scan_backing = |visitor: ScanVisitor<'_>| match &self.backing {
+            Backing::Stored(store, key_space) => store.scan(*key_space, start, end, visitor),
+            Backing::Empty => Ok(()),
+            Backing::Removed => Err(Error::NotLeader { leader: None }),
+        };
+        scan_overlay(&self.active, start, end, visitor, |visitor| {
+            scan_overlay(&self.frozen, start, end, visitor, scan_backing)
+        })
+    }
+
+    pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
+        self.change(key.into(), Some(value.into()), false);
+    }
+
+    /// For a key that is absent: a delete before the next checkpoint cancels both.
+    pub fn put_new(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
+        self.change(key.into(), Some(value.into()), true);
+    }
+
+    pub fn delete(&mut self, key: impl Into<Bytes>) {
+        self.change(key.into(), None, false);
+    }
+
+    fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+        let key_size = CHANGE_OVERHEAD + key.len();
+        let get_size = |value: &Option<Bytes>| key_size + value.as_ref().map_or(0, Bytes::len);
+        self.active_size += get_size(&value);
+        match self.active.entry(key) {
+            Entry::Vacant(entry) => drop(entry.insert(Change { value, is_new })),
+            Entry::Occupied(entry) if value.is_none() && entry.get().is_new => {
+                self.active_size -= key_size + get_size(&entry.remove().value);
+            }
+            Entry::Occupied(mut entry) => {
+                self.active_size -= get_size(&std::mem::replace(&mut entry.get_mut().value, value));
+            }
+        }
+    }
+
+    /// The memory of the changes since the last [`Self::freeze`].
+    pub(crate) fn get_active_size(&self) -> usize {
+        self.active_size
+    }
+
+    /// The changes stay visible until [`Self::release_frozen`].
+    pub(crate) fn freeze(&mut self) -> FrozenChanges {
+        self.frozen = Arc::new(std::mem::take(&mut self.active));
+        self.active_size = 0;
+        FrozenChanges(self.frozen.clone())
+    }
+
+    pub(crate) fn release_frozen(&mut self) {
+        self.frozen = Arc::default();
+    }
+
+    /// Makes every read fail, because the keys are about to be deleted.
+    pub(crate) fn mark_removed(&mut self) {
+        *self = Self { backing: Backing::Removed, ..Self::new_in_memory() };
+    }
+}
+
+/// Merges `overlay` into the keys that `scan_lower` visits.
+fn scan_overlay(
+    overlay: &Overlay,
+    start: &[u8],
+    end: &[u8],
+    visitor: ScanVisitor<'_>,
+    scan_lower: impl FnOnce(ScanVisitor<'_>) -> Result<()>,
+) -> Result<()> {
+    let bounds = (Bound::Included(start), Bound::Excluded(end));
+    let mut changes = overlay.range::<[u8], _>(bounds).peekable();
+    // Visits the changes up to and including a lower key, or all that remain.
+    let mut merge = |lower: Option<(&[u8], &[u8])>| {
+        let mut is_replaced = false;
+        while let Some((key, change)) =
+            changes.next_if(|(key, _)| lower.is_none_or(|(lower_key, _)| key[..] <= *lower_key))
+        {
+            is_replaced = lower.is_some_and(|(lower_key, _)| key == lower_key);
+            if let Some(value) = &change.value {
+                visitor(key, value)?;
+            }
+        }
+        match lower {
+            Some((key, value)) if !is_replaced => visitor(key, value),
+            _ => ControlFlow::Continue(()),
+        }
+    };
+    let mut flow = ControlFlow::Continue(());
+    scan_lower(&mut |key, value| {
+        flow = merge(Some((key, value)));
+        flow
+    })?;
+    if flow.is_continue() {
+        let _ = merge(None);
+    }
+    Ok(())
+}

@@ -1,0 +1,331 @@
+//! Opens a node's Raft data and manages its groups and peers.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefold_disk::{LogOptions, LogPosition, SegmentLog};
+use stripefold_platform::{NodePlatform, Task};
+use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Result, Settings};
+use stripefold_rpc::{Router, RpcClient};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::apply::{AppliedState, ApplyQueues, run_applier};
+use crate::checkpoint::run_checkpointer;
+use crate::entry::EntryId;
+use crate::group::GroupCore;
+use crate::lifecycle::Lifecycle;
+use crate::log_record::{ReplayedGroup, ReplayedLog};
+use crate::log_writer::{LogQueue, run_log_writer};
+use crate::message::Heartbeat;
+use crate::node::{Counters, Node, Timing, run_on_thread};
+use crate::replica::Replica;
+use crate::state_store::{Checkpoint, StateStore};
+use crate::transport::{self, Peer};
+use crate::witness::WitnessTable;
+use crate::{Group, GroupMembers, StateMachine};
+
+const STORE_NAME: &str = "raft-state";
+const MAX_GROUP_ID: u32 = 1 << 16;
+const MAX_SEGMENT_SIZE: u64 = 32 << 20;
+const MAX_OUTGOING_SNAPSHOT_COUNT: usize = 4;
+
+/// The Raft groups of one node. Dropping the last clone stops them.
+#[derive(Clone)]
+pub struct RaftHost(Arc<HostState>);
+
+struct HostState {
+    node: Arc<Node>,
+    peer_tasks: Mutex<BTreeMap<NodeId, [Task; 2]>>,
+    /// Serializes the creation and removal of each group.
+    group_locks: Mutex<BTreeMap<RaftGroupId, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Drop for HostState {
+    fn drop(&mut self) {
+        self.node.lifecycle.stop(Error::Unavailable("the Raft host is closed".into()));
+    }
+}
+
+impl RaftHost {
+    /// Replays the log. `Error::Corrupt` means that the node needs a new identity.
+    pub async fn open(
+        platform: NodePlatform,
+        rpc: RpcClient,
+        node: NodeId,
+        settings: &Settings,
+    ) -> Result<Self> {
+        let runtime = platform.runtime.clone();
+        let recovery = recover_node(platform, rpc, node, settings.clone());
+        let node = run_on_thread(&runtime, recovery).await?;
+        let state = HostState { node, peer_tasks: Mutex::default(), group_locks: Mutex::default() };
+        let log_queue = &state.node.log_queue;
+        log_queue.wait_until_durable(log_queue.request_batch()).await;
+        Ok(Self(Arc::new(state)))
+    }
+
+    pub fn add_routes(&self, router: &mut Router) {
+        transport::add_routes(&self.0.node, router);
+    }
+
+    /// Replaces the addresses of the metadata nodes. May include this node.
+    pub fn set_peers(&self, mut addresses: BTreeMap<NodeId, Address>) {
+        let node = &self.0.node;
+        addresses.remove(&node.id);
+        node.witnesses.lock().drop_retired(|id| addresses.contains_key(id));
+        let mut tasks = self.0.peer_tasks.lock();
+        let mut peers = node.peers.write();
+        peers.retain(|id, peer| addresses.get(id) == Some(&peer.address));
+        tasks.retain(|id, _| peers.contains_key(id));
+        for (id, address) in addresses {
+            peers.entry(id).or_insert_with(|| {
+                let (peer, peer_tasks) = Peer::start(node, id, address);
+                tasks.insert(id, peer_tasks);
+                peer
+            });
+        }
+    }
+
+    /// Asks all peers for the log counter that they witnessed, then starts to take part in the
+    /// groups. Call it after [`Self::set_peers`]. `Error::Corrupt` means a rollback.
+    pub async fn activate(&self) -> Result<()> {
+        let node = &self.0.node;
+        let peers: Vec<_> = node.peers.read().values().cloned().collect();
+        let timeout = node.timing.election_timeout;
+        join_all(peers.iter().map(|peer| peer.exchange(node, Vec::<Heartbeat>::new(), timeout)))
+            .await;
+        node.lifecycle.check_running()?;
+
+        node.lifecycle.activate();
+        node.timer_wakeup.notify_one();
+        Ok(())
+    }
+
+    /// Resolves when a rollback or corruption is found. The host has stopped by then.
+    pub async fn wait_for_damage(&self) -> Error {
+        self.0.node.lifecycle.wait_until_stopped().await
+    }
+
+    /// The groups that exist on this disk and are not removed. Each must be opened or removed, or
+    /// it keeps the log from being truncated.
+    pub fn list_groups(&self) -> Vec<RaftGroupId> {
+        let groups = self.0.node.list_groups().into_iter();
+        groups
+            .filter(|group| !group.applied.read().checkpoint.is_removed)
+            .map(|group| group.id)
+            .collect()
+    }
+
+    /// Opens the stored replica, or creates one. `founding_voters` matters only if this disk has
+    /// never held the group; all founders pass the same list, preferred leader first. If it is
+    /// empty, the replica waits for a snapshot. Idempotent.
+    pub async fn open_group<M: StateMachine>(
+        &self,
+        id: RaftGroupId,
+        founding_voters: &[NodeId],
+    ) -> Result<Group<M>> {
+        let members = GroupMembers {
+            voters: founding_voters.iter().copied().collect(),
+            ..Default::default()
+        };
+        if id.0 > MAX_GROUP_ID || !(founding_voters.is_empty() || members.is_valid()) {
+            return Err(Error::Invalid(format!(
+                "cannot create group {id} with voters {founding_voters:?}"
+            )));
+        }
+        let rank = founding_voters.iter().position(|voter| *voter == self.0.node.id);
+        let core =
+            self.change_group(id, move |node| open_core::<M>(node, id, members, rank)).await?;
+        Ok(Group::new(self.0.node.clone(), core))
+    }
+
+    /// Deletes the replica. Call it only after its removal from the membership is committed.
+    pub async fn remove_group(&self, id: RaftGroupId) -> Result<()> {
+        self.change_group(id, move |node| remove_core(node, id)).await
+    }
+
+    /// Runs `change` to completion even if the caller leaves, and after earlier ones of the group.
+    async fn change_group<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        id: RaftGroupId,
+        change: impl FnOnce(Arc<Node>) -> F,
+    ) -> Result<T> {
+        let node = &self.0.node;
+        node.lifecycle.check_running()?;
+        let lock = self.0.group_locks.lock().entry(id).or_default().clone();
+        let guard = lock.lock_owned().await;
+        let change = change(node.clone());
+        run_on_thread(&node.runtime, async move { (change.await, guard).0 }).await
+    }
+}
+
+async fn recover_node(
+    platform: NodePlatform,
+    rpc: RpcClient,
+    id: NodeId,
+    settings: Settings,
+) -> Result<Arc<Node>> {
+    let NodePlatform { runtime, disk, .. } = platform;
+
+    let lifecycle = Arc::new(Lifecycle::new(runtime.clone()));
+    let store = disk.open_store(STORE_NAME).map_err(|error| lifecycle.report_disk_error(error))?;
+    let store =
+        Arc::new(StateStore { store, runtime: runtime.clone(), lifecycle: lifecycle.clone() });
+    // What a killed process wrote can still be only in the page cache.
+    store.sync().await?;
+    let checkpoints = store.read_checkpoints()?;
+    let unused_key_spaces = store.list_unused_key_spaces(&checkpoints)?;
+
+    let log_retention = settings.raft_log_retention.as_u64();
+    let segment_size = (log_retention / 4).min(MAX_SEGMENT_SIZE);
+    let options = LogOptions { name: "raft-log", segment_size };
+    let mut replayed = ReplayedLog::default();
+    let replay = |event| replayed.replay_event(event);
+    let log =
+        SegmentLog::open(runtime.clone(), disk, options, LogPosition::default(), replay).await?;
+    if replayed.own_counter.is_none() && !checkpoints.is_empty() {
+        return Err(Error::Corrupt("the state store has groups, but the Raft log is empty".into()));
+    }
+
+    let (apply_queues, apply_receivers) = ApplyQueues::new();
+    let node = Arc::new(Node {
+        id,
+        rpc,
+        timing: Timing::new(&settings),
+
+        log_retention,
+        lifecycle,
+        store,
+        segments: log.get_segments().clone(),
+        log_queue: LogQueue::new(runtime.generate_u64(), replayed.own_counter.unwrap_or(0)),
+        apply_queues,
+        checkpoints: Default::default(),
+        witnesses: Mutex::new(WitnessTable::new(replayed.witnessed)),
+        groups: Default::default(),
+        group_count: Default::default(),
+        peers: Default::default(),
+        timer_wakeup: Notify::new(),
+        snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
+        counters: Counters::register(),
+        runtime,
+    });
+    for (group, checkpoint) in checkpoints {
+        insert_core(&node, group, checkpoint, replayed.groups.remove(&group).unwrap_or_default())?;
+    }
+    if let Some(group) = replayed.groups.keys().next() {
+        return Err(Error::Corrupt(format!(
+            "the Raft log has group {group}, but the store lacks it"
+        )));
+    }
+
+    unused_key_spaces.into_iter().for_each(|key_space| node.store.delete_key_space(key_space));
+    node.spawn_thread("raft-log", run_log_writer(node.clone(), log));
+    node.spawn_thread("raft-checkpoint", run_checkpointer(node.clone()));
+    for receiver in apply_receivers {
+        node.spawn_thread("raft-apply", run_applier(node.clone(), receiver));
+    }
+    node.spawn_task(node.clone().run_timer());
+    node.runtime.spawn(close_when_stopped(node.clone()));
+    Ok(node)
+}
+
+async fn close_when_stopped(node: Arc<Node>) {
+    node.lifecycle.wait_until_stopped().await;
+    for group in node.list_groups() {
+        group.replica.lock().close();
+    }
+}
+
+fn insert_core(
+    node: &Node,
+    id: RaftGroupId,
+    checkpoint: Checkpoint,
+    replayed: ReplayedGroup,
+) -> Result<Arc<GroupCore>> {
+    let replica = Replica::new(node, id, &checkpoint, replayed)?;
+    let core = GroupCore::new(id, AppliedState::new(&node.store, checkpoint), replica);
+    node.insert_group(core.clone());
+    Ok(core)
+}
+
+async fn open_core<M: StateMachine>(
+    node: Arc<Node>,
+    id: RaftGroupId,
+    members: GroupMembers,
+    founding_rank: Option<usize>,
+) -> Result<Arc<GroupCore>> {
+    let stored_core = node.find_group(id);
+    let founding_rank = founding_rank.filter(|_| stored_core.is_none());
+    let core = match stored_core {
+        Some(core) => core,
+        None => {
+            let checkpoint = Checkpoint {
+                key_space: node.store.allocate_key_space(id)?,
+                applied: if members.voters.is_empty() {
+                    EntryId::default()
+                } else {
+                    EntryId::FOUNDING
+                },
+                members,
+                min_snapshot: EntryId::default(),
+                is_removed: false,
+            };
+            node.store.write_checkpoint(id, &checkpoint, Vec::new())?;
+            node.store.sync().await?;
+            insert_core(&node, id, checkpoint, ReplayedGroup::default())?
+        }
+    };
+    let mut state = core.applied.write();
+    match state.machine.as_deref().map(|machine| (machine as &dyn Any).is::<M>()) {
+        Some(true) => {}
+        Some(false) => {
+            return Err(Error::Invalid(format!("group {id} is open with another state machine")));
+        }
+        None => {
+            // The first snapshot makes this durable; until then the replica holds nothing.
+            state.checkpoint.is_removed = false;
+            let machine = M::load(id, state.checkpoint.applied.index, &state.store)?;
+            state.machine = Some(Box::new(machine));
+            core.update(&node, |replica| replica.open(&node, founding_rank));
+        }
+    }
+    drop(state);
+    Ok(core)
+}
+
+/// Replaces the replica with a closed, empty one that keeps the term and the vote.
+async fn remove_core(node: Arc<Node>, id: RaftGroupId) -> Result<()> {
+    let Some(core) = node.find_group(id).filter(|core| !core.applied.read().checkpoint.is_removed)
+    else {
+        return Ok(());
+    };
+    let mut incoming = core.incoming_snapshot.lock().await;
+    let (hard_state, min_snapshot) = core.replica.lock().close();
+    // The replacement assumes that the term and the vote are durable.
+    node.log_queue.wait_until_durable(node.log_queue.request_batch()).await;
+    let checkpoint = Checkpoint {
+        key_space: node.store.allocate_key_space(id)?,
+        applied: EntryId::default(),
+        members: GroupMembers::default(),
+        min_snapshot,
+        is_removed: true,
+    };
+    let replaced_key_space = {
+        let _guard = core.checkpoint_lock.lock();
+        let mut state = core.applied.write();
+        node.store.write_checkpoint(id, &checkpoint, Vec::new())?;
+        node.checkpoints.release_memory(state.store.get_active_size());
+        state.store.mark_removed();
+        state.checkpoint.is_removed = true;
+        state.checkpoint.key_space
+    };
+    node.store.sync().await?;
+    insert_core(&node, id, checkpoint, ReplayedGroup::from_hard_state(hard_state))?;
+    let incoming_key_space = incoming.take().map(|snapshot| snapshot.key_space);
+    for key_space in incoming_key_space.into_iter().chain([replaced_key_space]) {
+        node.store.delete_key_space(key_space);
+    }
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! The state that the tasks and groups of one host share, and its timer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use metrics::{Counter, counter};
+use parking_lot::{Mutex, RwLock};
+use stripefold_disk::Segments;
+use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Result, Settings};
+use stripefold_rpc::RpcClient;
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use crate::apply::ApplyQueues;
+use crate::checkpoint::CheckpointSignals;
+use crate::group::GroupCore;
+use crate::lifecycle::Lifecycle;
+use crate::log_writer::LogQueue;
+use crate::state_store::StateStore;
+use crate::transport::Peer;
+use crate::witness::WitnessTable;
+
+/// Shared evenly by the groups, once for cached entries and once for unapplied proposals.
+const ENTRY_MEMORY_LIMIT: usize = 128 << 20;
+const MAX_GROUP_ENTRY_MEMORY: usize = 16 << 20;
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub runtime: Runtime,
+    pub rpc: RpcClient,
+    pub timing: Timing,
+    pub log_retention: u64,
+    pub lifecycle: Arc<Lifecycle>,
+    pub store: Arc<StateStore>,
+    pub segments: Segments,
+    pub log_queue: LogQueue,
+    pub apply_queues: ApplyQueues,
+    pub checkpoints: CheckpointSignals,
+    pub witnesses: Mutex<WitnessTable>,
+    /// Includes removed groups, which keep their term and vote.
+    pub groups: RwLock<BTreeMap<RaftGroupId, Arc<GroupCore>>>,
+    pub group_count: AtomicUsize,
+    pub peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
+    /// Signals an election deadline that is earlier than the next tick.
+    pub timer_wakeup: Notify,
+    pub snapshot_permits: Semaphore,
+    pub counters: Counters,
+}
+
+pub(crate) struct Counters {
+    pub proposals: Counter,
+    pub refused_proposals: Counter,
+    pub lease_reads: Counter,
+    pub quorum_reads: Counter,
+}
+
+impl Counters {
+    pub fn register() -> Self {
+        Self {
+            proposals: counter!("stripefold_raft_proposals_total"),
+            refused_proposals: counter!("stripefold_raft_refused_proposals_total"),
+            lease_reads: counter!("stripefold_raft_reads_total", "confirmation" => "lease"),
+            quorum_reads: counter!("stripefold_raft_reads_total", "confirmation" => "quorum"),
+        }
+    }
+}
+
+/// All Raft durations, as fractions of the `election_timeout` setting.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing {
+    pub election_timeout: Duration,
+    pub heartbeat_interval: Duration,
+    /// How long a heartbeat can bind a follower, and how long a restarted node grants no vote.
+    pub max_lease: Duration,
+    /// Zero without `leader_lease_reads`.
+    pub granted_lease: Duration,
+    /// Separates the candidacies of a group's followers.
+    pub campaign_spacing: Duration,
+}
+
+impl Timing {
+    pub fn new(settings: &Settings) -> Self {
+        let election_timeout = settings.election_timeout;
+        let max_lease = election_timeout * 2 / 5;
+        Self {
+            election_timeout,
+            heartbeat_interval: election_timeout / 5,
+            max_lease,
+            granted_lease: if settings.leader_lease_reads { max_lease } else { Duration::ZERO },
+            campaign_spacing: election_timeout / 12,
+        }
+    }
+
+    /// All periodic work of a node falls on the same instants, so that an idle node wakes rarely.
+    pub fn get_next_tick(&self, now: Instant) -> Instant {
+        let interval = self.heartbeat_interval.as_nanos();
+        Instant(Duration::from_nanos(((now.0.as_nanos() / interval + 1) * interval) as u64))
+    }
+}
+
+impl Node {
+    pub fn find_group(&self, id: RaftGroupId) -> Option<Arc<GroupCore>> {
+        self.groups.read().get(&id).cloned()
+    }
+
+    pub fn list_groups(&self) -> Vec<Arc<GroupCore>> {
+        self.groups.read().values().cloned().collect()
+    }
+
+    pub fn insert_group(&self, group: Arc<GroupCore>) {
+        let mut groups = self.groups.write();
+        groups.insert(group.id, group);
+        self.group_count.store(groups.len(), Ordering::Relaxed);
+    }
+
+    pub fn find_peer(&self, id: NodeId) -> Option<Arc<Peer>> {
+        self.peers.read().get(&id).cloned()
+    }
+
+    pub fn get_group_memory_limit(&self) -> usize {
+        let group_count = self.group_count.load(Ordering::Relaxed).max(1);
+        (ENTRY_MEMORY_LIMIT / group_count).min(MAX_GROUP_ENTRY_MEMORY)
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.runtime.spawn(self.lifecycle.supervise(task));
+    }
+
+    pub fn spawn_thread(
+        &self,
+        name: &str,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        self.runtime.spawn_thread(name, self.lifecycle.supervise(task));
+    }
+
+    /// Runs `job` where it may block on the disk. Its failure is fatal.
+    pub async fn run_disk_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Node) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let node = self.clone();
+        let result = self.runtime.run_blocking(move || job(&node)).await;
+        result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
+    }
+
+    pub async fn sync_store(&self) -> Result<()> {
+        let store = self.store.clone();
+        run_on_thread(&self.runtime, async move { store.sync().await }).await
+    }
+
+    pub async fn run_timer(self: Arc<Self>) -> Result<()> {
+        let mut deadline = self.runtime.now();
+        let mut was_late = false;
+        loop {
+            let _ = self.runtime.run_until(deadline, self.timer_wakeup.notified()).await;
+            let now = self.runtime.now();
+            // After a pause of this process, its peers' messages are still in the socket buffers.
+            let is_late = !was_late && now - deadline > self.timing.heartbeat_interval;
+            was_late = is_late;
+            deadline = self.timing.get_next_tick(now);
+            for group in self.list_groups() {
+                let campaign_time =
+                    group.update(&self, |replica| replica.tick(&self, now, is_late));
+                deadline = campaign_time.map_or(deadline, |time| time.min(deadline));
+            }
+            self.log_queue.flush_idle_witnesses(&self, now);
+        }
+    }
+}
+
+/// Runs `task`, which may block on the disk, to completion on a new thread.
+pub(crate) async fn run_on_thread<T: Send + 'static>(
+    runtime: &Runtime,
+    task: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    runtime.spawn_thread("raft-job", async move { drop(sender.send(task.await)) });
+    receiver.await.map_err(|_| Error::Unavailable("the process is exiting".into()))?
+}

@@ -1,0 +1,196 @@
+//! When a replica campaigns, and when it listens to a candidate.
+
+use std::time::Duration;
+
+use metrics::counter;
+use raft::StateRole;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use stripefold_platform::Instant;
+use stripefold_protocol::NodeId;
+
+use super::Replica;
+use crate::message::{Heartbeat, HeartbeatAnswer, VoteKind, is_valid_term};
+use crate::node::Node;
+
+#[derive(Default)]
+pub(super) struct ElectionState {
+    campaign_time: Instant,
+    /// The leader can serve reads until then, so this replica neither votes nor campaigns.
+    lease_end: Instant,
+    /// The leader counts as healthy until then. Unlike `lease_end`, this is not needed for safety.
+    contact_end: Instant,
+    /// Elections with this replica's vote since the last leader.
+    pub election_count: u32,
+}
+
+impl Replica {
+    pub(super) fn start_election_timer(&mut self, node: &Node, founding_rank: Option<usize>) {
+        let (now, timing) = (node.runtime.now(), &node.timing);
+        // An earlier process can have granted a lease.
+        if founding_rank.is_none() && self.members.voters.len() != 1 {
+            self.election.lease_end = now + timing.max_lease;
+        }
+        let delay = match founding_rank {
+            Some(rank) => timing.election_timeout * rank as u32,
+            None => self.get_campaign_delay(node),
+        };
+        self.election.campaign_time = now.max(self.election.lease_end) + delay;
+        node.timer_wakeup.notify_one();
+    }
+
+    pub(super) fn get_vote(&self) -> (u64, u64) {
+        (self.raft.term, self.raft.vote)
+    }
+
+    /// Followers take turns, so that votes rarely split. The order differs between groups, which
+    /// spreads a dead node's groups over the others.
+    fn get_campaign_delay(&self, node: &Node) -> Duration {
+        let candidates = self.members.voters.iter().filter(|id| id.0 != self.raft.leader_id);
+        let index = candidates.clone().take_while(|id| **id != node.id).count();
+        let rank = (index + self.group.0 as usize) % candidates.count().max(1);
+        node.timing.campaign_spacing * rank as u32 + node.timing.campaign_spacing / 8
+    }
+
+    /// Campaigns as soon as the lease allows.
+    fn advance_campaign(&mut self, node: &Node) {
+        let now = node.runtime.now();
+        let time = now.max(self.election.lease_end) + self.get_campaign_delay(node);
+        self.election.contact_end = now;
+        self.election.campaign_time = self.election.campaign_time.min(time);
+        node.timer_wakeup.notify_one();
+    }
+
+    /// Returns false if `term` is over.
+    pub(super) fn accept_leader(&mut self, node: &Node, leader: NodeId, term: u64) -> bool {
+        if term < self.raft.term || (term == self.raft.term && self.raft.state == StateRole::Leader)
+        {
+            return false;
+        }
+        if term > self.raft.term || self.raft.leader_id != leader.0 {
+            self.raft.become_follower(term, leader.0);
+        }
+        let (now, timeout) = (node.runtime.now(), node.timing.election_timeout);
+        self.election.contact_end = now + timeout * 3 / 4;
+        self.election.campaign_time = now + timeout + self.get_campaign_delay(node);
+        self.election.election_count = 0;
+        true
+    }
+
+    pub fn receive_heartbeat(
+        &mut self,
+        node: &Node,
+        leader: NodeId,
+        heartbeat: Heartbeat,
+    ) -> HeartbeatAnswer {
+        if !self.is_participating(node) || !is_valid_term(heartbeat.term) {
+            return HeartbeatAnswer::Ignored;
+        }
+        if !self.accept_leader(node, leader, heartbeat.term) {
+            return HeartbeatAnswer::HigherTerm(self.raft.term);
+        }
+        if self.is_empty() {
+            return HeartbeatAnswer::NeedsSnapshot;
+        }
+        if heartbeat.commit_index <= self.raft.raft_log.last_index() {
+            self.raft.raft_log.commit_to(heartbeat.commit_index);
+        }
+        let lease = node.timing.granted_lease;
+        self.election.lease_end = self.election.lease_end.max(node.runtime.now() + lease);
+        HeartbeatAnswer::from_lease(lease)
+    }
+
+    /// A failed connection usually means a dead process, so the election timeout is skipped.
+    pub fn suspect_leader(&mut self, node: &Node, peer: NodeId) {
+        if self.get_leader() == Some(peer) {
+            self.advance_campaign(node);
+        }
+    }
+
+    /// Protects a working leader, and its lease, from other candidates.
+    pub(super) fn admit_candidate(
+        &mut self,
+        node: &Node,
+        candidate: NodeId,
+        term: u64,
+        kind: VoteKind,
+    ) -> bool {
+        let now = node.runtime.now();
+        if term > self.raft.term && self.get_leader() == Some(candidate) {
+            // The leader has stepped down or restarted, and its lease has ended with that.
+            self.election.lease_end = now;
+            self.advance_campaign(node);
+        }
+        let is_bound = now < self.election.lease_end.max(self.election.contact_end);
+        kind == VoteKind::Transfer || (self.leader.is_none() && !is_bound)
+    }
+
+    /// Gives an election that this replica supports the time to finish. That time doubles with
+    /// each attempt, because two syncs must fit into it however slow the disks are.
+    pub(super) fn observe_votes(
+        &mut self,
+        node: &Node,
+        vote_before: (u64, u64),
+        role_before: StateRole,
+    ) {
+        let timeout = node.timing.election_timeout;
+        let is_new_candidate =
+            self.raft.state == StateRole::Candidate && role_before != StateRole::Candidate;
+        let is_pre_vote_grant = |message: &RaftMessage| {
+            message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject
+        };
+        let delay = if self.get_vote() != vote_before && self.raft.vote != raft::INVALID_ID {
+            let factor = 1 << self.election.election_count.min(5);
+            self.election.election_count += 1;
+            if is_new_candidate { timeout * factor / 2 } else { timeout * factor }
+        } else if self.raft.msgs.iter().any(is_pre_vote_grant) {
+            timeout / 5
+        } else {
+            return;
+        };
+        let time = node.runtime.now() + node.runtime.add_jitter(delay);
+        let earliest_time = if is_new_candidate { time } else { self.election.campaign_time };
+        self.election.campaign_time = time.max(earliest_time);
+    }
+
+    /// raft-rs requires a new leader's log to be durable.
+    pub(super) fn can_campaign(&self, node: &Node) -> bool {
+        let log = &self.raft.raft_log;
+        self.members.voters.contains(&node.id) && log.persisted == log.last_index()
+    }
+
+    /// Campaigns at once, which also tells the followers that the lease has ended.
+    pub(super) fn step_down(&mut self, node: &Node, term: u64, reason: &str) {
+        tracing::info!(group = %self.group, term = self.raft.term, reason, "Raft leader steps down");
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.election.campaign_time = node.runtime.now();
+        node.timer_wakeup.notify_one();
+    }
+
+    /// Returns the time of the next campaign. `is_late` means that this process was not running.
+    pub fn tick(&mut self, node: &Node, now: Instant, is_late: bool) -> Option<Instant> {
+        if !self.is_participating(node) || !self.members.voters.contains(&node.id) {
+            return None;
+        }
+        if self.leader.is_some() {
+            self.check_leader_health(node, now, is_late);
+            return None;
+        }
+        let (election, timing) = (&mut self.election, &node.timing);
+        if is_late {
+            election.campaign_time = election.campaign_time.max(now + timing.max_lease);
+        }
+        election.campaign_time = election.campaign_time.max(election.lease_end);
+        if now >= election.campaign_time {
+            election.campaign_time = now + node.runtime.add_jitter(timing.heartbeat_interval);
+            if self.can_campaign(node) && node.log_queue.is_durable(self.get_required_batch()) {
+                counter!("stripefold_raft_campaigns_total").increment(1);
+                self.step_local_message(MessageType::MsgHup, node.id);
+            }
+        }
+        Some(self.election.campaign_time)
+    }
+
+    pub(super) fn step_local_message(&mut self, msg_type: MessageType, sender: NodeId) {
+        let _ = self.raft.step(RaftMessage { msg_type, from: sender.0, ..Default::default() });
+    }
+}

@@ -1,0 +1,221 @@
+//! Streams a group's keys to a follower in chunks.
+//!
+//! The follower writes them into a new key space and switches to it with one checkpoint write, so
+//! a crash leaves either the old state or the new one.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use metrics::counter;
+use stripefold_platform::KeyValueReader;
+use stripefold_protocol::{Error, NodeId, Result};
+
+use crate::GroupStore;
+use crate::checkpoint::write_checkpoint;
+use crate::group::GroupCore;
+use crate::message::{SnapshotAnswer, SnapshotChunk, is_valid_term};
+use crate::node::Node;
+use crate::state_store::{Checkpoint, KeySpace};
+use crate::transport::{Peer, WRITE_TIMEOUT};
+
+const TARGET_CHUNK_LENGTH: usize = 512 << 10;
+/// Keeps each sync of the store short, since the checkpoints of all groups wait for it.
+const CHUNKS_PER_SYNC: u64 = 32;
+
+pub(crate) struct IncomingSnapshot {
+    transfer: u64,
+    next_sequence: u64,
+    pub key_space: KeySpace,
+}
+
+struct SnapshotSource {
+    reader: Box<dyn KeyValueReader>,
+    checkpoint: Checkpoint,
+    /// `None` after the last chunk.
+    next_key: Option<Vec<u8>>,
+}
+
+impl SnapshotSource {
+    fn open(node: &Node, group: &GroupCore) -> Result<Self> {
+        write_checkpoint(node, group)?;
+        let reader = node.store.store.create_snapshot();
+        let checkpoint = node.store.read_checkpoint(&*reader, group.id)?;
+        Ok(Self { reader, checkpoint, next_key: Some(Vec::new()) })
+    }
+
+    fn read_chunk(&mut self, node: &Node) -> Result<Vec<(Bytes, Bytes)>> {
+        let (mut pairs, mut length) = (Vec::new(), 0);
+        let start = self.next_key.take().unwrap_or_default();
+        node.store.scan_to_end(
+            &*self.reader,
+            self.checkpoint.key_space,
+            &start,
+            &mut |key, value| {
+                if length >= TARGET_CHUNK_LENGTH {
+                    self.next_key = Some(key.to_vec());
+                    return ControlFlow::Break(());
+                }
+                length += size_of::<(Bytes, Bytes)>() + key.len() + value.len();
+                pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+                ControlFlow::Continue(())
+            },
+        )?;
+        Ok(pairs)
+    }
+}
+
+pub(crate) async fn send_snapshot(
+    node: Arc<Node>,
+    group: Arc<GroupCore>,
+    peer: Arc<Peer>,
+    term: u64,
+) -> Result<()> {
+    let _permit = node.snapshot_permits.acquire().await;
+    let index = stream_chunks(&node, &group, &peer, term).await?;
+    if let Some(index) = index {
+        tracing::info!(group = %group.id, peer = %peer.id, index, "sent a Raft snapshot");
+        counter!("stripefold_raft_snapshots_sent_total").increment(1);
+    }
+    group.update(&node, |replica| replica.finish_snapshot(term, peer.id, index));
+    Ok(())
+}
+
+/// Returns the index of the snapshot, or `None` if the transfer failed. An error is a local one.
+async fn stream_chunks(
+    node: &Arc<Node>,
+    group: &Arc<GroupCore>,
+    peer: &Peer,
+    term: u64,
+) -> Result<Option<u64>> {
+    let job_group = group.clone();
+    let mut source = node.run_disk_job(move |node| SnapshotSource::open(node, &job_group)).await?;
+    let Checkpoint { applied, members, .. } = source.checkpoint.clone();
+    let transfer = node.runtime.generate_u64();
+    let mut sequence = 0;
+    while source.next_key.is_some()
+        && members.contains(peer.id)
+        && group.replica.lock().is_sending_snapshot(term, peer.id)
+    {
+        let pairs;
+        (pairs, source) =
+            node.run_disk_job(move |node| Ok((source.read_chunk(node)?, source))).await?;
+        let chunk = SnapshotChunk {
+            group: group.id,
+            term,
+            transfer,
+            sequence,
+            applied,
+            members: members.clone(),
+            pairs,
+            is_last: source.next_key.is_none(),
+        };
+        match peer.exchange(node, chunk, WRITE_TIMEOUT).await {
+            Ok(SnapshotAnswer::Continue) => sequence += 1,
+            Ok(SnapshotAnswer::Complete) => return Ok(Some(applied.index)),
+            Err(error) => {
+                tracing::info!(group = %group.id, peer = %peer.id, %error, "Raft snapshot failed");
+                break;
+            }
+        }
+    }
+    Ok(None)
+}
+
+pub(crate) async fn receive_chunk(
+    node: Arc<Node>,
+    sender: NodeId,
+    mut chunk: SnapshotChunk,
+) -> Result<SnapshotAnswer> {
+    if !is_valid_term(chunk.term)
+        || !chunk.applied.is_valid(chunk.term)
+        || !chunk.members.is_valid()
+    {
+        return Err(Error::Invalid(format!(
+            "snapshot of group {} has an invalid header",
+            chunk.group
+        )));
+    }
+    let group = node.find_group(chunk.group).ok_or(Error::Busy)?;
+    let mut incoming = group.incoming_snapshot.lock().await;
+    let is_needed = group.update(&node, |replica| replica.needs_snapshot(&node, sender, &chunk))?;
+    if let Some(abandoned) = incoming.take_if(|_| !is_needed || chunk.sequence == 0) {
+        node.store.delete_key_space(abandoned.key_space);
+    }
+    if !is_needed {
+        return Ok(SnapshotAnswer::Complete);
+    }
+    if chunk.sequence == 0 {
+        let key_space =
+            node.run_disk_job(move |node| node.store.allocate_key_space(chunk.group)).await?;
+        *incoming =
+            Some(IncomingSnapshot { transfer: chunk.transfer, next_sequence: 0, key_space });
+    }
+    let is_next = |state: &&mut IncomingSnapshot| {
+        (state.transfer, state.next_sequence) == (chunk.transfer, chunk.sequence)
+    };
+    let state = incoming.as_mut().filter(is_next).ok_or(Error::Busy)?;
+    state.next_sequence += 1;
+    let key_space = state.key_space;
+    let pairs = std::mem::take(&mut chunk.pairs);
+    if !pairs.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(Error::Invalid(format!(
+            "snapshot of group {} has unordered keys",
+            chunk.group
+        )));
+    }
+    let batch =
+        pairs.into_iter().map(|(key, value)| (key_space.add_prefix(&key), Some(value))).collect();
+    node.run_disk_job(move |node| node.store.write(batch)).await?;
+    if !chunk.is_last {
+        if state.next_sequence.is_multiple_of(CHUNKS_PER_SYNC) {
+            node.sync_store().await?;
+        }
+        return Ok(SnapshotAnswer::Continue);
+    }
+    // The log can have grown during the write.
+    let is_needed = group.update(&node, |replica| {
+        let is_needed = replica.needs_snapshot(&node, sender, &chunk)?;
+        if is_needed {
+            replica.start_installation();
+        }
+        Ok::<_, Error>(is_needed)
+    })?;
+    *incoming = None;
+    let unused_key_space = match is_needed {
+        true => install_snapshot(&node, &group, key_space, chunk).await?,
+        false => key_space,
+    };
+    node.store.delete_key_space(unused_key_space);
+    Ok(SnapshotAnswer::Complete)
+}
+
+/// Returns the key space of the replaced state.
+async fn install_snapshot(
+    node: &Arc<Node>,
+    group: &Arc<GroupCore>,
+    key_space: KeySpace,
+    chunk: SnapshotChunk,
+) -> Result<KeySpace> {
+    let job_group = group.clone();
+    let switch_state = move |node: &Node| {
+        let _guard = job_group.checkpoint_lock.lock();
+        let state = &mut *job_group.applied.write();
+        let (applied, members) = (chunk.applied, chunk.members);
+        let checkpoint = Checkpoint { key_space, applied, members, ..state.checkpoint.clone() };
+        node.store.write_checkpoint(job_group.id, &checkpoint, Vec::new())?;
+        node.checkpoints.release_memory(state.store.get_active_size());
+        state.store = GroupStore::new(node.store.clone(), key_space);
+        state.written_index = applied.index;
+        if let Some(machine) = &mut state.machine {
+            machine.reload(job_group.id, applied.index, &state.store)?;
+        }
+        let replaced = std::mem::replace(&mut state.checkpoint, checkpoint.clone());
+        Ok((checkpoint, replaced.key_space))
+    };
+    let (checkpoint, replaced_key_space) = node.run_disk_job(switch_state).await?;
+    node.sync_store().await?;
+    group.update(node, |replica| replica.finish_installation(node, &checkpoint))?;
+    tracing::info!(group = %group.id, index = checkpoint.applied.index, "installed a Raft snapshot");
+    Ok(replaced_key_space)
+}

@@ -1,0 +1,324 @@
+//! Exchanges messages and heartbeats with the other nodes, batched over all groups.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use stripefold_platform::Task;
+use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
+use stripefold_rpc::Router;
+use tokio::sync::Notify;
+
+use crate::group::GroupCore;
+use crate::log_writer::BatchNumber;
+use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, Message};
+use crate::node::Node;
+use crate::replica::{Answers, HeartbeatOutcome};
+use crate::snapshot;
+
+const MAX_REQUESTS_IN_FLIGHT: usize = 4;
+/// A request ends with the message that exceeds this length.
+const TARGET_REQUEST_LENGTH: usize = 2 << 20;
+const MAX_OUTBOX_LENGTH: usize = 64 << 20;
+/// For requests that wait for the peer's disk.
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Outbox {
+    messages: VecDeque<(Message, BatchNumber)>,
+    length: usize,
+    /// Groups with new entries for the peer.
+    groups: Vec<Arc<GroupCore>>,
+}
+
+pub(crate) struct Peer {
+    pub id: NodeId,
+    pub address: Address,
+    outbox: Mutex<Outbox>,
+    outbox_wakeup: Notify,
+    /// Groups whose reads wait for a heartbeat.
+    reading_groups: Mutex<BTreeSet<RaftGroupId>>,
+    heartbeat_wakeup: Notify,
+}
+
+impl Peer {
+    /// The peer is served until the returned tasks are dropped.
+    pub fn start(node: &Arc<Node>, id: NodeId, address: Address) -> (Arc<Self>, [Task; 2]) {
+        let peer = Arc::new(Self {
+            id,
+            address,
+            outbox: Mutex::default(),
+            outbox_wakeup: Notify::new(),
+            reading_groups: Mutex::default(),
+            heartbeat_wakeup: Notify::new(),
+        });
+        let Node { runtime, lifecycle, .. } = &**node;
+        let tasks = [
+            runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_messages(node.clone()))),
+            runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_heartbeats(node.clone()))),
+        ];
+        (peer, tasks)
+    }
+
+    /// Drops the message if the outbox is full.
+    pub fn queue_message(&self, message: Message, required_batch: BatchNumber) {
+        let mut outbox = self.outbox.lock();
+        if outbox.length < MAX_OUTBOX_LENGTH {
+            outbox.length += message.estimate_length();
+            outbox.messages.push_back((message, required_batch));
+        }
+        drop(outbox);
+        self.outbox_wakeup.notify_one();
+    }
+
+    pub fn queue_group(&self, group: &Arc<GroupCore>) {
+        self.outbox.lock().groups.push(group.clone());
+        self.outbox_wakeup.notify_one();
+    }
+
+    pub fn request_heartbeat(&self, group: RaftGroupId) {
+        self.reading_groups.lock().insert(group);
+        self.heartbeat_wakeup.notify_one();
+    }
+
+    /// Sends `body` and checks the log counters of both sides.
+    pub async fn exchange<T, U>(&self, node: &Node, body: T, timeout: Duration) -> Result<U>
+    where
+        Envelope<T>: Request<Response = Envelope<U>>,
+    {
+        let request = Envelope { header: create_header(node, self.id), body: Some(body) };
+        let response = node.rpc.call(&self.address, &request, timeout).await?;
+        if response.header.sender != self.id {
+            return Err(Error::WrongNode);
+        }
+        check_header(node, &response.header)?;
+        response.body.ok_or(Error::Busy)
+    }
+
+    async fn send_messages(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
+        let mut requests = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = requests.next() => {}
+                () = self.outbox_wakeup.notified(), if requests.len() < MAX_REQUESTS_IN_FLIGHT => {
+                    let (messages, required_batch) = self.take_messages(&node);
+                    if !messages.is_empty() {
+                        requests.push(self.deliver_messages(&node, messages, required_batch));
+                    }
+                }
+            }
+        }
+    }
+
+    fn take_messages(&self, node: &Arc<Node>) -> (Vec<Message>, BatchNumber) {
+        let groups = std::mem::take(&mut self.outbox.lock().groups);
+        for group in groups {
+            group.update(node, |replica| replica.send_appends(self.id));
+        }
+        let mut outbox = self.outbox.lock();
+        let (mut messages, mut length, mut required_batch) = (Vec::new(), 0, 0);
+        while length < TARGET_REQUEST_LENGTH
+            && let Some((message, batch)) = outbox.messages.pop_front()
+        {
+            length += message.estimate_length();
+            required_batch = required_batch.max(batch);
+            messages.push(message);
+        }
+        outbox.length -= length;
+        if !outbox.messages.is_empty() {
+            self.outbox_wakeup.notify_one();
+        }
+        (messages, required_batch)
+    }
+
+    async fn deliver_messages(
+        &self,
+        node: &Arc<Node>,
+        messages: Vec<Message>,
+        required_batch: BatchNumber,
+    ) {
+        node.log_queue.wait_until_durable(required_batch).await;
+        match self.exchange(node, messages, WRITE_TIMEOUT).await {
+            Ok(answers) => {
+                for answer in answers {
+                    if let Some(group) = node.find_group(answer.group) {
+                        group
+                            .update(node, |replica| replica.receive_message(node, self.id, answer));
+                    }
+                }
+            }
+            Err(error) => {
+                tracing::debug!(peer = %self.id, %error, "cannot deliver Raft messages");
+                for group in node.list_groups() {
+                    group.update(node, |replica| replica.stop_streaming(self.id));
+                }
+            }
+        }
+    }
+
+    /// A follower also sends heartbeats to its leader, empty ones, to notice a failed connection.
+    async fn send_heartbeats(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
+        let mut next_tick = node.runtime.now();
+        loop {
+            let _ = node.runtime.run_until(next_tick, self.heartbeat_wakeup.notified()).await;
+            let now = node.runtime.now();
+            let is_periodic = now >= next_tick;
+            let reading_groups = std::mem::take(&mut *self.reading_groups.lock());
+            let groups = if is_periodic {
+                next_tick = node.timing.get_next_tick(now);
+                node.list_groups()
+            } else {
+                reading_groups.into_iter().filter_map(|id| node.find_group(id)).collect()
+            };
+            self.exchange_heartbeats(&node, groups, is_periodic).await;
+        }
+    }
+
+    async fn exchange_heartbeats(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        groups: Vec<Arc<GroupCore>>,
+        is_periodic: bool,
+    ) {
+        let now = node.runtime.now();
+        let (mut sent, mut followed_groups) = (Vec::new(), Vec::new());
+        for group in &groups {
+            let mut replica = group.replica.lock();
+            if let Some(heartbeat) = replica.build_heartbeat(self.id, now, is_periodic) {
+                sent.push((group, heartbeat));
+            } else if replica.get_leader() == Some(self.id) {
+                followed_groups.push(group);
+            }
+        }
+        if sent.is_empty() && followed_groups.is_empty() {
+            return;
+        }
+        let heartbeats: Vec<Heartbeat> = sent.iter().map(|(_, sent)| sent.heartbeat).collect();
+        match self.exchange(node, heartbeats, node.timing.election_timeout).await {
+            Ok(answers) => {
+                for ((group, sent), answer) in sent.into_iter().zip(answers) {
+                    let outcome = group.update(node, |replica| {
+                        replica.receive_heartbeat_answer(node, self.id, sent, answer)
+                    });
+                    if outcome == HeartbeatOutcome::SendSnapshot {
+                        let term = sent.heartbeat.term;
+                        node.spawn_task(snapshot::send_snapshot(
+                            node.clone(),
+                            group.clone(),
+                            self.clone(),
+                            term,
+                        ));
+                    }
+                }
+            }
+            // Silence is left to the election timeout: a loaded leader is silent too.
+            Err(Error::Unreachable(_) | Error::WrongNode) => {
+                for group in followed_groups {
+                    group.update(node, |replica| replica.suspect_leader(node, self.id));
+                }
+            }
+            Err(error) => tracing::debug!(peer = %self.id, %error, "Raft heartbeat failed"),
+        }
+    }
+}
+
+fn create_header(node: &Node, receiver: NodeId) -> Header {
+    Header {
+        sender: node.id,
+        receiver,
+        sender_counter: node.log_queue.get_counter(),
+        receiver_counter: node.witnesses.lock().get_counter(receiver),
+    }
+}
+
+/// Fails if either side has been rolled back.
+fn check_header(node: &Node, header: &Header) -> Result<()> {
+    let sender = header.sender;
+    if header.receiver != node.id || sender == node.id || sender.0 == raft::INVALID_ID {
+        return Err(Error::WrongNode);
+    }
+    let own_counter = node.log_queue.get_counter();
+    if let Some(witnessed) = header.receiver_counter
+        && own_counter.is_rolled_back(witnessed)
+    {
+        return Err(node.lifecycle.report_damage(format!(
+            "the Raft log started at counter {}, but node {sender} has witnessed {}",
+            own_counter.at_start, witnessed.current
+        )));
+    }
+    if !node.witnesses.lock().witness(sender, header.sender_counter) {
+        return Err(Error::Unavailable(format!("the disk of node {sender} is rolled back")));
+    }
+    Ok(())
+}
+
+/// Adds a route whose handler runs only if both log counters are in order.
+fn add_route<T: Send + 'static, U: Send + 'static, F: Future<Output = Result<U>> + Send + 'static>(
+    node: &Arc<Node>,
+    router: &mut Router,
+    handler: fn(Arc<Node>, NodeId, T) -> F,
+) where
+    Envelope<T>: Request<Response = Envelope<U>>,
+{
+    // A stopped host must not be kept alive by its server.
+    let node = Arc::downgrade(node);
+    router.route(move |_, request: Envelope<T>| {
+        let node = node.upgrade();
+        async move {
+            let node = node.ok_or(Error::WrongNode)?;
+            node.lifecycle.check_running().map_err(|_| Error::WrongNode)?;
+            let sender = request.header.sender;
+            let body = match (check_header(&node, &request.header), request.body) {
+                (Ok(()), Some(body)) => Some(handler(node.clone(), sender, body).await?),
+                // The header of the response tells the sender about its rollback.
+                (Ok(()) | Err(Error::Unavailable(_)), _) => None,
+                (Err(_), _) => return Err(Error::WrongNode),
+            };
+            Ok(Envelope { header: create_header(&node, sender), body })
+        }
+    });
+}
+
+pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
+    add_route(node, router, receive_messages);
+    add_route(node, router, receive_heartbeats);
+    add_route(node, router, snapshot::receive_chunk);
+}
+
+async fn receive_messages(
+    node: Arc<Node>,
+    sender: NodeId,
+    messages: Vec<Message>,
+) -> Result<Vec<Message>> {
+    let mut answers = Answers { receiver: sender, messages: Vec::new(), required_batch: 0 };
+    for message in messages {
+        if let Some(group) = node.find_group(message.group) {
+            let mut replica = group.replica.lock();
+            replica.receive_message(&node, sender, message);
+            replica.dispatch_work(&node, &group, Some(&mut answers));
+        }
+    }
+    tokio::select! {
+        biased;
+        () = node.log_queue.wait_until_durable(answers.required_batch) => Ok(answers.messages),
+        _ = node.lifecycle.wait_until_stopped() => Err(Error::WrongNode),
+    }
+}
+
+async fn receive_heartbeats(
+    node: Arc<Node>,
+    sender: NodeId,
+    heartbeats: Vec<Heartbeat>,
+) -> Result<Vec<HeartbeatAnswer>> {
+    let answer_heartbeat = |heartbeat: Heartbeat| match node.find_group(heartbeat.group) {
+        Some(group) => {
+            group.update(&node, |replica| replica.receive_heartbeat(&node, sender, heartbeat))
+        }
+        None => HeartbeatAnswer::Ignored,
+    };
+    Ok(heartbeats.into_iter().map(answer_heartbeat).collect())
+}

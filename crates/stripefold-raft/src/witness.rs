@@ -1,0 +1,76 @@
+//! Detects a node that restarts with an older disk than its peers have seen (I8).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::NodeId;
+
+/// Bounds the table. A cluster has far fewer metadata nodes, and retired ones are dropped.
+const MAX_WITNESSED_COUNT: usize = 1024;
+
+/// The number of durable batches in a node's log, as reported by one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogCounter {
+    /// Random identity of the process.
+    pub incarnation: u64,
+    pub at_start: u64,
+    pub current: u64,
+}
+
+impl LogCounter {
+    /// True if this process started without batches that an earlier one reported as durable.
+    pub fn is_rolled_back(self, witnessed: Self) -> bool {
+        self.incarnation != witnessed.incarnation && self.at_start < witnessed.current
+    }
+}
+
+/// The highest counter that each peer has reported.
+#[derive(Default)]
+pub(crate) struct WitnessTable {
+    counters: BTreeMap<NodeId, LogCounter>,
+    unwritten: BTreeSet<NodeId>,
+}
+
+impl WitnessTable {
+    pub fn new(counters: BTreeMap<NodeId, LogCounter>) -> Self {
+        Self { counters, unwritten: BTreeSet::new() }
+    }
+
+    pub fn get_counter(&self, node: NodeId) -> Option<LogCounter> {
+        self.counters.get(&node).copied()
+    }
+
+    /// Returns false, and keeps the evidence, if `reported` shows a rollback.
+    pub fn witness(&mut self, node: NodeId, reported: LogCounter) -> bool {
+        match self.get_counter(node) {
+            Some(known) if reported.is_rolled_back(known) => return false,
+            Some(known) if known.current >= reported.current => {}
+            None if self.counters.len() >= MAX_WITNESSED_COUNT => {}
+            _ => {
+                self.counters.insert(node, reported);
+                self.unwritten.insert(node);
+            }
+        }
+        true
+    }
+
+    /// Makes room by dropping the nodes that have left the cluster.
+    pub fn drop_retired(&mut self, is_peer: impl Fn(&NodeId) -> bool) {
+        if self.counters.len() > MAX_WITNESSED_COUNT / 2 {
+            self.counters.retain(|node, _| is_peer(node));
+        }
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
+    pub fn mark_all_unwritten(&mut self) {
+        self.unwritten = self.counters.keys().copied().collect();
+    }
+
+    pub fn take_unwritten(&mut self) -> Vec<(NodeId, LogCounter)> {
+        let nodes = std::mem::take(&mut self.unwritten);
+        nodes.into_iter().filter_map(|node| Some((node, self.get_counter(node)?))).collect()
+    }
+}

@@ -173,3 +173,44 @@ fn select_runs(extents: &[Extent]) -> Vec<Range<u64>> {
     }
     runs
 }
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::ExtentData;
+
+    use super::*;
+
+    fn create_extent(offset: u64, length: u64) -> Extent {
+        Extent { offset, data: ExtentData::Inline(vec![0; length as usize].into()) }
+    }
+
+    #[test]
+    fn runs_exclude_holes_and_long_extents() {
+        let mut extents: Vec<_> = (0..20).map(|index| create_extent(index * 10, 10)).collect();
+        extents.push(create_extent(200, 1000));
+        extents.extend((120..135).map(|index| create_extent(index * 10, 10)));
+        extents.extend((136..152).map(|index| create_extent(index * 10, 10)));
+        assert_eq!(select_runs(&extents), [1360..1520, 0..200]);
+    }
+
+    #[test]
+    fn log_is_rewritten_a_bounded_number_of_times() {
+        let (record_length, record_count) = (100, 100_000);
+        let mut extents = Vec::new();
+        let mut rewritten_length = 0;
+        for index in 0..record_count {
+            extents.push(create_extent(index * record_length, record_length));
+            if !(extents.len() as u64).is_multiple_of(TRIGGER_EXTENT_COUNT) {
+                continue;
+            }
+            for run in select_runs(&extents) {
+                rewritten_length += run.end - run.start;
+                extents.retain(|extent| !run.contains(&extent.offset));
+                extents.push(create_extent(run.start, run.end - run.start));
+            }
+            extents.sort_by_key(|extent| extent.offset);
+        }
+        assert!(rewritten_length <= 4 * record_length * record_count, "{rewritten_length}");
+        assert!(extents.len() <= 2 * TRIGGER_EXTENT_COUNT as usize, "{}", extents.len());
+    }
+}

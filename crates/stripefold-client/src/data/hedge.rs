@@ -85,3 +85,37 @@ impl HedgePolicy {
         self.budget.checked_sub(RESPONSES_PER_HEDGE).map(|rest| self.budget = rest).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_are_a_bounded_share_of_responses() {
+        let mut policy = HedgePolicy::default();
+        let mut hedge_count = 0;
+        for _ in 0..10_000 {
+            hedge_count += u32::from(policy.try_spend_hedge());
+            policy.record_response(
+                RequestClass::for_read(1),
+                Instant::default(),
+                Instant::default(),
+            );
+        }
+        assert!((100..=100 + MAX_SAVED_HEDGES).contains(&hedge_count), "{hedge_count}");
+    }
+
+    #[test]
+    fn delay_follows_sustained_latency_and_ignores_one_outlier() {
+        let mut policy = HedgePolicy::default();
+        let (class, start) = (RequestClass::for_write(1), Instant::default());
+        let mut record = |count: u32, milliseconds: u64| {
+            let now = start + Duration::from_millis(milliseconds);
+            (0..count).for_each(|_| policy.record_response(class, start, now));
+            policy.get_hedge_delay(class).as_millis()
+        };
+        assert_eq!(record(100, 1), 10);
+        assert_eq!(record(1, 5000), 10);
+        assert!((350..450).contains(&record(200, 200)));
+    }
+}

@@ -162,3 +162,32 @@ impl Context {
 fn get_weight(piece: &Piece) -> usize {
     piece.get_length().max(MIN_ENTRY_WEIGHT)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const READ_LENGTH: u64 = 128 << 10;
+
+    fn record_read(detector: &mut StreamDetector, index: u64) -> u64 {
+        detector.record_read(&(index * READ_LENGTH..(index + 1) * READ_LENGTH)).window_length
+    }
+
+    #[test]
+    fn interleaved_and_reordered_streams_reach_the_full_window() {
+        let mut detector = StreamDetector::default();
+        let mut windows = [0; 2];
+        for index in [0, 1, 3, 2, 5, 4] {
+            windows = [index, 1000 + index].map(|index| record_read(&mut detector, index));
+        }
+        assert_eq!(windows, [MAX_WINDOW_LENGTH; 2]);
+    }
+
+    #[test]
+    fn random_reads_get_no_window() {
+        let mut detector = StreamDetector::default();
+        for index in [70, 3, 900, 5, 41, 68] {
+            assert_eq!(record_read(&mut detector, index), 0);
+        }
+    }
+}

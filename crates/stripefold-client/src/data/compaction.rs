@@ -25,7 +25,7 @@ const MAX_RUN_LENGTH: u64 = 4 << 20;
 const MAX_MEAN_EXTENT_LENGTH: u64 = 64 << 10;
 /// Every merged byte ends up in an extent that is this many times longer, so a log is rewritten
 /// only a few times.
-const MIN_GROWTH_FACTOR: u64 = 4;
+const MIN_GROWTH_FACTOR: u64 = 8;
 const CREDIT_PER_BYTE: u64 = 2;
 /// The cost of an extent, in bytes written.
 const CREDIT_PER_EXTENT: u64 = 16 << 10;

@@ -69,9 +69,10 @@ impl HedgePolicy {
         })
     }
 
-    /// An upper bound of the network's round-trip time, or zero before the first response.
-    pub fn get_smallest_mean_latency(&self) -> Duration {
-        self.estimates.iter().flatten().map(|estimate| estimate.mean).min().unwrap_or_default()
+    /// The time within which most requests complete, or zero before the first response.
+    pub fn get_expected_latency(&self, class: RequestClass) -> Duration {
+        self.estimates[class.0]
+            .map_or(Duration::ZERO, |estimate| estimate.mean + 2 * estimate.deviation)
     }
 
     /// True if a request is far overdue although requests that started no earlier were answered,

@@ -48,6 +48,8 @@ struct NodeState {
     /// `Silent` or `Down`, until the next response.
     suspicion: Option<Health>,
     last_response: Option<Instant>,
+    /// When the requests sent so far should be complete. A probe queues behind them.
+    busy_until: Instant,
     impaired_until: Instant,
     full_until: Instant,
     is_probing: bool,
@@ -118,11 +120,18 @@ impl StorageNodes {
         report_late: impl FnOnce(),
     ) -> Result<Bytes> {
         let start = self.runtime.now();
+        let hedge_delay = {
+            let State { nodes, policy } = &mut *self.state.lock();
+            let busy_until = &mut nodes.entry(call.node.id).or_default().busy_until;
+            *busy_until = (*busy_until).max(start + policy.get_expected_latency(call.class));
+            policy.get_hedge_delay(call.class)
+        };
         // Half of the time is left for another attempt.
         let timeout = (call.deadline - start).min(self.cluster.get_settings().request_timeout / 2);
         let rpc = self.cluster.get_rpc();
         let response = pin!(rpc.call_with_payload(&call.node.address, request, payload, timeout));
-        let result = match select(response, pin!(self.wait_until_late(&call, start))).await {
+        let lateness = pin!(self.wait_until_late(&call, start, hedge_delay));
+        let result = match select(response, lateness).await {
             Either::Left((result, _)) => result,
             Either::Right((reason, response)) => {
                 counter!("stripefold_client_late_requests_total", "reason" => reason).increment(1);
@@ -151,8 +160,12 @@ impl StorageNodes {
     }
 
     /// Returns the reason for a hedge. Only mere slowness is charged to the budget.
-    async fn wait_until_late(self: &Arc<Self>, call: &Call<'_>, start: Instant) -> &'static str {
-        let hedge_delay = self.state.lock().policy.get_hedge_delay(call.class);
+    async fn wait_until_late(
+        self: &Arc<Self>,
+        call: &Call<'_>,
+        start: Instant,
+        hedge_delay: Duration,
+    ) -> &'static str {
         self.runtime.sleep_until(start + hedge_delay.min(MAX_FIRST_CHECK_DELAY)).await;
         let mut previous_check = start;
         loop {
@@ -201,12 +214,13 @@ impl StorageNodes {
 
     /// Suspects `node` as soon as it has answered nothing during consecutive checks.
     async fn detect_silence(&self, node: &Node) {
-        let latency = self.state.lock().policy.get_smallest_mean_latency();
         loop {
             let start = self.runtime.now();
+            let busy_until = self.update_node(node.id, |state| state.busy_until);
             for _ in 0..SILENT_CHECK_COUNT {
-                self.runtime.sleep(MIN_CHECK_INTERVAL.max(latency / 2)).await;
+                self.runtime.sleep(MIN_CHECK_INTERVAL).await;
             }
+            self.runtime.sleep_until(busy_until + MIN_CHECK_INTERVAL).await;
             if !self.has_answered_since(node.id, start) {
                 return self.suspect(node, Health::Silent);
             }

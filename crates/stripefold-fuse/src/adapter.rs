@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use bytes::Bytes;
 use fuser::{FileAttr, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
 use futures::future::try_join_all;
 use metrics::{Counter, counter};
@@ -181,12 +180,13 @@ impl Adapter {
         Err(Errno::Stale.into())
     }
 
+    /// Without `O_DSYNC`, a future that is dropped while it is pending can be repeated.
     pub async fn write(
         &self,
         inode: InodeId,
         handle: FileHandle,
         offset: u64,
-        data: Bytes,
+        data: &[u8],
         write_flags: WriteFlags,
         flags: OpenFlags,
     ) -> Result<u32> {
@@ -196,7 +196,7 @@ impl Adapter {
         }
         // The write-back of a mapped page uses any handle, and carries no flags.
         if flags.0 & libc::O_APPEND != 0 {
-            self.client.append(handle, &data).await?;
+            self.client.append(handle, data).await?;
             if !self.is_direct_io_coherent.load(Relaxed) {
                 // Not awaited: a handle that got O_APPEND from `fcntl` holds a page lock now.
                 let invalidator = self.invalidator.clone();
@@ -204,7 +204,7 @@ impl Adapter {
                 self.client.get_runtime().spawn(task);
             }
         } else {
-            self.client.write(handle, offset, &data).await?;
+            self.client.write(handle, offset, data).await?;
         }
         // The kernel sends no FSYNC after a direct write. O_SYNC includes this bit.
         if flags.0 & libc::O_DSYNC != 0 {

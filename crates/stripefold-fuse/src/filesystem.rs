@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::*;
+use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
 use stripefold_protocol::{InodeId, Name};
@@ -265,9 +266,18 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
         write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let data = Bytes::copy_from_slice(data);
-        respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.write(to_id(inode), to_handle(handle), offset, data, write_flags, flags).await
+        let call = self.begin(request, inode);
+        let (inode, handle) = (to_id(inode), to_handle(handle));
+        // `data` borrows the request buffer, so it is copied only for a write that has to wait.
+        if flags.0 & libc::O_DSYNC == 0
+            && let Some(result) =
+                self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never()
+        {
+            return call.run(reply, std::future::ready(result));
+        }
+        let data = data.to_vec();
+        respond!(call, reply, |adapter| {
+            adapter.write(inode, handle, offset, &data, write_flags, flags).await
         });
     }
 

@@ -1,1 +1,24 @@
-//! Deterministic cluster simulator.
+//! Runs the production metadata, storage and client logic in a seeded simulation.
+//!
+//! [`run_seed`] runs random workloads under random faults. [`SimulatedCluster`] is the base for
+//! scenario tests.
+
+mod availability;
+pub mod checks;
+mod clients;
+mod cluster;
+mod faults;
+mod kernel;
+mod mount;
+mod plan;
+mod register;
+mod run;
+mod workloads;
+
+pub use cluster::{ClusterOptions, SimulatedCluster, SimulatedNode};
+pub use faults::FaultKind;
+pub use kernel::LocalChange;
+pub use mount::{Location, OpenHandle, SimulatedMount, create_location};
+pub use plan::Overrides;
+pub use run::{Report, run_seed};
+pub use workloads::{WorkloadKind, generate_content};

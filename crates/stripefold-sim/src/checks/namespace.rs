@@ -1,0 +1,84 @@
+//! Reachability, link counts and reclamation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::ensure;
+use stripefold_protocol::metadata::GetShardStatistics;
+use stripefold_protocol::{Entry, FileKind, InodeId, Result};
+
+use super::{list_shards, scan_inodes};
+use crate::{Location, SimulatedCluster, SimulatedMount};
+
+/// Lists everything below `root`, parents first.
+///
+/// # Panics
+/// If a directory is reached twice.
+pub async fn list_tree(mount: &SimulatedMount, root: InodeId) -> Result<Vec<(Location, Entry)>> {
+    let (mut entries, mut pending, mut visited) = (Vec::new(), vec![root], BTreeSet::new());
+    while let Some(directory) = pending.pop() {
+        assert!(visited.insert(directory), "[namespace] directory {directory} has two names");
+        for listed in mount.list_directory(directory).await? {
+            if listed.entry.kind == FileKind::Directory {
+                pending.push(listed.entry.inode);
+            }
+            entries.push(((directory, listed.name), listed.entry));
+        }
+    }
+    Ok(entries)
+}
+
+/// Removes everything below `root`.
+pub async fn remove_tree(mount: &SimulatedMount, root: InodeId) -> Result<()> {
+    for (location, entry) in list_tree(mount, root).await?.into_iter().rev() {
+        match entry.kind {
+            FileKind::Directory => mount.remove_directory(&location).await?,
+            _ => mount.unlink(&location).await?,
+        }
+    }
+    Ok(())
+}
+
+/// Compares the shards' inodes with the reachable names. Holds once background work has finished.
+pub async fn check_namespace(
+    cluster: &SimulatedCluster,
+    mount: &SimulatedMount,
+) -> anyhow::Result<()> {
+    let mut link_counts = BTreeMap::from([(InodeId::ROOT, 2)]);
+    let mut parents = BTreeMap::new();
+    for ((directory, _), entry) in list_tree(mount, InodeId::ROOT).await? {
+        *link_counts.entry(entry.inode).or_default() += 1;
+        if entry.kind == FileKind::Directory {
+            *link_counts.entry(entry.inode).or_default() += 1;
+            *link_counts.entry(directory).or_default() += 1;
+            parents.insert(entry.inode, directory);
+        }
+    }
+    for inode in scan_inodes(cluster).await? {
+        let expected = link_counts.remove(&inode.id).unwrap_or(0);
+        ensure!(inode.link_count == expected, "expected link count {expected} in {inode:x?}");
+        let parent = parents.get(&inode.id).unwrap_or(&inode.parent);
+        ensure!(inode.parent == *parent, "expected parent {parent} in {inode:x?}");
+    }
+    ensure!(link_counts.is_empty(), "names refer to missing inodes: {link_counts:x?}");
+    Ok(())
+}
+
+/// Checks that nothing but the root directory is left.
+pub async fn check_reclamation(cluster: &SimulatedCluster) -> anyhow::Result<()> {
+    for shard in list_shards(cluster) {
+        let statistics = cluster.call_leader(shard, &GetShardStatistics { shard }).await?;
+        let counts =
+            (statistics.inode_count, statistics.stripe_count, statistics.transaction_count);
+        let root_count = u64::from(shard == InodeId::ROOT.get_shard());
+        ensure!(counts == (root_count, 0, 0), "shard {shard} has {statistics:?}");
+    }
+    for status in cluster.get_status().await?.nodes.iter().filter(|status| status.node.is_up) {
+        let usage = status.usage;
+        ensure!(
+            usage.stored_bytes + usage.fragment_count == 0,
+            "{} has {usage:?}",
+            status.node.name
+        );
+    }
+    Ok(())
+}

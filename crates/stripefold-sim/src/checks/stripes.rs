@@ -1,0 +1,100 @@
+//! Every committed stripe has k + m valid fragments on distinct nodes (I1, I2, I5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stripefold_erasure::FragmentBlocks;
+use stripefold_protocol::metadata::GetExtents;
+use stripefold_protocol::storage::ReadFragment;
+use stripefold_protocol::*;
+
+use super::scan_inodes;
+use crate::SimulatedCluster;
+
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub struct FragmentAudit {
+    /// Fragments that the holder of a complete slot lacks or has in a corrupt state.
+    pub damaged_fragments: Vec<String>,
+    /// Fragments whose slot is incomplete or whose holder did not answer.
+    pub unverified_count: usize,
+}
+
+async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, Stripe>> {
+    let mut stripes = BTreeMap::new();
+    for inode in scan_inodes(cluster).await?.into_iter().filter(|inode| inode.link_count > 0) {
+        let mut start = if inode.extents.is_some() { inode.size } else { 0 };
+        let mut extents = inode.extents.unwrap_or_default();
+        while start < inode.size {
+            let request = GetExtents { inode: inode.id, start, end: inode.size };
+            let page = cluster.call_leader(inode.id.get_shard(), &request).await?.value;
+            extents.extend(page.extents);
+            start = page.covered_end;
+        }
+        for extent in extents {
+            if let ExtentData::Stripe { stripe, .. } = extent.data {
+                let previous = stripes.insert(stripe.id, stripe).unwrap_or(stripe);
+                assert!(previous == stripe, "[unique ids] {previous:?} and {stripe:?} share an id");
+                stripe.validate().unwrap_or_else(|error| panic!("[redundancy] {error}"));
+            }
+        }
+    }
+    Ok(stripes)
+}
+
+async fn verify_fragment(
+    cluster: &SimulatedCluster,
+    address: &Address,
+    stripe: &Stripe,
+    fragment_index: u8,
+) -> Result<()> {
+    let block_count = stripe.get_block_count();
+    let request = ReadFragment { stripe: *stripe, fragment_index, first_block: 0, block_count };
+    let rpc = cluster.get_admin().get_rpc();
+    let (_, payload) = rpc.call_with_payload(address, &request, Vec::new(), READ_TIMEOUT).await?;
+    FragmentBlocks::parse_whole(stripe, fragment_index, payload)?.verify()
+}
+
+/// Reads every fragment of every linked file from its holder. It is safe under load and faults,
+/// and fails if the cluster map changed meanwhile.
+pub async fn audit_fragments(cluster: &SimulatedCluster) -> anyhow::Result<FragmentAudit> {
+    let stripes = list_stripes(cluster).await?;
+    let map = cluster.get_admin().get_map();
+    let (mut audit, mut failures, mut silent_nodes) =
+        (FragmentAudit::default(), Vec::new(), BTreeSet::new());
+    for stripe in stripes.values() {
+        let group = map.get_placement_group(stripe.group).ok_or(Error::Busy)?;
+        let slots: Vec<_> = stripe.iterate_slots().map(|slot| &group.slots[slot]).collect();
+        let holders: BTreeSet<_> = slots.iter().map(|slot| slot.holder).collect();
+        assert!(holders.len() == slots.len(), "[redundancy] a node holds two slots of {group:?}");
+        for (index, slot) in slots.into_iter().enumerate() {
+            let node = &map.nodes[&slot.holder];
+            if !slot.is_complete || !node.is_up || silent_nodes.contains(&node.id) {
+                audit.unverified_count += 1;
+                continue;
+            }
+            match verify_fragment(cluster, &node.address, stripe, index as u8).await {
+                Ok(()) => {}
+                Err(error @ (Error::FragmentNotFound | Error::Corrupt(_))) => {
+                    let (id, group, name) = (stripe.id, stripe.group, &node.name);
+                    let text =
+                        format!("fragment {index} of {id} in group {group} on {name}: {error}");
+                    failures.push((id, text));
+                }
+                Err(_) => {
+                    silent_nodes.insert(node.id);
+                    audit.unverified_count += 1;
+                }
+            }
+        }
+    }
+    if !failures.is_empty() {
+        // A stripe that became garbage during the audit, or a slot that moved, proves nothing.
+        let remaining = list_stripes(cluster).await?;
+        anyhow::ensure!(cluster.get_status().await?.map_version == map.version, "the map changed");
+        let failures = failures.into_iter().filter(|(id, _)| remaining.contains_key(id));
+        audit.damaged_fragments = failures.map(|(_, description)| description).collect();
+    }
+    Ok(audit)
+}

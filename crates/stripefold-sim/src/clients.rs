@@ -1,0 +1,102 @@
+//! Client machines that run workload steps, and the check of their errors and latency (promise 4).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefold_protocol::{Errno, Error};
+use stripefold_sim_platform::Machine;
+
+use crate::availability::{Outages, is_unavailability};
+use crate::workloads::{Workload, WorkloadKind};
+use crate::{SimulatedCluster, SimulatedMount};
+
+/// A step ends at its first error, but the calls before that can be slow as well.
+const STEP_TIMEOUT_IN_REQUEST_TIMEOUTS: u32 = 5;
+
+/// The state that all client machines share.
+pub(crate) struct Load {
+    pub cluster: SimulatedCluster,
+    pub workloads: Vec<(WorkloadKind, Arc<dyn Workload>)>,
+    pub max_step_interval: Duration,
+    pub cluster_outages: Outages,
+    pub is_stopping: AtomicBool,
+    pub step_count: AtomicU64,
+    pub failed_step_count: AtomicU64,
+}
+
+#[derive(Clone)]
+pub(crate) struct ClientMachine {
+    pub machine: Machine,
+    pub outages: Outages,
+    /// The running mount.
+    pub mount: Arc<Mutex<Option<SimulatedMount>>>,
+}
+
+impl ClientMachine {
+    pub fn new(machine: Machine) -> Self {
+        Self { machine, outages: Outages::default(), mount: Arc::default() }
+    }
+
+    /// Runs one worker per workload until the load stops, and mounts again after a crash.
+    pub async fn run_workers(self, load: Arc<Load>) {
+        let world = load.cluster.get_world();
+        while !load.is_stopping.load(Relaxed) {
+            let start = world.now();
+            match load.cluster.start_mount(&self.machine).await {
+                Ok(mount) => {
+                    *self.mount.lock() = Some(mount.clone());
+                    let workers = (0..load.workloads.len()).map(|index| {
+                        self.machine.spawn(self.clone().run_worker(
+                            load.clone(),
+                            mount.clone(),
+                            index,
+                        ))
+                    });
+                    if join_all(workers).await.iter().all(Option::is_some) {
+                        return;
+                    }
+                    *self.mount.lock() = None;
+                }
+                Err(error) => self.check_error(&load, "mount", &error, start),
+            }
+            world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_secs(3))).await;
+        }
+    }
+
+    async fn run_worker(self, load: Arc<Load>, mount: SimulatedMount, workload_index: usize) {
+        let (world, (kind, workload)) = (&mount.world, &load.workloads[workload_index]);
+        let timeout =
+            load.cluster.get_settings().request_timeout * STEP_TIMEOUT_IN_REQUEST_TIMEOUTS;
+        while !load.is_stopping.load(Relaxed) {
+            let start = world.now();
+            let step = world.get_runtime().run_with_timeout(timeout, workload.run_step(&mount));
+            let Ok(result) = step.await else {
+                panic!("[bounded time] a step of {kind:?} from {start:?} took over {timeout:?}");
+            };
+            load.step_count.fetch_add(1, Relaxed);
+            if let Err(error) = result {
+                load.failed_step_count.fetch_add(1, Relaxed);
+                self.check_error(&load, &format!("{kind:?}"), &error, start);
+            }
+            if world.generate_bool(0.7) {
+                world.sleep(world.generate_duration(Duration::ZERO..=load.max_step_interval)).await;
+            }
+        }
+    }
+
+    fn check_error(&self, load: &Load, step: &str, error: &Error, start: Duration) {
+        tracing::info!(step, %error, ?start, "step failed");
+        // An open file becomes stale if its client cannot pin it in time.
+        assert!(
+            is_unavailability(error) || error.to_errno() == Errno::Stale,
+            "[wrong error] a step of {step} from {start:?} failed: {error}"
+        );
+        assert!(
+            self.outages.has_outage_since(start) || load.cluster_outages.has_outage_since(start),
+            "[availability] a step of {step} from {start:?} failed within the limits: {error}"
+        );
+    }
+}

@@ -1,0 +1,218 @@
+//! Production metadata and storage nodes on simulated machines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_client::Client;
+use stripefold_platform::NodePlatform;
+use stripefold_protocol::controller::{Administer, ClusterStatus, GetClusterStatus, Health};
+use stripefold_protocol::*;
+use stripefold_rpc::ClusterClient;
+use stripefold_sim_platform::{Machine, World};
+
+use crate::SimulatedMount;
+
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub metadata_node_count: usize,
+    pub storage_node_count: usize,
+    pub settings: Settings,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        let settings = Settings { segment_size: bytesize::ByteSize::mib(2), ..Settings::default() };
+        Self { metadata_node_count: 3, storage_node_count: 8, settings }
+    }
+}
+
+/// A machine named `metadata-N` or `storage-N`. Nothing restarts it by itself.
+#[derive(Clone)]
+pub struct SimulatedNode {
+    pub machine: Machine,
+    pub kind: NodeKind,
+    config: ClusterConfig,
+}
+
+impl SimulatedNode {
+    /// Starts the node's process on its existing disk, after killing the running one.
+    pub fn start(&self) {
+        let platform = self.machine.start(Role::Node);
+        let (runtime, node) = (platform.runtime.clone(), self.clone());
+        platform.runtime.clone().spawn(async move {
+            if let Err(error) = node.run_process(platform).await {
+                runtime.exit_process(&format!("cannot start: {error}"));
+            }
+        });
+    }
+
+    async fn run_process(self, platform: NodePlatform) -> Result<()> {
+        let name = self.machine.get_name();
+        let node = NodeConfig {
+            name: name.to_owned(),
+            listen_address: format_address(name),
+            advertised_address: format_address(name),
+            failure_domain: name.to_owned(),
+        };
+        if self.kind == NodeKind::Metadata {
+            let _node =
+                stripefold_metadata::start_metadata_node(platform, self.config, node).await?;
+            std::future::pending().await
+        } else {
+            let _node = stripefold_storage::start_storage_node(platform, self.config, node).await?;
+            std::future::pending().await
+        }
+    }
+}
+
+fn format_address(name: &str) -> Address {
+    format!("{name}:7000").into()
+}
+
+#[derive(Clone)]
+pub struct SimulatedCluster {
+    world: World,
+    config: ClusterConfig,
+    nodes: Arc<Mutex<Vec<SimulatedNode>>>,
+    admin: ClusterClient,
+}
+
+impl SimulatedCluster {
+    /// Founds a cluster and waits until its health is ok.
+    pub async fn start(world: &World, options: ClusterOptions) -> Self {
+        options.settings.validate().expect("valid settings");
+        let metadata_addresses = (0..options.metadata_node_count)
+            .map(|index| format_address(&format!("metadata-{index}")))
+            .collect();
+        let config = ClusterConfig {
+            cluster_id: ClusterId(1),
+            metadata_addresses,
+            settings: options.settings,
+        };
+        let platform = world.add_machine("admin").start(Role::Admin);
+        let admin = ClusterClient::new(platform.runtime, platform.network, config.clone());
+        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), admin };
+        (0..options.metadata_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Metadata));
+        (0..options.storage_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Storage));
+        cluster.wait_until_healthy(Duration::from_secs(30)).await;
+        cluster
+    }
+
+    pub fn get_world(&self) -> &World {
+        &self.world
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
+    /// A client with an admin certificate, on a machine of its own.
+    pub fn get_admin(&self) -> &ClusterClient {
+        &self.admin
+    }
+
+    pub fn get_nodes(&self, kind: NodeKind) -> Vec<SimulatedNode> {
+        self.nodes.lock().iter().filter(|node| node.kind == kind).cloned().collect()
+    }
+
+    /// Starts a node on a new machine.
+    pub fn add_node(&self, kind: NodeKind) -> SimulatedNode {
+        let role = if kind == NodeKind::Metadata { "metadata" } else { "storage" };
+        let machine = self.add_machine(&format!("{role}-{}", self.get_nodes(kind).len()));
+        let node = SimulatedNode { machine, kind, config: self.config.clone() };
+        self.nodes.lock().push(node.clone());
+        tracing::info!(machine = node.machine.get_name(), "adding a node");
+        node.start();
+        node
+    }
+
+    /// Adds a machine whose clock rate is off by up to 0.02%, as with an unadjusted oscillator.
+    pub fn add_machine(&self, name: &str) -> Machine {
+        let machine = self.world.add_machine(name);
+        machine.set_clock_drift(self.world.generate_in_range(-200..=200));
+        machine
+    }
+
+    /// Starts a client on a new machine.
+    pub async fn add_mount(&self, name: &str) -> SimulatedMount {
+        self.start_mount(&self.add_machine(name)).await.expect("the client connects")
+    }
+
+    /// Starts a client on `machine`, after killing its running process.
+    pub async fn start_mount(&self, machine: &Machine) -> Result<SimulatedMount> {
+        let platform = machine.start(Role::Client);
+        let connection = Client::connect(platform.runtime, platform.network, self.config.clone());
+        let client = machine.spawn(connection).await.unwrap_or(Err(Error::Timeout))?;
+        Ok(SimulatedMount::new(&self.world, machine, client))
+    }
+
+    /// The current identity of `node` in the cluster map.
+    pub fn find_node_id(&self, node: &SimulatedNode) -> Option<NodeId> {
+        let map = self.admin.get_map();
+        let entries = map.nodes.values().filter(|entry| entry.name == node.machine.get_name());
+        entries.max_by_key(|entry| (entry.is_up, entry.version)).map(|entry| entry.id)
+    }
+
+    /// The node that last answered the admin client as the leader of `group`.
+    pub fn find_leader(&self, group: impl Into<RaftGroupId>) -> Option<SimulatedNode> {
+        let leader = self.admin.get_leader_hint(group.into())?;
+        let name = self.admin.get_map().nodes.get(&leader)?.name.clone();
+        self.nodes.lock().iter().find(|node| node.machine.get_name() == name).cloned()
+    }
+
+    /// Sends `request` to the leader of `group` as an administrator.
+    pub async fn call_leader<R: Request>(
+        &self,
+        group: impl Into<RaftGroupId>,
+        request: &R,
+    ) -> Result<R::Response> {
+        let deadline = self.admin.get_runtime().now() + ADMIN_TIMEOUT;
+        self.admin.call_leader(group.into(), request, deadline).await
+    }
+
+    pub async fn administer(&self, command: Administer) -> Result<()> {
+        self.call_leader(RaftGroupId::CONTROLLER, &command).await
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus).await
+    }
+
+    /// Repeats `check` until it succeeds.
+    ///
+    /// # Panics
+    /// With `label` and the last error, if `check` does not succeed within `timeout`.
+    pub async fn wait_until_ok<T, F: Future<Output = anyhow::Result<T>>>(
+        &self,
+        label: &str,
+        timeout: Duration,
+        mut check: impl FnMut() -> F,
+    ) -> T {
+        let (start, mut interval) = (self.world.now(), STATUS_INTERVAL);
+        loop {
+            match check().await {
+                Ok(value) => return value,
+                Err(error) if self.world.now() - start > timeout => {
+                    panic!("[{label}] not reached within {timeout:?}: {error:#}")
+                }
+                Err(_) => self.world.sleep(interval).await,
+            }
+            interval = interval.mul_f64(1.2);
+        }
+    }
+
+    /// # Panics
+    /// If the health is not ok within `timeout`.
+    pub async fn wait_until_healthy(&self, timeout: Duration) -> ClusterStatus {
+        let check_health = || async {
+            let status = self.get_status().await?;
+            anyhow::ensure!(status.health == Health::Ok, "{:?}", status.problems);
+            Ok(status)
+        };
+        self.wait_until_ok("health", timeout, check_health).await
+    }
+}

@@ -1,0 +1,231 @@
+//! A production client under a simulated kernel, with whole-file helpers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
+use stripefold_protocol::metadata::{NewInode, RenameMode};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
+use stripefold_sim_platform::{Machine, World};
+
+use crate::kernel::{CacheKey, CachedValue, LocalChange, SimulatedKernel};
+
+/// A directory and a name in it.
+pub type Location = (InodeId, Name);
+
+/// # Panics
+/// If `text` is not a valid file name.
+pub fn create_location(directory: InodeId, text: impl AsRef<str>) -> Location {
+    (directory, Name::new(text.as_ref().as_bytes()).expect("a valid file name"))
+}
+
+/// Calls pause and end with the machine only if they run in [`Machine::spawn`].
+#[derive(Clone)]
+pub struct SimulatedMount {
+    pub world: World,
+    pub machine: Machine,
+    pub client: Client,
+    kernel: SimulatedKernel,
+}
+
+/// An open file. Dropping it releases the handle in the background, as a process's exit does.
+pub struct OpenHandle {
+    pub handle: FileHandle,
+    pub inode: InodeId,
+    client: Option<Client>,
+    page_change: Option<LocalChange>,
+}
+
+impl OpenHandle {
+    /// The handle's number is its lock owner.
+    pub async fn close(mut self) -> Result<()> {
+        let client = self.client.clone().expect("the handle is open");
+        client.flush(self.handle, self.handle.0).await?;
+        self.client = None;
+        client.release(self.handle).await
+    }
+}
+
+impl Drop for OpenHandle {
+    fn drop(&mut self) {
+        if let Some(client) = self.client.take() {
+            let (handle, page_change) = (self.handle, self.page_change.take());
+            client.get_runtime().clone().spawn(async move {
+                let _ = client.release(handle).await;
+                drop(page_change);
+            });
+        }
+    }
+}
+
+fn describe_new_inode(kind: FileKind) -> NewInode {
+    let symlink_target = if kind == FileKind::Symlink { "target".into() } else { Bytes::new() };
+    NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, symlink_target }
+}
+
+impl SimulatedMount {
+    pub(crate) fn new(world: &World, machine: &Machine, client: Client) -> Self {
+        let kernel = SimulatedKernel::new(client.get_runtime().clone());
+        client.set_kernel_cache(Arc::new(kernel.clone()));
+        Self { world: world.clone(), machine: machine.clone(), client, kernel }
+    }
+
+    fn begin_entry_change(&self, (directory, name): &Location) -> LocalChange {
+        self.kernel.begin_change(CacheKey::Entry(*directory, name.clone()))
+    }
+
+    /// Keep the result while this mount changes the attributes of `inode`.
+    pub fn begin_attribute_change(&self, inode: InodeId) -> LocalChange {
+        self.kernel.begin_change(CacheKey::Attributes(inode))
+    }
+
+    /// Uses the kernel's cache. A name in a removed directory is absent.
+    pub async fn lookup(&self, (directory, name): &Location) -> Result<Option<InodeId>> {
+        let key = CacheKey::Entry(*directory, name.clone());
+        if let Some(CachedValue::Entry(inode)) = self.kernel.get_value(&key) {
+            return Ok(inode);
+        }
+        let start = self.client.get_runtime().now();
+        let (inode, validity) = match self.client.lookup(*directory, name).await {
+            Ok(LookupReply::Found(reply)) => (Some(reply.attributes.inode.id), reply.validity),
+            Ok(LookupReply::Absent(validity)) => (None, validity),
+            Err(Error::Posix(Errno::NotFound | Errno::Stale)) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let ttl = validity.get_timeout(self.client.get_runtime().now());
+        self.kernel.insert_value(key, CachedValue::Entry(inode), start, ttl);
+        Ok(inode)
+    }
+
+    /// Uses the kernel's cache, which models only [`Self::begin_attribute_change`] as local changes.
+    pub async fn get_attributes(&self, inode: InodeId) -> Result<Arc<Inode>> {
+        let key = CacheKey::Attributes(inode);
+        if let Some(CachedValue::Attributes(attributes)) = self.kernel.get_value(&key) {
+            return Ok(attributes);
+        }
+        let start = self.client.get_runtime().now();
+        let reply = self.client.get_attributes(inode).await?;
+        let ttl = reply.validity.get_timeout(self.client.get_runtime().now());
+        self.kernel.insert_value(key, CachedValue::Attributes(reply.inode.clone()), start, ttl);
+        Ok(reply.inode)
+    }
+
+    pub async fn make_node(&self, location: &Location, kind: FileKind) -> Result<InodeId> {
+        if kind == FileKind::Regular {
+            let file = self.create_file(location).await?;
+            let inode = file.inode;
+            return file.close().await.map(|()| inode);
+        }
+        let _change = self.begin_entry_change(location);
+        let reply =
+            self.client.make_node(location.0, &location.1, describe_new_inode(kind)).await?;
+        Ok(reply.attributes.inode.id)
+    }
+
+    pub async fn make_directory(&self, parent: InodeId, name: impl AsRef<str>) -> Result<InodeId> {
+        self.make_node(&create_location(parent, name), FileKind::Directory).await
+    }
+
+    pub async fn link(&self, inode: InodeId, location: &Location) -> Result<()> {
+        let _change = self.begin_entry_change(location);
+        self.client.link(inode, location.0, &location.1).await.map(drop)
+    }
+
+    pub async fn unlink(&self, location: &Location) -> Result<()> {
+        let _change = self.begin_entry_change(location);
+        self.client.unlink(location.0, &location.1).await
+    }
+
+    pub async fn remove_directory(&self, location: &Location) -> Result<()> {
+        let _change = self.begin_entry_change(location);
+        self.client.remove_directory(location.0, &location.1).await
+    }
+
+    pub async fn rename(
+        &self,
+        source: &Location,
+        target: &Location,
+        mode: RenameMode,
+    ) -> Result<()> {
+        let _changes = [source, target].map(|location| self.begin_entry_change(location));
+        self.client.rename(source.0, &source.1, target.0, &target.1, mode).await
+    }
+
+    /// Lists the directory in pages of random length.
+    pub async fn list_directory(&self, directory: InodeId) -> Result<Vec<DirectoryEntry>> {
+        let handle = self.client.open_directory(directory);
+        let mut entries: Vec<DirectoryEntry> = Vec::new();
+        let result = loop {
+            let cookie = entries.last().map_or(0, |entry| entry.cookie);
+            let max_count = self.world.generate_in_range(1..=32);
+            match self.client.read_directory(handle, cookie, max_count).await {
+                Ok(page) if page.is_empty() => break Ok(entries),
+                Ok(page) => entries.extend(page),
+                Err(error) => break Err(error),
+            }
+        };
+        self.client.release_directory(handle);
+        result
+    }
+
+    fn wrap_handle(&self, handle: FileHandle, inode: InodeId, is_writable: bool) -> OpenHandle {
+        let page_change = is_writable.then(|| self.kernel.begin_change(CacheKey::Pages(inode)));
+        OpenHandle { handle, inode, client: Some(self.client.clone()), page_change }
+    }
+
+    /// Fails with `Exists` if the name is present.
+    pub async fn create_file(&self, location: &Location) -> Result<OpenHandle> {
+        let _change = self.begin_entry_change(location);
+        let inode = describe_new_inode(FileKind::Regular);
+        let (entry, open) = self.client.create(location.0, &location.1, inode).await?;
+        Ok(self.wrap_handle(open.handle, entry.attributes.inode.id, true))
+    }
+
+    pub async fn open_file(&self, inode: InodeId, options: OpenOptions) -> Result<OpenHandle> {
+        let reply = self.client.open(inode, options).await?;
+        if !reply.is_page_cache_current {
+            drop(self.kernel.begin_change(CacheKey::Pages(inode)));
+        }
+        Ok(self.wrap_handle(reply.handle, inode, options.is_writable))
+    }
+
+    pub async fn open_for_writing(&self, inode: InodeId) -> Result<OpenHandle> {
+        self.open_file(inode, OpenOptions { is_writable: true, should_truncate: false }).await
+    }
+
+    /// Creates, writes and closes a file.
+    pub async fn write_file(&self, location: &Location, content: &[u8]) -> Result<InodeId> {
+        let file = self.create_file(location).await?;
+        let inode = file.inode;
+        self.client.write(file.handle, 0, content).await?;
+        file.close().await.map(|()| inode)
+    }
+
+    /// Reads from the client, in requests of random length.
+    pub async fn read_to_end(&self, file: &OpenHandle) -> Result<Bytes> {
+        let mut content = Vec::new();
+        loop {
+            let length = self.world.generate_in_range(1..=(16 << 10).max(content.len()));
+            let bytes = self.client.read(file.handle, content.len() as u64, length).await?;
+            content.extend_from_slice(&bytes);
+            if bytes.len() < length {
+                return Ok(content.into());
+            }
+        }
+    }
+
+    /// Opens, reads and closes a file. Sometimes uses cached pages, if the open allows that.
+    pub async fn read_file(&self, inode: InodeId) -> Result<Bytes> {
+        let file = self.open_file(inode, OpenOptions::default()).await?;
+        let (key, start) = (CacheKey::Pages(inode), self.client.get_runtime().now());
+        if let Some(CachedValue::Pages(content)) = self.kernel.get_value(&key)
+            && self.world.generate_bool(0.3)
+        {
+            return Ok(content);
+        }
+        let content = self.read_to_end(&file).await?;
+        self.kernel.insert_value(key, CachedValue::Pages(content.clone()), start, Duration::MAX);
+        Ok(content)
+    }
+}

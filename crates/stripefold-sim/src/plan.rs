@@ -1,0 +1,76 @@
+//! What a seed runs: cluster shape, settings, workloads and fault kinds.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use stripefold_protocol::{ErasureCode, Settings};
+use stripefold_sim_platform::World;
+
+use crate::{ClusterOptions, FaultKind, WorkloadKind};
+
+/// Replaces the seed's own choices, to aim a search or to narrow a failure down.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Overrides {
+    /// Runs only these workloads.
+    #[arg(long, value_delimiter = ',')]
+    pub workloads: Option<Vec<WorkloadKind>>,
+    /// Injects only these faults. Without a value, injects none.
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    pub faults: Option<Vec<FaultKind>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub cluster: ClusterOptions,
+    pub mount_count: usize,
+    pub workloads: Vec<WorkloadKind>,
+    pub faults: Vec<FaultKind>,
+    /// How long workloads and faults run.
+    pub duration: Duration,
+    /// The longest delay between two steps of a worker.
+    pub max_step_interval: Duration,
+}
+
+/// A seed enables a random subset of the features, because a feature can mask the bugs of others.
+fn choose_subset<T: ValueEnum>(world: &World, probability: f64) -> Vec<T> {
+    let variants = T::value_variants();
+    let required_index = world.generate_in_range(0..variants.len());
+    let is_chosen = |index| world.generate_bool(probability) || index == required_index;
+    (0..variants.len()).filter(|index| is_chosen(*index)).map(|i| variants[i].clone()).collect()
+}
+
+impl Plan {
+    pub fn generate(world: &World, overrides: &Overrides) -> Self {
+        let choose_seconds = |values: &[u64]| Duration::from_secs(*world.choose_item(values));
+        let (metadata_node_count, replica_count) =
+            *world.choose_item(&[(3, 3), (3, 3), (3, 3), (4, 3), (5, 5)]);
+        let code = ErasureCode { data_count: world.generate_in_range(3..=4), parity_count: 2 };
+        let settings = Settings {
+            erasure_code: Some(code),
+            shard_count: Some(world.generate_in_range(2..=4)),
+            metadata_replica_count: Some(replica_count),
+            node_out_timeout: choose_seconds(&[2, 4, 10]),
+            lease_term: choose_seconds(&[1, 2, 5]),
+            session_timeout: choose_seconds(&[6, 10]),
+            garbage_retention: choose_seconds(&[2, 6]),
+            directory_split_entries: *world.choose_item(&[2, 4, 16, 8192]),
+            segment_size: ByteSize::mib(2),
+            scrub_interval: choose_seconds(&[10, 30]),
+            inline_limit: ByteSize(*world.choose_item(&[0, 64, 1024])),
+            min_fragment_size: ByteSize(*world.choose_item(&[64, 2048, 32 << 10])),
+            write_buffer_size: ByteSize::mib(*world.choose_item(&[1, 128])),
+            ..Settings::default()
+        };
+        let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
+        let (workloads, faults) = (choose_subset(world, 0.3), choose_subset(world, 0.25));
+        Self {
+            cluster: ClusterOptions { metadata_node_count, storage_node_count, settings },
+            mount_count: world.generate_in_range(2..=4),
+            workloads: overrides.workloads.clone().unwrap_or(workloads),
+            faults: overrides.faults.clone().unwrap_or(faults),
+            duration: choose_seconds(&[8, 15, 25]),
+            max_step_interval: Duration::from_millis(*world.choose_item(&[200, 600])),
+        }
+    }
+}

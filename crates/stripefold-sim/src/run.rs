@@ -1,0 +1,142 @@
+//! One seed: start a cluster, run workloads under faults, then verify, delete and reclaim.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stripefold_protocol::{InodeId, NodeKind};
+use stripefold_sim_platform::{Simulation, World};
+
+use crate::checks::{audit_fragments, check_namespace, check_reclamation, remove_tree};
+use crate::clients::{ClientMachine, Load};
+use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
+use crate::plan::Plan;
+use crate::workloads::create_workload;
+use crate::{Overrides, SimulatedCluster, SimulatedMount, SimulatedNode};
+
+const AUDIT_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub trace_hash: u64,
+    pub virtual_time: Duration,
+    pub step_count: u64,
+    /// Steps that failed during an outage that permits it.
+    pub failed_step_count: u64,
+    pub fault_count: u64,
+}
+
+/// Returns the description of the first broken promise, panic or livelock, if there is one.
+pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
+    let simulation = Simulation::new(seed).with_time_limit(Duration::from_secs(1800));
+    simulation.with_poll_limit(10_000_000).try_run(|world| run_scenario(world, overrides))
+}
+
+async fn run_scenario(world: World, overrides: &Overrides) -> Report {
+    let plan = Plan::generate(&world, overrides);
+    tracing::info!(?plan, "starting");
+    let cluster = SimulatedCluster::start(&world, plan.cluster.clone()).await;
+    let load = prepare_load(&cluster, &plan).await;
+    let clients: Vec<_> = (0..plan.mount_count)
+        .map(|index| ClientMachine::new(cluster.add_machine(&format!("client-{index}"))))
+        .collect();
+    let injector = FaultInjector::new(&cluster, &clients, &load.cluster_outages, plan.duration);
+
+    let runtime = world.get_runtime();
+    let start_workers =
+        |client: &ClientMachine| runtime.spawn_scoped(client.clone().run_workers(load.clone()));
+    let workers: Vec<_> = clients.iter().map(start_workers).collect();
+    let monitor = runtime.spawn_scoped(monitor_cluster(cluster.clone(), injector.clone()));
+    let stop_load = async {
+        world.sleep(plan.duration + Duration::from_secs(2)).await;
+        load.is_stopping.store(true, Relaxed);
+    };
+    futures::join!(injector.run_schedule(&plan.faults), stop_load);
+    futures::future::join_all(workers).await;
+
+    tracing::info!("verifying");
+    injector.wait_until_repaired().await;
+    // A request whose outcome is unknown can take effect until its session expires.
+    world.sleep(cluster.get_settings().session_timeout).await;
+    drop(monitor);
+    let mount = verify_without_two_storage_nodes(&load, &injector).await;
+    for client in &clients {
+        let warm_mount = client.mount.lock().take();
+        if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
+            verify_workloads(&load, &warm_mount).await;
+        }
+    }
+    cluster.wait_until_ok("namespace", REPAIR_TIMEOUT, || check_namespace(&cluster, &mount)).await;
+
+    tracing::info!("deleting everything");
+    let result = remove_tree(&mount, InodeId::ROOT).await;
+    result.unwrap_or_else(|error| panic!("[namespace] cannot delete everything: {error}"));
+    cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+    cluster.wait_until_ok("reclamation", REPAIR_TIMEOUT, || check_reclamation(&cluster)).await;
+    injector.check_processes();
+    Report {
+        trace_hash: world.get_trace_hash(),
+        virtual_time: world.now(),
+        step_count: load.step_count.load(Relaxed),
+        failed_step_count: load.failed_step_count.load(Relaxed),
+        fault_count: injector.fault_count.load(Relaxed),
+    }
+}
+
+async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
+    let mount = cluster.add_mount("setup").await;
+    let mut workloads = Vec::new();
+    for kind in &plan.workloads {
+        workloads
+            .push((*kind, create_workload(*kind, &mount).await.expect("[availability] setup")));
+    }
+    mount.client.shut_down().await.expect("[availability] shutdown");
+    mount.machine.kill();
+    Arc::new(Load {
+        cluster: cluster.clone(),
+        workloads,
+        max_step_interval: plan.max_step_interval,
+        cluster_outages: Default::default(),
+        is_stopping: Default::default(),
+        step_count: Default::default(),
+        failed_step_count: Default::default(),
+    })
+}
+
+/// Checks I2 and I5 during the faults, before a repair can hide a violation.
+async fn monitor_cluster(cluster: SimulatedCluster, injector: Arc<FaultInjector>) {
+    let world = cluster.get_world();
+    loop {
+        world.sleep(AUDIT_INTERVAL).await;
+        injector.check_processes();
+        let start = world.now();
+        if !injector.has_ended()
+            && let Ok(audit) = audit_fragments(&cluster).await
+            && !injector.storage_damage.has_outage_since(start)
+        {
+            assert!(audit.damaged_fragments.is_empty(), "[redundancy] {audit:?}");
+        }
+    }
+}
+
+/// Promise 1, on a new mount, which is returned.
+async fn verify_without_two_storage_nodes(load: &Load, injector: &FaultInjector) -> SimulatedMount {
+    let world = load.cluster.get_world();
+    let mut stopped_nodes = injector.list_nodes(&[NodeKind::Storage]);
+    while stopped_nodes.len() > 2 {
+        stopped_nodes.swap_remove(world.generate_in_range(0..stopped_nodes.len()));
+    }
+    stopped_nodes.iter().for_each(|node| node.machine.kill());
+    let mount = load.cluster.add_mount("verifier").await;
+    verify_workloads(load, &mount).await;
+    stopped_nodes.iter().for_each(SimulatedNode::start);
+    mount
+}
+
+async fn verify_workloads(load: &Load, mount: &SimulatedMount) {
+    for (kind, workload) in &load.workloads {
+        if let Err(error) = workload.verify_state(mount).await {
+            panic!("[durability] {} cannot read {kind:?}: {error}", mount.machine.get_name());
+        }
+    }
+}

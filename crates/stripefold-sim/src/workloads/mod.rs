@@ -1,0 +1,115 @@
+//! Workloads. Each one checks every answer against its history and panics on a wrong one, with the
+//! broken promise in brackets. Errors go to the caller, which knows whether a fault permits them.
+
+mod contention;
+mod files;
+mod namespace;
+mod records;
+mod replacement;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng};
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::{InodeId, Result};
+use stripefold_sim_platform::World;
+
+use crate::SimulatedMount;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum WorkloadKind {
+    /// Overwrites, appends, truncates and holes, read on other mounts.
+    Files,
+    /// A temporary file is renamed over a name that other mounts read.
+    Replacement,
+    /// All mounts append to one file.
+    Appends,
+    /// All mounts read and extend one file under a lock.
+    Locks,
+    /// Namespace operations with predicted results, and cached lookups and listings.
+    Namespace,
+    /// Concurrent renames, exchanges, exclusive creates and removals in shared directories.
+    Contention,
+}
+
+pub(crate) trait Workload: Send + Sync {
+    /// Runs concurrently on all mounts. Can be dropped at any point, when its mount dies.
+    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>>;
+    /// Reads and checks everything, after the last step has ended.
+    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>>;
+}
+
+pub(crate) async fn create_workload(
+    kind: WorkloadKind,
+    mount: &SimulatedMount,
+) -> Result<Arc<dyn Workload>> {
+    let root = mount.make_directory(InodeId::ROOT, format!("{kind:?}")).await?;
+    Ok(match kind {
+        WorkloadKind::Files => Arc::new(files::Files::new(root)),
+        WorkloadKind::Replacement => Arc::new(replacement::Replacement::new(root, mount).await?),
+        WorkloadKind::Appends => Arc::new(records::Records::new(root, mount, false).await?),
+        WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
+        WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
+        WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
+    })
+}
+
+/// Pseudo-random bytes that depend only on `seed`.
+pub fn generate_content(seed: u64, length: usize) -> Vec<u8> {
+    let mut content = vec![0; length];
+    rand::rngs::SmallRng::seed_from_u64(seed).fill_bytes(&mut content);
+    content
+}
+
+/// A length from 1 to `2^max_exponent` whose logarithm is about uniform.
+fn generate_length(world: &World, max_exponent: u32) -> usize {
+    let exponent = world.generate_in_range(4..=max_exponent);
+    world.generate_in_range(1..=1 << exponent)
+}
+
+/// Objects that pass from writer to writer.
+///
+/// A writer that fails or dies never returns its object, so no later write races with a write
+/// whose outcome is unknown. Reads of that object continue.
+struct ObjectPool<T> {
+    objects: Mutex<Vec<Arc<Mutex<T>>>>,
+    idle_indexes: Mutex<Vec<usize>>,
+}
+
+impl<T: Default> ObjectPool<T> {
+    fn new() -> Self {
+        Self { objects: Mutex::default(), idle_indexes: Mutex::default() }
+    }
+
+    /// Takes an idle object, or a new one if none is idle.
+    fn acquire_object(&self, world: &World) -> (usize, Arc<Mutex<T>>) {
+        let (mut objects, mut idle_indexes) = (self.objects.lock(), self.idle_indexes.lock());
+        if idle_indexes.is_empty() {
+            idle_indexes.push(objects.len());
+            objects.push(Arc::default());
+        }
+        let position = world.generate_in_range(0..idle_indexes.len());
+        let index = idle_indexes.swap_remove(position);
+        (index, objects[index].clone())
+    }
+
+    fn release_object(&self, index: usize) {
+        self.idle_indexes.lock().push(index);
+    }
+
+    fn list_objects(&self) -> Vec<(usize, Arc<Mutex<T>>)> {
+        self.objects.lock().iter().cloned().enumerate().collect()
+    }
+
+    /// Chooses an object to read, or `None` with `write_probability` or if there is none.
+    fn choose_object(
+        &self,
+        world: &World,
+        write_probability: f64,
+    ) -> Option<(usize, Arc<Mutex<T>>)> {
+        let objects = self.list_objects();
+        let should_read = !objects.is_empty() && !world.generate_bool(write_probability);
+        should_read.then(|| world.choose_item(&objects).clone())
+    }
+}

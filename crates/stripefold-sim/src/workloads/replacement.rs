@@ -1,0 +1,99 @@
+//! Write-then-rename: a reader always gets one whole version, and never an outdated one.
+
+use parking_lot::Mutex;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{Errno, Error, InodeId, Result};
+
+use super::{ObjectPool, Workload, generate_content, generate_length};
+use crate::register::Register;
+use crate::{Location, SimulatedMount, create_location};
+
+/// The inode under the name, and the length of its content, which is generated from its id.
+type TargetHistory = Register<Option<(InodeId, usize)>>;
+
+pub(super) struct Replacement {
+    root: InodeId,
+    staging_directory: InodeId,
+    targets: ObjectPool<TargetHistory>,
+}
+
+impl Replacement {
+    pub async fn new(root: InodeId, mount: &SimulatedMount) -> Result<Self> {
+        let staging_directory = mount.make_directory(root, "staging").await?;
+        Ok(Self { root, staging_directory, targets: ObjectPool::new() })
+    }
+
+    fn get_location(&self, index: usize) -> Location {
+        create_location(self.root, format!("target-{index}"))
+    }
+
+    async fn replace_target(&self, mount: &SimulatedMount) -> Result<()> {
+        let world = &mount.world;
+        let (index, history) = self.targets.acquire_object(world);
+        let directory = *world.choose_item(&[self.root, self.staging_directory]);
+        let name = format!("temporary-{index}-{}", world.generate_in_range(0..4));
+        let source = create_location(directory, name);
+        let file = mount.create_file(&source).await?;
+        let (inode, length) = (file.inode, generate_length(world, 16));
+        mount.client.write(file.handle, 0, &generate_content(inode.0, length)).await?;
+        file.close().await?;
+        tracing::debug!(%inode, index, "replacing target");
+        history.lock().begin_write(Some((inode, length)));
+        mount.rename(&source, &self.get_location(index), RenameMode::Replace).await?;
+        tracing::debug!(%inode, index, "replaced target");
+        history.lock().acknowledge_write(world.now());
+        self.targets.release_object(index);
+        Ok(())
+    }
+
+    async fn verify_target(
+        &self,
+        mount: &SimulatedMount,
+        index: usize,
+        history: &Mutex<TargetHistory>,
+    ) -> Result<()> {
+        let start = mount.world.now();
+        let inode = mount.lookup(&self.get_location(index)).await?;
+        let permitted: Vec<_> =
+            history.lock().list_permitted_values(start).into_iter().copied().collect();
+        let Some(version) = permitted.iter().find(|version| version.map(|v| v.0) == inode) else {
+            panic!("[close-to-open] target-{index} is {inode:x?}, expected {permitted:x?}");
+        };
+        let Some((inode, length)) = *version else { return Ok(()) };
+        let retention = mount.client.get_cluster().get_settings().garbage_retention;
+        match mount.read_file(inode).await {
+            Ok(content) => assert!(
+                content == generate_content(inode.0, length),
+                "[wrong bytes] inode {inode} has {} bytes that differ from the {length} written",
+                content.len()
+            ),
+            // The file was replaced and reclaimed before this slow reader could pin it.
+            Err(Error::Posix(Errno::Stale | Errno::NotFound))
+                if mount.world.now() - start > retention / 2
+                    && history.lock().get_latest() != version => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+impl Workload for Replacement {
+    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            match self.targets.choose_object(&mount.world, 0.25) {
+                Some((index, history)) => self.verify_target(mount, index, &history).await,
+                None => self.replace_target(mount).await,
+            }
+        })
+    }
+
+    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            for (index, history) in self.targets.list_objects() {
+                self.verify_target(mount, index, &history).await?;
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,7 +1,7 @@
 //! [`Disk`] on a directory of the local file system.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use rustix::buffer::spare_capacity;
 use rustix::fs::FallocateFlags;
-use rustix::io::retry_on_intr;
+use rustix::io::{ReadWriteFlags, retry_on_intr};
 use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore};
 use stripefold_protocol::FORMAT_VERSION;
 
@@ -150,6 +150,13 @@ impl DiskFile for SystemFile {
         }
         buffer.truncate(length);
         Ok(buffer.into())
+    }
+
+    fn read_cached_at(&self, offset: u64, length: usize) -> Option<Bytes> {
+        let mut buffer = vec![0; length];
+        let slices = &mut [IoSliceMut::new(&mut buffer)];
+        let result = rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT);
+        (result == Ok(length)).then(|| buffer.into())
     }
 
     fn write_at(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {

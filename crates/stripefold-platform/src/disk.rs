@@ -38,6 +38,10 @@ pub struct DiskSpace {
 pub trait DiskFile: Send + Sync + 'static {
     /// Fails with `UnexpectedEof` if the file ends within the range.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+    /// Does not block. Returns `None` unless the whole range is in the page cache.
+    fn read_cached_at(&self, _offset: u64, _length: usize) -> Option<Bytes> {
+        None
+    }
     fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()>;
     /// Reserves space and grows the file to at least `length`.
     fn allocate(&self, length: u64) -> io::Result<()>;

@@ -74,6 +74,8 @@ pub struct Settings {
     /// The time in which a storage node verifies all its fragments once.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
+    /// The bytes per second that a storage node rebuilds even if that slows its clients down.
+    pub min_rebuild_rate: ByteSize,
 
     // Client data path.
     /// Data up to this length is stored in the extent map.
@@ -113,6 +115,7 @@ impl Default for Settings {
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
+            min_rebuild_rate: ByteSize::mib(40),
 
             inline_limit: ByteSize::kib(1),
             min_fragment_size: ByteSize::kib(32),
@@ -149,6 +152,9 @@ impl Settings {
         check_range("shard_count", self.shard_count.unwrap_or(2), 2, 1024)?;
         check_range("metadata_replica_count", self.metadata_replica_count.unwrap_or(3), 1, 7)?;
         check_range("directory_split_entries", self.directory_split_entries, 2, 16_384)?;
+        check_range("min_rebuild_rate", self.min_rebuild_rate, ByteSize::mib(1), ByteSize::tib(1))?;
+        let storage_capacity = self.storage_capacity.unwrap_or(ByteSize::tib(1));
+        check_range("storage_capacity", storage_capacity, ByteSize::mib(4), ByteSize::pib(1))?;
         check_range("segment_size", self.segment_size, ByteSize::mib(2), ByteSize::gib(1))?;
         check_range(
             "inline_limit",

@@ -1,16 +1,153 @@
 //! Storage node: fragment store, rebuild, scrub and garbage sweep.
+//!
+//! docs/design/storage.md describes the protocols and the on-disk format.
 
-use stripefold_platform::NodePlatform;
-use stripefold_protocol::{ClusterConfig, NodeConfig, Result};
+mod heartbeat;
+mod identity;
+mod maintenance;
+mod node;
+mod repair;
+mod service;
+mod store;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefold_platform::{NodePlatform, Runtime, Task};
+use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, Result};
+use stripefold_rpc::{ClusterClient, Server};
+
+use crate::node::Node;
+use crate::store::Store;
+
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A running storage node. Dropping it stops the node.
-pub struct StorageNode {}
+pub struct StorageNode {
+    id: NodeId,
+    _supervisor: Task,
+}
+
+impl StorageNode {
+    pub fn get_node_id(&self) -> NodeId {
+        self.id
+    }
+}
 
 /// Recovers the node's disk and starts serving. The node joins the cluster in the background.
 pub async fn start_storage_node(
-    _platform: NodePlatform,
-    _cluster: ClusterConfig,
-    _node: NodeConfig,
+    platform: NodePlatform,
+    cluster: ClusterConfig,
+    node: NodeConfig,
 ) -> Result<StorageNode> {
-    todo!()
+    let runtime = platform.runtime.clone();
+    let cluster = ClusterClient::new(runtime.clone(), platform.network.clone(), cluster);
+    let launcher = Launcher { platform, cluster, config: node };
+    let instance = launcher.start_instance(false).await?;
+    let id = instance.node.id;
+    let supervisor = runtime.spawn_scoped(async move {
+        let error = launcher.supervise(instance).await;
+        launcher.platform.runtime.exit_process(&error.to_string());
+    });
+    Ok(StorageNode { id, _supervisor: supervisor })
+}
+
+struct Launcher {
+    platform: NodePlatform,
+    cluster: ClusterClient,
+    config: NodeConfig,
+}
+
+/// Everything that refers to one opening of the store.
+struct Instance {
+    node: Arc<Node>,
+    server: Server,
+    _tasks: Vec<Task>,
+}
+
+impl Launcher {
+    async fn start_instance(&self, is_index_corrupt: bool) -> Result<Instance> {
+        let NodePlatform { runtime, network, .. } = self.platform.clone();
+        let (platform, config) = (self.platform.clone(), self.cluster.get_config().clone());
+        let cluster_id = config.cluster_id;
+        let recovery = spawn_scoped_thread(&runtime, "storage-recovery", async move {
+            let id = identity::load_identity(&platform, cluster_id).await?;
+            Ok::<_, Error>((id, Store::open(&platform, &config.settings, is_index_corrupt).await?))
+        });
+        let (id, store) = recovery.await?;
+        let usage = store.index.lock_summary().total;
+        tracing::info!(node = %id, usage.fragment_count, usage.stored_bytes, "opened fragment store");
+
+        let node = Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store));
+        let router = service::create_router(&node);
+        let address = &self.config.listen_address;
+        let server = Server::start(runtime.clone(), network, cluster_id, address, router).await?;
+        let tasks = vec![
+            runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone())),
+            runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
+            runtime.spawn_scoped(repair::repair_fragments(node.clone())),
+            runtime.spawn_scoped(maintenance::sweep_orphans(node.clone())),
+            runtime.spawn_scoped(maintenance::scrub_fragments(node.clone())),
+            runtime.spawn_scoped(maintenance::release_slots(node.clone())),
+            spawn_scoped_thread(
+                &runtime,
+                "storage-compact",
+                maintenance::compact_log(node.clone()),
+            ),
+        ];
+        Ok(Instance { node, server, _tasks: tasks })
+    }
+
+    /// Replaces the instance when its index turns out to be corrupt. Returns a fatal error.
+    async fn supervise(&self, mut instance: Instance) -> Error {
+        let runtime = &self.platform.runtime;
+        loop {
+            let error = instance.serve_until_failure().await;
+            let Error::Corrupt(reason) = &error else { return error };
+            tracing::warn!(reason, "rebuilding the fragment index");
+            let index = instance.node.store.index.clone();
+            drop(instance);
+            let deadline = runtime.now() + SHUTDOWN_TIMEOUT;
+            while Arc::strong_count(&index) > 1 {
+                if runtime.now() > deadline {
+                    return error;
+                }
+                runtime.sleep(SHUTDOWN_POLL_INTERVAL).await;
+            }
+            runtime.run_blocking(move || drop(index)).await;
+            instance = match self.start_instance(true).await {
+                Ok(instance) => instance,
+                Err(error) => return error,
+            };
+        }
+    }
+}
+
+impl Instance {
+    async fn serve_until_failure(&self) -> Error {
+        let mut maps = self.node.cluster.watch_map();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            self.server.set_revoked_certificates(&map.revoked_certificates);
+            self.node.count_storage_nodes(&map);
+            tokio::select! {
+                biased;
+                error = self.node.store.index.wait_for_failure() => return error,
+                Ok(()) = maps.changed() => {}
+            }
+        }
+    }
+}
+
+/// Runs `task` on a thread of its own until it ends or the returned handle is dropped.
+fn spawn_scoped_thread<T: Send + 'static>(
+    runtime: &Runtime,
+    name: &str,
+    task: impl Future<Output = T> + Send + 'static,
+) -> Task<T> {
+    let (task, handle) = task.remote_handle();
+    runtime.spawn_thread(name, task);
+    handle
 }

@@ -83,6 +83,20 @@ impl Segments {
         self.read_file(position, u64::from(RECORD_HEADER_LENGTH) + u64::from(offset), length)
     }
 
+    /// Like [`Self::read_range`], but returns `None` instead of blocking.
+    pub fn read_cached_range(
+        &self,
+        position: LogPosition,
+        offset: u32,
+        length: usize,
+    ) -> Option<Bytes> {
+        let find_file = || self.table.lock().segments.get(&position.segment)?.file.clone();
+        let offset =
+            u64::from(position.offset) + u64::from(RECORD_HEADER_LENGTH) + u64::from(offset);
+        let bytes = find_file()?.read_cached_at(offset, length)?;
+        find_file().map(|_| bytes)
+    }
+
     /// Scans from `start` to the end of its segment, which must not be the last one.
     pub fn scan_segment(&self, start: LogPosition) -> Result<SegmentScanner> {
         let (identity, file) = self.open_segment(start.segment)?;

@@ -1,0 +1,150 @@
+//! Registration with the controller, and the periodic report.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use metrics::gauge;
+use parking_lot::Mutex;
+use stripefold_protocol::controller::{
+    HeartbeatVerdict, SlotAssignment, StorageHeartbeat, StorageUsage,
+};
+use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
+use tokio::sync::Notify;
+
+use crate::node::{Node, find_slot};
+use crate::store::SlotId;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Also collects the slots that complete at nearly the same time in one heartbeat.
+const MIN_HEARTBEAT_GAP: Duration = Duration::from_millis(50);
+
+/// What the background tasks have to tell the controller.
+#[derive(Default)]
+pub struct Reports {
+    /// The group epoch and the new value of `is_complete` of each slot.
+    slots: Mutex<BTreeMap<SlotId, (u64, bool)>>,
+    has_news: Notify,
+    pub rebuilt_bytes: AtomicU64,
+    /// For each slot under rebuild, an estimate of its bytes, or `None` before its first listing.
+    pub expected_slot_bytes: Mutex<BTreeMap<SlotId, Option<u64>>>,
+}
+
+impl Reports {
+    /// The report is repeated until the map reflects it, or until the group leaves `epoch`.
+    pub fn report_slot(&self, slot: SlotId, epoch: u64, is_complete: bool) {
+        self.slots.lock().insert(slot, (epoch, is_complete));
+        self.has_news.notify_one();
+    }
+
+    fn list_slots(&self, map: &ClusterMap, is_complete: bool) -> Vec<SlotAssignment> {
+        let mut slots = self.slots.lock();
+        slots.retain(|slot, (epoch, is_complete)| {
+            find_slot(map, *slot).is_some_and(|(group, assignment)| {
+                // Damage stays valid in a later epoch.
+                if !*is_complete {
+                    *epoch = group.epoch;
+                }
+                group.epoch == *epoch && assignment.is_complete != *is_complete
+            })
+        });
+        let reports = slots.iter().filter(|(_, report)| report.1 == is_complete);
+        reports
+            .map(|(slot, report)| SlotAssignment {
+                group: slot.group,
+                slot: slot.index,
+                group_epoch: report.0,
+            })
+            .collect()
+    }
+}
+
+pub async fn send_heartbeats(node: Arc<Node>) {
+    let mut is_starting = true;
+    loop {
+        let next_time = node.runtime.now() + HEARTBEAT_INTERVAL;
+        let fatal_reason = match send_heartbeat(&node, is_starting).await {
+            Ok(HeartbeatVerdict::Accepted { map_version }) => {
+                is_starting = false;
+                let map = node.cluster.wait_for_map_version(map_version);
+                if node.runtime.run_until(next_time, map).await.is_ok() {
+                    node.mark_joined();
+                }
+                let _ = node.runtime.run_until(next_time, node.reports.has_news.notified()).await;
+                None
+            }
+            Ok(HeartbeatVerdict::Removed) => Some(
+                "this node was removed from the cluster; empty its data directory to add it again",
+            ),
+            Ok(HeartbeatVerdict::Foreign) => Some(
+                "the cluster does not know the node that wrote this data directory; restore the \
+                 metadata nodes, or empty the directory to join as a new node",
+            ),
+            Err(error) => {
+                tracing::debug!(%error, "heartbeat failed");
+                None
+            }
+        };
+        if let Some(reason) = fatal_reason {
+            return node.runtime.exit_process(reason);
+        }
+        node.runtime.sleep(MIN_HEARTBEAT_GAP).await;
+    }
+}
+
+async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdict> {
+    let map = node.cluster.get_map();
+    let end = node.store.index.lock_summary().cursors.applied;
+    // After damage the node presents itself as rolled back, so that all its slots are rebuilt.
+    let is_rolled_back = is_starting && node.store.has_damage;
+    let heartbeat = StorageHeartbeat {
+        node: node.id,
+        name: node.config.name.clone(),
+        address: node.config.advertised_address.clone(),
+        failure_domain: node.config.failure_domain.clone(),
+        log_counter: if is_rolled_back { 0 } else { end.segment << 32 | u64::from(end.offset) },
+        is_starting,
+        usage: measure_usage(node)?,
+        completed_slots: node.reports.list_slots(&map, true),
+        damaged_slots: node.reports.list_slots(&map, false),
+    };
+    export_usage(&heartbeat.usage);
+    let deadline = node.runtime.now() + HEARTBEAT_INTERVAL;
+    node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await
+}
+
+fn measure_usage(node: &Node) -> Result<StorageUsage> {
+    let space = node.store.limits.measure_space(&node.store.index)?;
+    let expected_slot_bytes = node.reports.expected_slot_bytes.lock().clone();
+    let estimates: Vec<u64> = expected_slot_bytes.values().flatten().copied().collect();
+    let mean_estimate = estimates.iter().sum::<u64>() / estimates.len().max(1) as u64;
+    let damaged_fragment_count = node.damage.count_confirmed();
+    let summary = node.store.index.lock_summary();
+    let remaining_bytes = expected_slot_bytes.iter().map(|(slot, estimate)| {
+        estimate.unwrap_or(mean_estimate).saturating_sub(summary.get_stored_bytes(*slot))
+    });
+    Ok(StorageUsage {
+        capacity_bytes: space.capacity_bytes,
+        available_bytes: space.available_bytes,
+        stored_bytes: summary.total.stored_bytes,
+        fragment_count: summary.total.fragment_count,
+        damaged_fragment_count,
+        rebuilt_bytes: node.reports.rebuilt_bytes.load(Ordering::Relaxed),
+        rebuild_remaining_bytes: remaining_bytes.sum(),
+    })
+}
+
+fn export_usage(usage: &StorageUsage) {
+    for (name, value) in [
+        ("stripefold_storage_capacity_bytes", usage.capacity_bytes),
+        ("stripefold_storage_available_bytes", usage.available_bytes),
+        ("stripefold_storage_stored_bytes", usage.stored_bytes),
+        ("stripefold_storage_fragments", usage.fragment_count),
+        ("stripefold_storage_damaged_fragments", usage.damaged_fragment_count),
+        ("stripefold_storage_rebuild_remaining_bytes", usage.rebuild_remaining_bytes),
+    ] {
+        gauge!(name).set(value as f64);
+    }
+    metrics::counter!("stripefold_storage_rebuilt_bytes_total").absolute(usage.rebuilt_bytes);
+}

@@ -1,0 +1,158 @@
+//! Index checkpoints, and the removal of segments after moving their live records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_disk::LogPosition;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Error, Result};
+
+use crate::node::Node;
+use crate::repair::Activity;
+use crate::store::{
+    Batch, Index, IndexEntry, MAX_PLAN_BYTES, MAX_PLAN_LENGTH, Record, SegmentUsage,
+};
+
+/// Bounds the replay after a crash.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The live share up to which a segment is compacted. At 0.5, compaction at most doubles the bytes
+/// written.
+const MAX_LIVE_SHARE: f64 = 0.5;
+const MAX_LIVE_SHARE_WHEN_FULL: f64 = 0.95;
+/// The segment that receives appends is sealed early only for this much garbage.
+const MIN_ACTIVE_GARBAGE_BYTES: u64 = 256 << 10;
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Compactor {
+    /// The candidates of the previous round. One that is still shrinking is likely to become empty.
+    previous_candidates: BTreeMap<u64, SegmentUsage>,
+    /// Segments with a damaged record, which has to be repaired first.
+    retry_times: BTreeMap<u64, Instant>,
+    checkpoint_position: LogPosition,
+}
+
+/// Blocks on the disk.
+pub async fn compact_log(node: Arc<Node>) {
+    node.wait_until_joined().await;
+    let mut compactor = Compactor::default();
+    loop {
+        let round_end = node.runtime.now() + CHECKPOINT_INTERVAL;
+        if let Err(error) = compactor.run_round(&node, round_end).await {
+            tracing::warn!(%error, "compaction failed");
+        }
+        node.runtime.sleep_until(round_end).await;
+    }
+}
+
+impl Compactor {
+    async fn run_round(&mut self, node: &Node, round_end: Instant) -> Result<()> {
+        let store = &node.store;
+        let space = store.limits.measure_space(&store.index)?;
+        let reserve = space.get_rebuild_reserve(node.get_storage_node_count());
+        let is_full = space.available_bytes < reserve + 4 * store.limits.segment_size;
+        for number in self.select_segments(node, is_full) {
+            if let Err(error) = compact_segment(node, number, is_full).await {
+                tracing::warn!(segment = number, %error, "cannot compact segment");
+                self.retry_times.insert(number, node.runtime.now() + RETRY_DELAY);
+            }
+            if node.runtime.now() >= round_end {
+                break;
+            }
+        }
+        let applied = store.index.lock_summary().cursors.applied;
+        if applied == self.checkpoint_position {
+            return store.index.flush();
+        }
+        store.index.write_checkpoint().await?;
+        self.checkpoint_position = applied;
+        Ok(())
+    }
+
+    /// Returns the segments that are worth compacting, cheapest first.
+    fn select_segments(&mut self, node: &Node, is_full: bool) -> Vec<u64> {
+        let now = node.runtime.now();
+        self.retry_times.retain(|_, time| *time > now);
+        let max_live_share = if is_full { MAX_LIVE_SHARE_WHEN_FULL } else { MAX_LIVE_SHARE };
+        let summary = node.store.index.lock_summary();
+        let is_candidate = |number: u64, usage: &SegmentUsage| {
+            let garbage_bytes = usage.written_bytes.saturating_sub(usage.live_bytes);
+            let is_sealed = number < summary.cursors.applied.segment;
+            usage.live_bytes as f64 <= usage.written_bytes as f64 * max_live_share
+                && (is_sealed || garbage_bytes >= MIN_ACTIVE_GARBAGE_BYTES)
+        };
+        let segments = summary.segments.iter().map(|(number, usage)| (*number, *usage));
+        let candidates: BTreeMap<_, _> =
+            segments.filter(|(number, usage)| is_candidate(*number, usage)).collect();
+        drop(summary);
+        let is_due = |(number, usage): &(&u64, &SegmentUsage)| {
+            let is_stable = self.previous_candidates.get(number) == Some(usage);
+            (is_stable || is_full || usage.live_bytes == 0)
+                && !self.retry_times.contains_key(number)
+        };
+        let mut segments: Vec<_> = candidates.iter().filter(is_due).collect();
+        segments.sort_by_key(|(_, usage)| usage.live_bytes * 1024 / usage.written_bytes.max(1));
+        let numbers = segments.into_iter().map(|(number, _)| *number).collect();
+        self.previous_candidates = candidates;
+        numbers
+    }
+}
+
+async fn compact_segment(node: &Node, number: u64, is_full: bool) -> Result<()> {
+    let store = &node.store;
+    store.commit_plan(move |index, batch| plan_sealing(index, batch, number)).await?;
+    let mut range =
+        LogPosition { segment: number, offset: 0 }..LogPosition { segment: number + 1, offset: 0 };
+    let get_live_bytes =
+        || store.index.lock_summary().segments.get(&number).map_or(0, |usage| usage.live_bytes);
+    while get_live_bytes() > 0 {
+        let entries = store.index.list_positions(range.clone(), MAX_PLAN_LENGTH, MAX_PLAN_BYTES)?;
+        let Some(last_entry) = entries.last() else { break };
+        range.start = last_entry.get_next_position();
+        if !is_full {
+            let length = entries.iter().map(IndexEntry::get_disk_length).sum();
+            node.pacer.wait_for_budget(Activity::Compaction, length).await;
+        }
+        move_records(node, entries).await?;
+    }
+    if get_live_bytes() > 0 {
+        return Err(Error::Corrupt(format!("{} live bytes are unreadable", get_live_bytes())));
+    }
+    // After this checkpoint, neither the index nor a replay refers to the segment.
+    store.index.write_checkpoint().await?;
+    store.segments.remove_segment(number).await?;
+    store.index.lock_summary().remove_segment(number);
+    metrics::counter!("stripefold_storage_compacted_segments_total").increment(1);
+    Ok(())
+}
+
+/// Seals the segment and repeats its fences. Its deletion records are dropped: if a rebuilt index
+/// therefore lists a deleted fragment, the sweep deletes it again.
+fn plan_sealing(index: &Index, batch: &mut Batch, number: u64) -> Result<()> {
+    let summary = index.lock_summary();
+    batch.should_start_segment = summary.cursors.applied.segment == number;
+    for (&group, fence) in summary.fences.iter().filter(|(_, fence)| fence.segment == number) {
+        batch.push_record(Record::Fence { group, epoch: fence.epoch }, Vec::new());
+    }
+    Ok(())
+}
+
+async fn move_records(node: &Node, entries: Vec<IndexEntry>) -> Result<()> {
+    let mut records = Vec::new();
+    for entry in entries {
+        match node.store.get_reader().read_verified_payload(&entry) {
+            Ok(payload) => records.push((entry, payload)),
+            Err(_) => node.damage.add_suspect(entry.fragment.get_key()),
+        }
+    }
+    let plan = move |index: &Index, batch: &mut Batch| {
+        for (entry, payload) in records {
+            if index.get_entry(&entry.fragment.get_key())? == Some(entry) {
+                batch.push_record(Record::Fragment(entry.fragment), vec![payload]);
+            }
+        }
+        Ok(())
+    };
+    node.store.commit_plan(plan).await
+}

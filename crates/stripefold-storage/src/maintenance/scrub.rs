@@ -1,0 +1,90 @@
+//! Verifies every fragment and compares the inventories once per `scrub_interval`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_disk::LogPosition;
+use stripefold_protocol::Result;
+
+use super::sweep::delete_dead_stripes;
+use crate::node::Node;
+use crate::repair::{Activity, compare_inventories};
+use crate::store::{IndexEntry, Reader};
+
+const PAGE_LENGTH: usize = 1024;
+const PAGE_BYTES: u64 = 4 << 20;
+/// The scrub pauses while the repair queue has this many new reports.
+const MAX_REPAIR_BACKLOG: usize = 1024;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub async fn scrub_fragments(node: Arc<Node>) {
+    node.wait_until_joined().await;
+    let interval = node.cluster.get_settings().scrub_interval;
+    let compare_periodically = async {
+        loop {
+            compare_inventories(&node).await;
+            node.runtime.sleep(interval).await;
+        }
+    };
+    let verify_periodically = async {
+        loop {
+            let cycle_end = node.runtime.now() + interval;
+            verify_cycle(&node, interval).await;
+            node.runtime.sleep_until(cycle_end).await;
+        }
+    };
+    futures::future::join(compare_periodically, verify_periodically).await;
+}
+
+/// Continues the cycle that a restart has interrupted, or runs a new one.
+async fn verify_cycle(node: &Node, interval: Duration) {
+    let (mut range, live_bytes) = {
+        let mut summary = node.store.index.lock_summary();
+        let cursors = &mut summary.cursors;
+        if cursors.scrub_start >= cursors.scrub_end {
+            (cursors.scrub_start, cursors.scrub_end) = (LogPosition::default(), cursors.applied);
+        }
+        let range = cursors.scrub_start..cursors.scrub_end;
+        (range, summary.segments.values().map(|usage| usage.live_bytes).sum::<u64>())
+    };
+    let mut next_time = node.runtime.now();
+    while !range.is_empty() {
+        match verify_page(node, range.clone()).await {
+            Ok((next_position, length)) => {
+                range.start = next_position;
+                node.store.index.lock_summary().cursors.scrub_start = range.start;
+                let share = length as f64 / live_bytes.max(length).max(1) as f64;
+                next_time = next_time + interval.mul_f64(share);
+                node.runtime.sleep_until(next_time).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "scrub failed");
+                node.runtime.sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Verifies the first records of `range`. Returns the position behind them and their length.
+async fn verify_page(node: &Node, range: Range<LogPosition>) -> Result<(LogPosition, u64)> {
+    while node.damage.count_unexamined() >= MAX_REPAIR_BACKLOG {
+        node.runtime.sleep(RETRY_DELAY).await;
+    }
+    let end = range.end;
+    let list = |reader: Reader<'_>| reader.index.list_positions(range, PAGE_LENGTH, PAGE_BYTES);
+    let entries = node.store.run_reader(list).await?;
+    let length = entries.iter().map(IndexEntry::get_disk_length).sum();
+    node.pacer.wait_for_budget(Activity::Scrub, length).await;
+    let mut suspects = entries.clone();
+    let find_suspects = |reader: Reader<'_>| {
+        suspects.retain(|entry| reader.read_verified_payload(entry).is_err());
+        suspects
+    };
+    for entry in node.store.run_reader(find_suspects).await {
+        node.damage.add_suspect(entry.fragment.get_key());
+    }
+    metrics::counter!("stripefold_storage_scrubbed_bytes_total").increment(length);
+    delete_dead_stripes(node, &entries).await?;
+    Ok((entries.last().map_or(end, IndexEntry::get_next_position), length))
+}

@@ -1,0 +1,86 @@
+//! Compares complete slots with their group peers. This finds fragments that were lost, as in a
+//! rollback too short for the controller to notice (I8), and deletions that were missed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_protocol::metadata::StripeState;
+use stripefold_protocol::{Error, PlacementGroup, Result};
+
+use super::listing::{GroupListing, ListedFragment};
+use crate::node::Node;
+use crate::store::SlotId;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// Returns when every slot that is complete now was compared, or is no longer complete here.
+pub async fn compare_inventories(node: &Node) {
+    let list_slots = || node.list_held_slots(&node.cluster.get_map(), true);
+    let mut remaining_slots: BTreeSet<_> = list_slots().into_iter().map(|(slot, _)| slot).collect();
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        let mut failed_slots = BTreeSet::new();
+        for (slot, group) in list_slots() {
+            if remaining_slots.contains(&slot)
+                && let Err(error) = compare_slot(node, slot, group).await
+            {
+                tracing::debug!(?slot, %error, "cannot compare inventories yet");
+                failed_slots.insert(slot);
+            }
+        }
+        if failed_slots.is_empty() {
+            return;
+        }
+        remaining_slots = failed_slots;
+        node.runtime.sleep(node.runtime.add_jitter(delay)).await;
+        delay = MAX_RETRY_DELAY.min(delay * 2);
+    }
+}
+
+async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> Result<()> {
+    let mut listing = GroupListing::new(node, group.clone(), slot);
+    while let Some(mut page) = listing.read_page().await? {
+        page.retain(|listed| has_disagreement(&listing, &group, listed));
+        let states =
+            node.query_stripe_states(page.iter().map(|item| item.fragment.stripe.id)).await;
+        if states.len() < page.len() {
+            return Err(Error::Unavailable("a shard has not answered".into()));
+        }
+        let select_fragments = |state| {
+            let fragments = page.iter().map(|listed| listed.fragment);
+            fragments.filter(|fragment| states[&fragment.stripe.id] == state).collect::<Vec<_>>()
+        };
+        let dead = select_fragments(StripeState::Dead);
+        let dead: Vec<_> = dead.iter().map(|fragment| (slot.group, fragment.stripe.id)).collect();
+        node.store.delete_stripes(&dead).await?;
+
+        // A write that was in flight during the listing has arrived if its stripe is committed.
+        let committed = select_fragments(StripeState::Committed);
+        let missing = node.store.run_reader(|reader| reader.select_absent(committed)).await?;
+        // The second query excludes stripes that were deleted since the first one.
+        let states = node.query_stripe_states(missing.iter().map(|item| item.stripe.id)).await;
+        let dead_count = states.values().filter(|state| **state == StripeState::Dead).count();
+        if missing.len() > dead_count {
+            tracing::warn!(?slot, stripe = %missing[0].stripe.id, "committed fragments are missing");
+            node.reports.report_slot(slot, group.epoch, false);
+            return Ok(());
+        }
+    }
+    Ok(())
+}
+
+/// True if a listed holder of a complete slot lacks its fragment of the stripe.
+fn has_disagreement(
+    listing: &GroupListing,
+    group: &PlacementGroup,
+    listed: &ListedFragment,
+) -> bool {
+    listing.sources.iter().any(|source| {
+        let index = usize::from(source.slot.index);
+        group.slots[index].is_complete
+            && listed.fragment.stripe.find_fragment_index(index).is_some()
+            && !listed.sources.contains(source)
+    })
+}

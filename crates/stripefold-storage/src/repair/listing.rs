@@ -1,0 +1,102 @@
+//! The union of a placement group's listings, page by page.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use stripefold_protocol::{Error, Membership, PlacementGroup, Result, StripeId};
+
+use super::source::{ListFragments, Source, list_sources};
+use crate::node::Node;
+use crate::store::{Fragment, SlotId};
+
+/// A fragment that belongs in the target slot.
+#[derive(Clone, Debug)]
+pub struct ListedFragment {
+    pub fragment: Fragment,
+    /// The sources that have a fragment of its stripe.
+    pub sources: Vec<Source>,
+}
+
+pub struct GroupListing<'a> {
+    node: &'a Node,
+    group: Arc<PlacementGroup>,
+    /// This node and the slot for which stripes are listed.
+    pub target: Source,
+    /// The sources that have answered every request so far.
+    pub sources: Vec<Source>,
+    /// The size of the largest listed slot.
+    pub slot_bytes: u64,
+    after: Option<StripeId>,
+    is_finished: bool,
+}
+
+impl<'a> GroupListing<'a> {
+    pub fn new(node: &'a Node, group: Arc<PlacementGroup>, slot: SlotId) -> Self {
+        let (sources, target) = (list_sources(&group), Source { node: node.id, slot });
+        Self { node, group, target, sources, slot_bytes: 0, after: None, is_finished: false }
+    }
+
+    /// Returns `None` at the end, and `Unavailable` if the union could lack a committed stripe.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<ListedFragment>>> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        let requests = self.sources.iter().map(|&source| {
+            let request = ListFragments {
+                node: source.node,
+                group: PlacementGroup::clone(&self.group),
+                slot: source.slot.index,
+                target_slot: self.target.slot.index,
+                after: self.after,
+            };
+            source.list_fragments(self.node, request)
+        });
+        let responses = self.sources.iter().zip(join_all(requests).await);
+        let pages: Vec<_> =
+            responses.filter_map(|(source, page)| Some((*source, page.ok()?))).collect();
+        self.sources = pages.iter().map(|(source, _)| *source).collect();
+        self.check_coverage()?;
+
+        let end = pages.iter().filter_map(|(_, page)| page.end).min();
+        let mut fragments = BTreeMap::new();
+        for (source, page) in pages {
+            self.slot_bytes = self.slot_bytes.max(page.slot_bytes);
+            let stripes = page.stripes.into_iter();
+            let stripes = stripes.filter(|stripe| end.is_none_or(|end| stripe.id <= end));
+            for fragment in
+                stripes.filter_map(|stripe| Fragment::find_in_slot(stripe, self.target.slot))
+            {
+                let listed = ListedFragment { fragment, sources: Vec::new() };
+                fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
+            }
+        }
+        (self.after, self.is_finished) = (end, end.is_none());
+        Ok(Some(fragments.into_values().collect()))
+    }
+
+    /// A committed stripe has fragments in more than m slots, so it is in every union of listings
+    /// that misses at most m.
+    fn check_coverage(&self) -> Result<()> {
+        let mut absent_sources = list_sources(&self.group);
+        absent_sources.retain(|source| !self.sources.contains(source));
+        // An incomplete slot without previous holders has lost fragments from its holder's disk.
+        let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
+            (!slot.is_complete && slot.previous_holders.is_empty())
+                || absent_sources.iter().any(|source| source.slot.index == *index)
+        });
+        let missed_count = missed_slots.count();
+        // Waiting gains nothing if every node that can ever answer has answered.
+        let map = self.node.cluster.get_map();
+        let is_retired = |source: &Source| {
+            map.nodes.get(&source.node).is_some_and(|node| node.membership == Membership::Removed)
+        };
+        let is_covered = missed_count <= self.group.code.parity_count.into()
+            || absent_sources.iter().all(is_retired);
+        if is_covered && self.sources.contains(&self.target) {
+            return Ok(());
+        }
+        let group = self.group.id;
+        Err(Error::Unavailable(format!("listings of group {group} miss {missed_count} slots")))
+    }
+}

@@ -1,0 +1,15 @@
+//! Restoring fragments from the other members of their placement groups.
+
+mod damage;
+mod fetch;
+mod inventory;
+mod listing;
+mod pacer;
+mod rebuild;
+mod source;
+
+pub use damage::{DamageQueue, repair_fragments};
+pub use inventory::compare_inventories;
+pub use pacer::{Activity, Pacer};
+pub use rebuild::rebuild_slots;
+pub use source::{serve_fragments, serve_listing};

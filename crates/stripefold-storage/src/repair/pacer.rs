@@ -1,0 +1,93 @@
+//! Limits the rate of background I/O while clients are active.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::{Instant, Runtime};
+
+/// Clients or background work count as active for this long after their last request.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Unused time up to this length is credited, which absorbs the timer's granularity.
+const MAX_BURST: Duration = Duration::from_millis(20);
+const MAX_RATE_FACTOR: f64 = 16.0;
+/// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
+const TAIL_INCREASE: f64 = 1.05;
+const TAIL_DECREASE: f64 = 0.9995;
+/// A request is slow if it takes longer than this multiple of the normal p99.
+const SLOW_FACTOR: f64 = 1.2;
+/// These steps balance when 0.7% of the requests are slow.
+const RATE_INCREASE: f64 = 1.002;
+const RATE_DECREASE: f64 = 0.75;
+
+/// Each activity has the whole rate to itself.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    /// Reading for another node's rebuild.
+    Serving,
+    /// Writing rebuilt fragments.
+    Restoring,
+    Compaction,
+    Scrub,
+}
+
+pub struct Pacer {
+    runtime: Runtime,
+    min_bytes_per_second: f64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The estimated p99 of client requests without rebuild traffic, in seconds.
+    normal_tail_latency: Option<f64>,
+    /// The rate as a multiple of the minimum.
+    rate_factor: f64,
+    clients_active_until: Instant,
+    rebuild_active_until: Instant,
+    next_start: [Instant; 4],
+}
+
+impl Pacer {
+    pub fn new(runtime: Runtime, min_bytes_per_second: u64) -> Self {
+        let state = Mutex::new(State { rate_factor: 1.0, ..State::default() });
+        Self { runtime, min_bytes_per_second: min_bytes_per_second as f64, state }
+    }
+
+    pub fn record_client_request(&self, now: Instant, latency: Duration) {
+        let latency = latency.as_secs_f64().max(1e-6);
+        let state = &mut *self.state.lock();
+        state.clients_active_until = now + ACTIVITY_TIMEOUT;
+        if now >= state.rebuild_active_until {
+            let tail = state.normal_tail_latency.get_or_insert(latency);
+            *tail *= if latency > *tail { TAIL_INCREASE } else { TAIL_DECREASE };
+            state.rate_factor = 1.0;
+        } else if let Some(tail) = state.normal_tail_latency {
+            let step = if latency > tail * SLOW_FACTOR { RATE_DECREASE } else { RATE_INCREASE };
+            state.rate_factor = (state.rate_factor * step).clamp(1.0, MAX_RATE_FACTOR);
+        }
+    }
+
+    /// Waits until `activity` may transfer `length` bytes.
+    pub async fn wait_for_budget(&self, activity: Activity, length: u64) {
+        let now = self.runtime.now();
+        let start = self.reserve_budget(now, activity, length);
+        if start > now {
+            self.runtime.sleep_until(start).await;
+        }
+    }
+
+    fn reserve_budget(&self, now: Instant, activity: Activity, length: u64) -> Instant {
+        let state = &mut *self.state.lock();
+        let mut start = now;
+        if now < state.clients_active_until {
+            let rate = self.min_bytes_per_second * state.rate_factor;
+            let next_start = &mut state.next_start[activity as usize];
+            start = Instant(now.0.saturating_sub(MAX_BURST)).max(*next_start);
+            *next_start = start + Duration::from_secs_f64(length as f64 / rate);
+        }
+        if matches!(activity, Activity::Serving | Activity::Restoring) {
+            state.rebuild_active_until = state.rebuild_active_until.max(start + ACTIVITY_TIMEOUT);
+        }
+        start
+    }
+}

@@ -1,0 +1,223 @@
+//! Fills the slots that the cluster map assigns to this node as incomplete.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{pending, select_all};
+use stripefold_platform::{Instant, Task};
+use stripefold_protocol::metadata::StripeState;
+use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result};
+
+use super::fetch::restore_fragments;
+use super::listing::{GroupListing, ListedFragment};
+use super::source::list_sources;
+use crate::node::Node;
+use crate::store::{Fragment, Reader, SlotId};
+
+const SLOT_CONCURRENCY: usize = 2;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// With more unrestored fragments than this, the next attempt lists the group again.
+const MAX_REMAINDER_LENGTH: usize = 4096;
+const ATTEMPTS_PER_WARNING: u32 = 16;
+
+/// The rebuild of one slot in one epoch.
+struct Job {
+    group: Arc<PlacementGroup>,
+    /// The slots of the group that are not fully readable. The highest value runs first.
+    damage: usize,
+    /// The fragments that remain after a complete listing.
+    remainder: Option<Vec<Fragment>>,
+    attempt_count: u32,
+    state: JobState,
+}
+
+enum JobState {
+    WaitingUntil(Instant),
+    Running(Task<Result<Vec<Fragment>>>),
+    Done,
+}
+
+pub async fn rebuild_slots(node: Arc<Node>) {
+    node.wait_until_joined().await;
+    let mut maps = node.cluster.watch_map();
+    maps.mark_changed();
+    let mut jobs = BTreeMap::new();
+    loop {
+        let retry_time = schedule_jobs(&node, &mut jobs);
+        let retry = async {
+            match retry_time {
+                Some(time) => node.runtime.sleep_until(time).await,
+                None => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            (slot, result) = wait_for_attempt(&mut jobs) => {
+                jobs.entry(slot).and_modify(|job| job.finish_attempt(&node, slot, result));
+            }
+            Ok(()) = maps.changed() => update_jobs(&node, &node.cluster.get_map(), &mut jobs),
+            () = retry => {}
+        }
+    }
+}
+
+/// A new epoch starts a job again, because only a listing behind its fence completes the slot.
+fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) {
+    let mut previous_jobs = std::mem::take(jobs);
+    for (slot, group) in node.list_held_slots(map, false) {
+        let damage = count_damaged_slots(map, &group);
+        let previous_job = previous_jobs.remove(&slot).filter(|job| job.group.epoch == group.epoch);
+        let job = match previous_job {
+            Some(job) => Job { group, damage, ..job },
+            None => {
+                let state = JobState::WaitingUntil(node.runtime.now());
+                Job { group, damage, remainder: None, attempt_count: 0, state }
+            }
+        };
+        jobs.insert(slot, job);
+    }
+    let mut estimates = node.reports.expected_slot_bytes.lock();
+    *estimates = jobs.keys().map(|slot| (*slot, estimates.get(slot).copied().flatten())).collect();
+}
+
+fn count_damaged_slots(map: &ClusterMap, group: &PlacementGroup) -> usize {
+    let is_up = |id: &NodeId| map.nodes.get(id).is_some_and(|node| node.is_up);
+    let is_readable = |slot: &&stripefold_protocol::Slot| {
+        let has_copy = !slot.previous_holders.is_empty() && slot.previous_holders.iter().all(is_up);
+        is_up(&slot.holder) && (slot.is_complete || has_copy)
+    };
+    group.slots.len() - group.slots.iter().filter(is_readable).count()
+}
+
+/// Runs the most damaged jobs that are due. Returns the time at which another one becomes due.
+fn schedule_jobs(node: &Arc<Node>, jobs: &mut BTreeMap<SlotId, Job>) -> Option<Instant> {
+    let now = node.runtime.now();
+    let mut candidates = Vec::new();
+    let mut retry_time: Option<Instant> = None;
+    for (slot, job) in jobs {
+        match job.state {
+            JobState::WaitingUntil(time) if time > now => {
+                retry_time = Some(retry_time.map_or(time, |earliest| earliest.min(time)));
+            }
+            JobState::Done => {}
+            _ => candidates.push((*slot, job)),
+        }
+    }
+    // Only a job that is more damaged and has not failed before interrupts a running one.
+    candidates.sort_by_key(|(_, job)| {
+        let is_running = matches!(job.state, JobState::Running(_));
+        (job.attempt_count > 0, Reverse(job.damage), !is_running)
+    });
+    for (rank, (slot, job)) in candidates.into_iter().enumerate() {
+        let is_running = matches!(job.state, JobState::Running(_));
+        if rank >= SLOT_CONCURRENCY && is_running && job.attempt_count == 0 {
+            job.state = JobState::WaitingUntil(now);
+        } else if rank < SLOT_CONCURRENCY && !is_running {
+            let attempt = run_attempt(node.clone(), slot, job.group.clone(), job.remainder.take());
+            job.state = JobState::Running(node.runtime.spawn_scoped(attempt));
+        }
+    }
+    retry_time
+}
+
+async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<Vec<Fragment>>) {
+    let running_jobs = jobs.iter_mut().filter_map(|(slot, job)| match &mut job.state {
+        JobState::Running(task) => Some((*slot, task)),
+        _ => None,
+    });
+    let (slots, tasks): (Vec<_>, Vec<_>) = running_jobs.unzip();
+    if tasks.is_empty() {
+        return pending().await;
+    }
+    let (result, index, _) = select_all(tasks).await;
+    (slots[index], result)
+}
+
+impl Job {
+    fn finish_attempt(&mut self, node: &Node, slot: SlotId, result: Result<Vec<Fragment>>) {
+        let reason = match result {
+            Ok(remainder) if remainder.is_empty() => {
+                tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
+                node.reports.report_slot(slot, self.group.epoch, true);
+                self.state = JobState::Done;
+                return;
+            }
+            Ok(remainder) => {
+                let (count, stripe) = (remainder.len(), remainder[0].stripe.id);
+                self.remainder = Some(remainder);
+                format!("{count} stripes, such as {stripe}, have too few fragments")
+            }
+            Err(error) => error.to_string(),
+        };
+        let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << self.attempt_count.min(8)));
+        self.state = JobState::WaitingUntil(node.runtime.now() + node.runtime.add_jitter(delay));
+        self.attempt_count += 1;
+        if self.attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) {
+            tracing::warn!(?slot, reason, "cannot complete slot");
+        } else {
+            tracing::debug!(?slot, reason, "cannot complete slot yet");
+        }
+    }
+}
+
+/// Returns the fragments that the slot still lacks.
+async fn run_attempt(
+    node: Arc<Node>,
+    slot: SlotId,
+    group: Arc<PlacementGroup>,
+    remainder: Option<Vec<Fragment>>,
+) -> Result<Vec<Fragment>> {
+    if let Some(remainder) = remainder {
+        let sources = list_sources(&group);
+        let remainder = discard_unneeded(&node, remainder).await?.into_iter();
+        let listed =
+            remainder.map(|fragment| ListedFragment { fragment, sources: sources.clone() });
+        return restore_needed(&node, slot, listed.collect()).await;
+    }
+    let mut listing = GroupListing::new(&node, group, slot);
+    let mut remainder = Vec::new();
+    let mut remainder_length = 0;
+    while let Some(mut page) = listing.read_page().await? {
+        let expected_slot_bytes = &node.reports.expected_slot_bytes;
+        expected_slot_bytes
+            .lock()
+            .entry(slot)
+            .and_modify(|bytes| *bytes = Some(listing.slot_bytes));
+        page.retain(|listed| !listed.sources.contains(&listing.target));
+        let unrestored = restore_needed(&node, slot, page).await?;
+        remainder_length += unrestored.len();
+        remainder.extend(unrestored);
+        remainder.truncate(MAX_REMAINDER_LENGTH);
+    }
+    if remainder_length > MAX_REMAINDER_LENGTH {
+        return Err(Error::Unavailable(format!(
+            "{remainder_length} stripes have too few fragments"
+        )));
+    }
+    Ok(remainder)
+}
+
+async fn restore_needed(
+    node: &Node,
+    slot: SlotId,
+    fragments: Vec<ListedFragment>,
+) -> Result<Vec<Fragment>> {
+    let unrestored = restore_fragments(node, slot, fragments).await?;
+    discard_unneeded(node, unrestored.iter().map(|listed| listed.fragment).collect()).await
+}
+
+/// Removes the fragments that a client has written in the meantime, and those of dead stripes.
+async fn discard_unneeded(node: &Node, fragments: Vec<Fragment>) -> Result<Vec<Fragment>> {
+    if fragments.is_empty() {
+        return Ok(fragments);
+    }
+    let mut fragments =
+        node.store.run_reader(|reader: Reader<'_>| reader.select_absent(fragments)).await?;
+    let states =
+        node.query_stripe_states(fragments.iter().map(|fragment| fragment.stripe.id)).await;
+    fragments.retain(|fragment| states.get(&fragment.stripe.id) != Some(&StripeState::Dead));
+    Ok(fragments)
+}

@@ -1,0 +1,204 @@
+//! The requests between storage nodes, and their handlers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{
+    Address, Error, NodeId, PlacementGroup, Result, Role, Stripe, StripeId, define_request,
+};
+
+use super::pacer::Activity;
+use crate::node::{Node, find_slot};
+use crate::store::{Fragment, FragmentKey, Reader, SlotId, measure_parts};
+
+const LISTING_PAGE_LENGTH: usize = 2048;
+/// What one listed entry costs in the rate limit.
+const LISTING_ENTRY_BYTES: u64 = 64;
+pub const MAX_PULL_LENGTH: usize = 256;
+/// A response ends with the fragment that reaches this length.
+const MAX_PULL_BYTES: u64 = 4 << 20;
+/// Covers the source's rate limit. A silent source is given up sooner, through its pings.
+const PEER_TIMEOUT: Duration = Duration::from_secs(30);
+const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Durably fences the group's older epochs, then lists one page of a slot in order of stripe id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFragments {
+    pub node: NodeId,
+    pub group: PlacementGroup,
+    pub slot: u8,
+    /// Only stripes that have a fragment in this slot are returned.
+    pub target_slot: u8,
+    pub after: Option<StripeId>,
+}
+define_request!(210, ListFragments => FragmentPage, Role::NODE);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FragmentPage {
+    pub stripes: Vec<Stripe>,
+    /// The page is complete up to and including this id. `None` for the last page.
+    pub end: Option<StripeId>,
+    /// The size of the whole slot.
+    pub slot_bytes: u64,
+}
+
+/// Returns the fragments that the node can read. Response payload: their payloads, unverified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PullFragments {
+    pub node: NodeId,
+    pub slot: SlotId,
+    pub stripes: Vec<StripeId>,
+    /// The number of bytes pulled per byte restored. The rate limit counts restored bytes.
+    pub amplification: u8,
+}
+define_request!(211, PullFragments => Vec<Fragment>, Role::NODE);
+
+/// A node that can have fragments of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source {
+    pub node: NodeId,
+    pub slot: SlotId,
+}
+
+/// Every holder and previous holder of the group, this node included.
+pub fn list_sources(group: &PlacementGroup) -> Vec<Source> {
+    let mut sources = Vec::new();
+    for (index, assignment) in (0..).zip(&group.slots) {
+        let slot = SlotId { group: group.id, index };
+        let nodes = [assignment.holder].into_iter().chain(assignment.previous_holders.clone());
+        sources.extend(nodes.map(|node| Source { node, slot }));
+    }
+    sources
+}
+
+impl Source {
+    pub async fn list_fragments(self, node: &Node, request: ListFragments) -> Result<FragmentPage> {
+        if self.node == node.id {
+            return serve_listing(node, request).await;
+        }
+        Ok(self.call_node(node, &request).await?.0)
+    }
+
+    pub async fn pull_fragments(
+        self,
+        node: &Node,
+        stripes: Vec<StripeId>,
+        amplification: u8,
+    ) -> Result<Vec<(Fragment, Bytes)>> {
+        let request = PullFragments { node: self.node, slot: self.slot, stripes, amplification };
+        if self.node == node.id {
+            let (fragments, payloads) = serve_fragments(node, request).await?;
+            return Ok(fragments.into_iter().zip(payloads).collect());
+        }
+        let (fragments, mut payloads) = self.call_node(node, &request).await?;
+        let split_payload = |fragment: Fragment| {
+            let length = payloads.len().min(fragment.get_payload_length() as usize);
+            (fragment, payloads.split_to(length))
+        };
+        Ok(fragments.into_iter().map(split_payload).collect())
+    }
+
+    async fn call_node<R: stripefold_protocol::Request>(
+        self,
+        node: &Node,
+        request: &R,
+    ) -> Result<(R::Response, Bytes)> {
+        let address = self.find_address(node)?;
+        let rpc = node.cluster.get_rpc();
+        let call = rpc.call_with_payload(&address, request, Vec::new(), PEER_TIMEOUT);
+        let mut call = std::pin::pin!(call);
+        loop {
+            if let Ok(result) = node.runtime.run_with_timeout(PEER_CHECK_INTERVAL, &mut call).await
+            {
+                return result;
+            }
+            if rpc.is_suspected(&self.find_address(node)?) {
+                return Err(Error::Timeout);
+            }
+        }
+    }
+
+    fn find_address(self, node: &Node) -> Result<Address> {
+        let map = node.cluster.get_map();
+        let peer = map.nodes.get(&self.node).filter(|peer| peer.is_up);
+        let describe = || Error::Unreachable(format!("node {} is down", self.node));
+        peer.map(|peer| peer.address.clone()).ok_or_else(describe)
+    }
+}
+
+pub async fn serve_listing(node: &Node, request: ListFragments) -> Result<FragmentPage> {
+    node.require_identity(request.node)?;
+    node.require_membership().await?;
+    let ListFragments { group, after, .. } = request;
+    let slot = SlotId { group: group.id, index: request.slot };
+    let epoch = group.epoch;
+    node.cluster.update_placement_group(group);
+    node.store.fence_group(slot.group, epoch).await?;
+    let entries = {
+        let _permit = node.repair_reads.acquire().await;
+        let list =
+            move |reader: Reader<'_>| reader.index.list_slot(slot, after, LISTING_PAGE_LENGTH);
+        node.store.run_reader(list).await?
+    };
+    // Checked after the scan: a node that has left the slot can have deleted fragments during it.
+    let map = node.cluster.get_map();
+    let is_source = |group: &Arc<_>| list_sources(group).contains(&Source { node: node.id, slot });
+    if !find_slot(&map, slot).is_some_and(|(group, _)| is_source(group)) {
+        return Err(Error::Unavailable(format!("node is no source of {slot:?}")));
+    }
+    if !entries.is_empty() {
+        let length = entries.len() as u64 * LISTING_ENTRY_BYTES;
+        node.pacer.wait_for_budget(Activity::Serving, length).await;
+    }
+    let stripes = entries.iter().map(|entry| entry.fragment.stripe);
+    let is_in_target =
+        |stripe: &Stripe| stripe.find_fragment_index(request.target_slot.into()).is_some();
+    Ok(FragmentPage {
+        end: entries.get(LISTING_PAGE_LENGTH - 1).map(|entry| entry.fragment.stripe.id),
+        stripes: stripes.filter(is_in_target).collect(),
+        slot_bytes: node.store.index.lock_summary().get_stored_bytes(slot),
+    })
+}
+
+pub async fn serve_fragments(
+    node: &Node,
+    request: PullFragments,
+) -> Result<(Vec<Fragment>, Vec<Bytes>)> {
+    node.require_identity(request.node)?;
+    let PullFragments { slot, stripes, amplification, .. } = request;
+    if stripes.len() > MAX_PULL_LENGTH {
+        let count = stripes.len();
+        return Err(Error::Invalid(format!(
+            "{count} stripes exceed the limit of {MAX_PULL_LENGTH}"
+        )));
+    }
+    // The permit is held during the wait, which bounds the memory of responses that are not due.
+    let _permit = node.repair_reads.acquire().await;
+    let keys = stripes.into_iter().map(move |stripe| FragmentKey { slot, stripe });
+    let (fragments, payloads) =
+        node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
+    let restored_bytes = measure_parts(&payloads) / u64::from(amplification.max(1));
+    node.pacer.wait_for_budget(Activity::Serving, restored_bytes).await;
+    Ok((fragments, payloads))
+}
+
+fn read_in_log_order(
+    reader: Reader<'_>,
+    keys: impl Iterator<Item = FragmentKey>,
+) -> Result<(Vec<Fragment>, Vec<Bytes>)> {
+    let mut positions = Vec::new();
+    for key in keys {
+        positions.extend(reader.index.get_entry(&key)?.map(|entry| (entry.position, key)));
+    }
+    positions.sort_unstable();
+    let mut length = 0;
+    let fragments = positions.iter().filter_map(|(_, key)| reader.read_fragment(key).ok());
+    let is_within_limit = |(_, payload): &(Fragment, Bytes)| {
+        let previous_length = length;
+        length += payload.len() as u64;
+        previous_length < MAX_PULL_BYTES
+    };
+    Ok(fragments.take_while(is_within_limit).unzip())
+}

@@ -1,0 +1,174 @@
+//! Handlers of the requests from clients and metadata nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use metrics::{Counter, Histogram, counter, histogram};
+use stripefold_erasure::BlockLayout;
+use stripefold_platform::Instant;
+use stripefold_protocol::storage::{
+    DeleteStripes, ProbeStorage, ReadFragment, RepairFragment, WriteFragment,
+};
+use stripefold_protocol::{ClusterMap, Error, PlacementGroup, PlacementGroupId, Request, Result};
+use stripefold_rpc::Router;
+
+use crate::node::{MAP_TIMEOUT, Node, find_slot};
+use crate::repair;
+use crate::store::{ClientWrite, Fragment, measure_parts};
+
+/// A longer copy from the page cache would delay the other requests of the connection.
+const MAX_INLINE_READ_LENGTH: usize = 256 << 10;
+
+struct Service {
+    node: Arc<Node>,
+    write_metrics: RequestMetrics,
+    read_metrics: RequestMetrics,
+}
+
+struct RequestMetrics {
+    bytes: Counter,
+    seconds: Histogram,
+}
+
+impl RequestMetrics {
+    fn new(operation: &'static str) -> Self {
+        Self {
+            bytes: counter!("stripefold_storage_client_bytes_total", "operation" => operation),
+            seconds: histogram!("stripefold_storage_request_seconds", "operation" => operation),
+        }
+    }
+}
+
+pub fn create_router(node: &Arc<Node>) -> Router {
+    let service = Arc::new(Service {
+        node: node.clone(),
+        write_metrics: RequestMetrics::new("write"),
+        read_metrics: RequestMetrics::new("read"),
+    });
+    let mut router = Router::new();
+    add_route(&mut router, &service, Service::write_fragment);
+    add_route(&mut router, &service, |service, request, _| service.read_fragment(request));
+    add_route(&mut router, node, |node, request: DeleteStripes, _| async move {
+        node.require_membership().await?;
+        Ok((node.store.delete_stripes(&request.stripes).await?, Vec::new()))
+    });
+    add_route(&mut router, node, |node, request: RepairFragment, _| async move {
+        let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
+        fragment.validate()?;
+        node.damage.add_suspect(fragment.get_key());
+        Ok(((), Vec::new()))
+    });
+    add_route(
+        &mut router,
+        node,
+        |node, _: ProbeStorage, _| async move { Ok((node.id, Vec::new())) },
+    );
+    add_route(&mut router, node, |node, request, _| async move {
+        Ok((repair::serve_listing(&node, request).await?, Vec::new()))
+    });
+    add_route(&mut router, node, |node, request, _| async move {
+        repair::serve_fragments(&node, request).await
+    });
+    router
+}
+
+fn add_route<S: Send + Sync + 'static, R: Request, F>(
+    router: &mut Router,
+    state: &Arc<S>,
+    handler: impl Fn(Arc<S>, R, Bytes) -> F + Send + Sync + 'static,
+) where
+    F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
+{
+    let state = state.clone();
+    router
+        .route_with_payload(move |_, request: R, payload| handler(state.clone(), request, payload));
+}
+
+impl Service {
+    async fn write_fragment(
+        self: Arc<Self>,
+        request: WriteFragment,
+        payload: Bytes,
+    ) -> Result<((), Vec<Bytes>)> {
+        let node = &self.node;
+        node.require_identity(request.node)?;
+        let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
+        fragment.parse_payload(payload.clone())?.verify()?;
+        node.require_membership().await?;
+        self.check_assignment(&fragment, request.group_epoch).await?;
+
+        let (start, length) = (node.runtime.now(), payload.len() as u64);
+        let (group_epoch, storage_node_count) =
+            (request.group_epoch, node.get_storage_node_count());
+        let write = ClientWrite { fragment, payload, group_epoch, storage_node_count };
+        if let Err(error) = node.store.write_fragment(write).await {
+            // A fence that was raised in the meantime is reported with its placement group.
+            self.check_assignment(&fragment, group_epoch).await?;
+            return Err(error);
+        }
+        self.record_request(&self.write_metrics, start, length);
+        Ok(((), Vec::new()))
+    }
+
+    /// Succeeds if `epoch` is the group's current epoch and this node holds the fragment's slot.
+    async fn check_assignment(&self, fragment: &Fragment, epoch: u64) -> Result<()> {
+        let slot = fragment.get_key().slot;
+        let map = self.wait_for_epoch(slot.group, epoch).await?;
+        match find_slot(&map, slot) {
+            Some((group, _)) if group.epoch > epoch => {
+                Err(Error::StaleEpoch(Box::new(PlacementGroup::clone(group))))
+            }
+            Some((_, assignment)) if assignment.holder == self.node.id => Ok(()),
+            _ => Err(Error::Invalid(format!("node does not hold {slot:?} in epoch {epoch}"))),
+        }
+    }
+
+    async fn wait_for_epoch(&self, group: PlacementGroupId, epoch: u64) -> Result<Arc<ClusterMap>> {
+        let has_epoch = move |map: &Arc<ClusterMap>| {
+            map.get_placement_group(group).is_some_and(|group| group.epoch >= epoch)
+        };
+        let map = self.node.cluster.get_map();
+        if has_epoch(&map) {
+            return Ok(map);
+        }
+        let mut maps = self.node.cluster.watch_map();
+        let newer_map = async move { maps.wait_for(has_epoch).await.ok().map(|map| map.clone()) };
+        // A watch wakes the waiters within one task in random order, which a simulation excludes.
+        let newer_map = self.node.runtime.spawn_scoped(newer_map);
+        let newer_map = self.node.runtime.run_with_timeout(MAP_TIMEOUT, newer_map).await;
+        newer_map.ok().flatten().ok_or(Error::Busy)
+    }
+
+    async fn read_fragment(self: Arc<Self>, request: ReadFragment) -> Result<((), Vec<Bytes>)> {
+        let node = &self.node;
+        let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
+        fragment.validate()?;
+        let layout =
+            BlockLayout::locate(&request.stripe, request.first_block, request.block_count)?;
+        let start = node.runtime.now();
+        let cached_parts = (layout.get_payload_length() <= MAX_INLINE_READ_LENGTH)
+            .then(|| node.store.get_reader().read_cached_blocks(&fragment, &layout));
+        let parts = match cached_parts.flatten() {
+            Some(parts) => parts,
+            None => {
+                let _permit = node.client_reads.acquire().await;
+                let read =
+                    node.store.run_reader(move |reader| reader.read_blocks(&fragment, &layout));
+                read.await.inspect_err(|error| {
+                    if *error != Error::FragmentNotFound {
+                        node.damage.add_suspect(fragment.get_key());
+                    }
+                })?
+            }
+        };
+        self.record_request(&self.read_metrics, start, measure_parts(&parts));
+        Ok(((), parts))
+    }
+
+    fn record_request(&self, metrics: &RequestMetrics, start: Instant, length: u64) {
+        let now = self.node.runtime.now();
+        self.node.pacer.record_client_request(now, now - start);
+        metrics.bytes.increment(length);
+        metrics.seconds.record(now - start);
+    }
+}

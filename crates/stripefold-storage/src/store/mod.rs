@@ -1,0 +1,191 @@
+//! The local fragment store: a log, its index and the thread that writes both.
+
+mod index;
+mod reader;
+mod record;
+mod recovery;
+mod space;
+mod summary;
+mod writer;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_disk::Segments;
+use stripefold_platform::{NodePlatform, Runtime};
+use stripefold_protocol::{Error, PlacementGroupId, Result, Settings, StripeId};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+pub use index::Index;
+pub use reader::Reader;
+pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
+pub use space::SpaceLimits;
+pub use summary::SegmentUsage;
+pub use writer::{Batch, measure_parts};
+use writer::{Submission, Writer};
+
+/// The limits of one background plan, which client writes can have to wait for.
+pub const MAX_PLAN_BYTES: u64 = 512 << 10;
+pub const MAX_PLAN_LENGTH: usize = 256;
+
+const MAX_QUEUED_CLIENT_BYTES: usize = 256 << 20;
+const CLIENT_QUEUE_LENGTH: usize = 1 << 16;
+const BACKGROUND_QUEUE_LENGTH: usize = 16;
+
+pub struct Store {
+    pub index: Arc<Index>,
+    pub segments: Segments,
+    pub limits: SpaceLimits,
+    /// Recovery found that acknowledged fragments can be missing.
+    pub has_damage: bool,
+    runtime: Runtime,
+    client_queue: mpsc::Sender<Submission>,
+    background_queue: mpsc::Sender<Submission>,
+    client_bytes: Semaphore,
+}
+
+pub struct ClientWrite {
+    pub fragment: Fragment,
+    pub payload: Bytes,
+    pub group_epoch: u64,
+    pub storage_node_count: usize,
+}
+
+impl Store {
+    /// Blocks on the disk.
+    pub async fn open(
+        platform: &NodePlatform,
+        settings: &Settings,
+        is_index_corrupt: bool,
+    ) -> Result<Self> {
+        let limits = SpaceLimits::new(platform.disk.clone(), settings)?;
+        let recovery::Recovered { log, index, has_damage } =
+            recovery::recover_store(platform, limits.segment_size, is_index_corrupt).await?;
+        let (client_sender, client_queue) = mpsc::channel(CLIENT_QUEUE_LENGTH);
+        let (background_sender, background_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
+        let store = Self {
+            index: Arc::new(index),
+            segments: log.get_segments().clone(),
+            limits: limits.clone(),
+            has_damage,
+            runtime: platform.runtime.clone(),
+            client_queue: client_sender,
+            background_queue: background_sender,
+            client_bytes: Semaphore::new(MAX_QUEUED_CLIENT_BYTES),
+        };
+        let index = store.index.clone();
+        let writer = Writer { log, index, limits, client_queue, background_queue };
+        platform.runtime.spawn_thread("storage-writer", writer.run());
+        Ok(store)
+    }
+
+    pub fn get_reader(&self) -> Reader<'_> {
+        Reader { index: &self.index, segments: &self.segments }
+    }
+
+    /// Runs `job` in the thread pool, where it may block on the disk.
+    pub async fn run_reader<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(Reader<'_>) -> T + Send + 'static,
+    ) -> T {
+        let (index, segments) = (self.index.clone(), self.segments.clone());
+        self.runtime.run_blocking(move || job(Reader { index: &index, segments: &segments })).await
+    }
+
+    /// Returns when the fragment is durable. Fails with `Busy` if the queue is full or the epoch
+    /// is fenced.
+    pub async fn write_fragment(&self, write: ClientWrite) -> Result<()> {
+        let permit = self.client_bytes.try_acquire_many(write.payload.len() as u32);
+        let _permit = permit.map_err(|_| Error::Busy)?;
+        let (reply, result) = oneshot::channel();
+        let plan = Box::new(|index: &Index, batch: &mut Batch| write.plan_records(index, batch));
+        self.client_queue.try_send(Submission { plan, reply }).map_err(|_| Error::Busy)?;
+        result.await.map_err(|_| Error::Busy)?
+    }
+
+    /// Returns when the records of a background plan are durable and applied.
+    pub async fn commit_plan(
+        &self,
+        plan: impl FnOnce(&Index, &mut Batch) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (reply, result) = oneshot::channel();
+        let submission = Submission { plan: Box::new(plan), reply };
+        self.background_queue.send(submission).await.map_err(|_| Error::Busy)?;
+        result.await.map_err(|_| Error::Busy)?
+    }
+
+    /// On return, every write of an older epoch is either in the index or will be rejected.
+    pub async fn fence_group(&self, group: PlacementGroupId, epoch: u64) -> Result<()> {
+        self.commit_plan(move |index, batch| {
+            plan_fence(index, batch, group, epoch);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Stores verified fragments from rebuild or repair, in place of any earlier copies.
+    pub async fn restore_fragments(&self, fragments: Vec<(Fragment, Vec<Bytes>)>) -> Result<()> {
+        self.commit_plan(|_, batch| {
+            batch.require_space(fragments.iter().map(|(_, parts)| measure_parts(parts)).sum())?;
+            for (fragment, payload) in fragments {
+                batch.push_record(Record::Fragment(fragment), payload);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Deletes the stripes' fragments in all slots.
+    pub async fn delete_stripes(&self, stripes: &[(PlacementGroupId, StripeId)]) -> Result<()> {
+        for chunk in stripes.chunks(MAX_PLAN_LENGTH).map(<[_]>::to_vec) {
+            self.commit_plan(|index, batch| {
+                let mut keys = Vec::new();
+                for (group, stripe) in chunk {
+                    let summary = index.lock_summary();
+                    keys.extend(summary.list_slots(group).map(|slot| FragmentKey { slot, stripe }));
+                }
+                plan_deletion(index, batch, keys)
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+impl ClientWrite {
+    fn plan_records(self, index: &Index, batch: &mut Batch) -> Result<()> {
+        let stripe = self.fragment.stripe;
+        if self.group_epoch < index.lock_summary().get_fence_epoch(stripe.group) {
+            return Err(Error::Busy);
+        }
+        match index.get_entry(&self.fragment.get_key())? {
+            // Fragments are immutable (I1), so this is a repeated request.
+            Some(entry) if entry.fragment == self.fragment => return Ok(()),
+            Some(_) => return Err(Error::Invalid(format!("stripe id {} is in use", stripe.id))),
+            None => {}
+        }
+        let reserve = batch.space.get_rebuild_reserve(self.storage_node_count);
+        batch.require_space(reserve + self.payload.len() as u64)?;
+        // The fence records that this node's fragments can be as new as this epoch.
+        plan_fence(index, batch, stripe.group, self.group_epoch);
+        batch.push_record(Record::Fragment(self.fragment), vec![self.payload]);
+        Ok(())
+    }
+}
+
+fn plan_fence(index: &Index, batch: &mut Batch, group: PlacementGroupId, epoch: u64) {
+    if epoch > index.lock_summary().get_fence_epoch(group) {
+        batch.push_record(Record::Fence { group, epoch }, Vec::new());
+    }
+}
+
+pub fn plan_deletion(index: &Index, batch: &mut Batch, keys: Vec<FragmentKey>) -> Result<()> {
+    let mut present_keys = Vec::new();
+    for key in keys {
+        present_keys.extend(index.get_entry(&key)?.map(|_| key));
+    }
+    if !present_keys.is_empty() {
+        batch.push_record(Record::Deletion(present_keys), Vec::new());
+    }
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! Group commit: the only thread that appends to the log and applies records to the index.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_disk::SegmentLog;
+use stripefold_protocol::{Errno, Error, Result};
+use tokio::sync::{mpsc, oneshot};
+
+use super::index::Index;
+use super::record::Record;
+use super::space::{Space, SpaceLimits};
+
+/// Limits the time that a write waits for the batch before it.
+const MAX_BATCH_BYTES: u64 = 8 << 20;
+const MAX_BATCH_LENGTH: usize = 1024;
+
+/// Decides which records to write. It runs on the writer's thread and sees the index as of the
+/// previous batch. A batch has at most one background plan, so those see each other's effects.
+pub type Plan = Box<dyn FnOnce(&Index, &mut Batch) -> Result<()> + Send>;
+
+pub struct Submission {
+    pub plan: Plan,
+    pub reply: oneshot::Sender<Result<()>>,
+}
+
+pub struct Batch {
+    pub space: Space,
+    /// Starts a new segment before the records are written.
+    pub should_start_segment: bool,
+    records: Vec<Record>,
+    buffers: Vec<Vec<Bytes>>,
+    length: u64,
+}
+
+impl Batch {
+    pub fn push_record(&mut self, record: Record, mut payload: Vec<Bytes>) {
+        payload.insert(0, record.encode_head());
+        self.length += measure_parts(&payload);
+        self.records.push(record);
+        self.buffers.push(payload);
+    }
+
+    /// Fails with `NoSpace` unless `length` more bytes fit.
+    pub fn require_space(&self, length: u64) -> Result<()> {
+        if self.length + length > self.space.available_bytes {
+            return Err(Errno::NoSpace.into());
+        }
+        Ok(())
+    }
+}
+
+pub fn measure_parts(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
+}
+
+pub struct Writer {
+    pub log: SegmentLog,
+    pub index: Arc<Index>,
+    pub limits: SpaceLimits,
+    pub client_queue: mpsc::Receiver<Submission>,
+    pub background_queue: mpsc::Receiver<Submission>,
+}
+
+impl Writer {
+    /// Returns when the store is dropped.
+    pub async fn run(mut self) {
+        let sync_count = metrics::counter!("stripefold_storage_commits_total");
+        loop {
+            let (client, background) = tokio::select! {
+                biased;
+                Some(submission) = self.client_queue.recv() => (Some(submission), None),
+                Some(submission) = self.background_queue.recv() => (None, Some(submission)),
+                else => return,
+            };
+            let mut replies = Vec::new();
+            let result = match self.plan_batch(client, background, &mut replies) {
+                Ok(batch) => self.commit_batch(batch).await,
+                Err(error) => Err(error),
+            };
+            for reply in replies {
+                let _ = reply.send(result.clone());
+            }
+            sync_count.increment(1);
+        }
+    }
+
+    fn plan_batch(
+        &mut self,
+        mut client: Option<Submission>,
+        background: Option<Submission>,
+        replies: &mut Vec<oneshot::Sender<Result<()>>>,
+    ) -> Result<Batch> {
+        let space = self.index.limit_overlay().and(self.limits.measure_space(&self.index));
+        let space = match space {
+            Ok(space) => space,
+            Err(error) => {
+                replies.extend(client.or(background).map(|submission| submission.reply));
+                return Err(error);
+            }
+        };
+        let (records, buffers) = (Vec::new(), Vec::new());
+        let mut batch = Batch { space, should_start_segment: false, records, buffers, length: 0 };
+        let mut run_plan =
+            |submission: Submission, batch: &mut Batch| match (submission.plan)(&self.index, batch)
+            {
+                Ok(()) => replies.push(submission.reply),
+                Err(error) => drop(submission.reply.send(Err(error))),
+            };
+        let max_bytes = MAX_BATCH_BYTES.min(self.limits.segment_size / 2);
+        for _ in 0..MAX_BATCH_LENGTH {
+            let next = client.take().or_else(|| self.client_queue.try_recv().ok());
+            let Some(submission) = next else { break };
+            run_plan(submission, &mut batch);
+            if batch.length >= max_bytes {
+                break;
+            }
+        }
+        if let Some(submission) = background.or_else(|| self.background_queue.try_recv().ok()) {
+            run_plan(submission, &mut batch);
+        }
+        Ok(batch)
+    }
+
+    async fn commit_batch(&mut self, batch: Batch) -> Result<(), Error> {
+        if batch.should_start_segment {
+            self.log.start_segment().await?;
+        }
+        if !batch.records.is_empty() {
+            let positions = self.log.append(&batch.buffers).await?;
+            self.log.sync().await?;
+            let lengths = batch.buffers.iter().map(|parts| measure_parts(parts) as u32);
+            for ((position, length), record) in positions.iter().zip(lengths).zip(&batch.records) {
+                self.index.apply_record(*position, length, record)?;
+            }
+        }
+        self.index.lock_summary().cursors.applied = self.log.get_end();
+        Ok(())
+    }
+}

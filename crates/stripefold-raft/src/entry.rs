@@ -28,7 +28,7 @@ impl EntryId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
-    /// Empty in a leader's first entry.
+    /// Empty in a leader's first entry and after a membership change.
     Command(Bytes),
     Membership(MembershipChange),
 }

@@ -159,10 +159,14 @@ impl<M: StateMachine> Group<M> {
 
     /// Leader only. Idempotent. `Busy` while another change is in progress.
     pub async fn change_membership(&self, change: MembershipChange) -> Result<()> {
-        match self.core.update(&self.node, |replica| replica.propose_change(&self.node, change))? {
-            Some(receiver) => receive_result(receiver).await.map(drop),
-            None => Ok(()),
+        let (node, core) = (&self.node, &self.core);
+        if let Some(receiver) = core.update(node, |replica| replica.propose_change(node, change))? {
+            receive_result(receiver).await?;
         }
+        // The next entry stores the commit index on a quorum. Without it, replicas that restart
+        // could wait forever for a node that has deleted its replica.
+        let receiver = core.update(node, |replica| replica.propose_command(node, Bytes::new()))?;
+        receive_result(receiver).await.map(drop)
     }
 
     /// Starts a transfer. `Busy` unless `target` is a voter that has caught up.

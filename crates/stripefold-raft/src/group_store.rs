@@ -176,3 +176,43 @@ fn scan_overlay(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn scans_match_a_model(
+            before_freeze in prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..30),
+            after_freeze in prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..30),
+            start in 0..16u8,
+            end in 0..17u8,
+            max_count in 1..20usize,
+        ) {
+            let (mut store, mut model) = (GroupStore::new_in_memory(), BTreeMap::new());
+            for changes in [before_freeze, after_freeze] {
+                store.freeze();
+                for (key, value) in changes {
+                    match value {
+                        Some(value) if model.insert(key, value).is_none() => store.put_new(vec![key], vec![value]),
+                        Some(value) => store.put(vec![key], vec![value]),
+                        None => {
+                            model.remove(&key);
+                            store.delete(vec![key]);
+                        }
+                    }
+                }
+            }
+            let mut pairs = Vec::new();
+            store.scan(&[start], &[end], &mut |key, value| {
+                pairs.push((key[0], value[0]));
+                if pairs.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            model.retain(|key, _| (start..end).contains(key));
+            prop_assert_eq!(pairs, model.into_iter().take(max_count).collect::<Vec<_>>());
+        }
+    }
+}

@@ -141,7 +141,7 @@ impl RaftHost {
         Ok(Group::new(self.0.node.clone(), core))
     }
 
-    /// Deletes the replica. Call it only after its removal from the membership is committed.
+    /// Deletes the replica. Call it only after [`Group::change_membership`] has removed this node.
     pub async fn remove_group(&self, id: RaftGroupId) -> Result<()> {
         self.change_group(id, move |node| remove_core(node, id)).await
     }

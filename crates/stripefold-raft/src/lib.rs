@@ -10,6 +10,8 @@ mod entry_log;
 mod group;
 mod group_store;
 mod host;
+#[cfg(test)]
+mod invalid_input_tests;
 mod lifecycle;
 mod log_record;
 mod log_writer;

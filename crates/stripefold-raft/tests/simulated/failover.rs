@@ -1,0 +1,145 @@
+//! Failover times and the stability of a healthy leader, in simulated time.
+
+use std::time::Duration;
+
+use stripefold_protocol::{Error, Settings};
+use stripefold_sim_platform::{Machine, Simulation, World};
+
+use crate::cluster::{Cluster, GROUP};
+
+/// The time from `fault` on the leader until another node completes a write, for 30 seeds.
+fn measure_failovers(leader_lease_reads: bool, fault: fn(&World, &Machine)) -> Vec<Duration> {
+    let measure_failover = |world: World| async move {
+        let settings = Settings { leader_lease_reads, ..Settings::default() };
+        let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
+        world.sleep(world.generate_duration(Duration::from_secs(1)..=Duration::from_secs(2))).await;
+        cluster.write_many(GROUP, 3, 100).await;
+        let leader = cluster.wait_for_leader(GROUP).await;
+        let start = world.now();
+        fault(&world, &cluster.machines[leader]);
+        while cluster.write((leader + 1) % 3, GROUP, 8).await.is_err()
+            && cluster.write((leader + 2) % 3, GROUP, 8).await.is_err()
+        {
+            world.sleep(Duration::from_millis(1)).await;
+        }
+        world.now() - start
+    };
+    let mut times: Vec<_> =
+        (0..30).map(|seed| Simulation::new(seed).run(measure_failover)).collect();
+    times.sort();
+    println!("leases {leader_lease_reads}: median {:?}, maximum {:?}", times[15], times[29]);
+    times
+}
+
+fn check_failover_time(limit: Duration, fault: fn(&World, &Machine)) {
+    for leader_lease_reads in [false, true] {
+        let times = measure_failovers(leader_lease_reads, fault);
+        assert!(times.iter().all(|time| *time < limit), "{times:?}");
+    }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_300_ms() {
+    check_failover_time(Duration::from_millis(300), |_, machine| machine.kill());
+}
+
+#[test]
+fn a_paused_leader_is_replaced_within_700_ms() {
+    check_failover_time(Duration::from_millis(700), |_, machine| machine.pause());
+}
+
+#[test]
+fn an_isolated_leader_is_replaced_within_700_ms() {
+    check_failover_time(Duration::from_millis(700), |world, machine| {
+        world.get_network().isolate_machine(machine);
+    });
+}
+
+#[test]
+fn an_isolated_leader_fails_its_requests_within_700_ms() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        world.sleep(Duration::from_secs(1)).await;
+        let leader = cluster.wait_for_leader(GROUP).await;
+        world.get_network().isolate_machine(&cluster.machines[leader]);
+        let start = world.now();
+        assert_eq!(cluster.write(leader, GROUP, 8).await, Err(Error::NotLeader { leader: None }));
+        assert!(world.now() - start < Duration::from_millis(700));
+    });
+}
+
+#[test]
+fn slow_disks_and_returning_followers_do_not_depose_the_leader() {
+    Simulation::new(2).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        let leader = cluster.wait_for_leader(GROUP).await;
+        let term = cluster.get_term(leader, GROUP);
+        cluster
+            .machines
+            .iter()
+            .for_each(|machine| machine.get_disk().stall_syncs(Duration::from_secs(3)));
+        cluster.write(leader, GROUP, 8).await.unwrap();
+        let follower_index = (leader + 1) % 3;
+        let follower = &cluster.machines[follower_index];
+        let steps: [&dyn Fn(); 7] = [
+            &|| follower.pause(),
+            &|| follower.resume(),
+            &|| world.get_network().isolate_machine(follower),
+            &|| world.get_network().heal_partitions(),
+            &|| cluster.start_node(follower_index),
+            &|| world.get_network().reset_connections(&cluster.machines[leader]),
+            &|| world.get_network().block_link(&cluster.machines[leader], follower),
+        ];
+        for step in steps {
+            step();
+            world.sleep(Duration::from_secs(5)).await;
+            cluster.write(leader, GROUP, 8).await.unwrap();
+        }
+        assert_eq!(cluster.get_term(leader, GROUP), term);
+    });
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_keeps_committing_and_then_hands_over() {
+    Simulation::new(3).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        let leader = cluster.wait_for_leader(GROUP).await;
+        cluster.machines[leader].get_disk().stall_syncs(Duration::from_secs(20));
+        let start = world.now();
+        cluster.write_many(GROUP, 10, 8).await;
+        assert!(world.now() - start < Duration::from_millis(100));
+        world.sleep(Duration::from_secs(6)).await;
+        assert_ne!(cluster.wait_for_leader(GROUP).await, leader);
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn elections_finish_on_disks_slower_than_the_election_timeout() {
+    Simulation::new(4).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        let latency = Duration::from_millis(800)..=Duration::from_millis(1200);
+        cluster
+            .machines
+            .iter()
+            .for_each(|machine| machine.get_disk().set_sync_latency(latency.clone()));
+        cluster.machines[cluster.wait_for_leader(GROUP).await].kill();
+        cluster.write_many(GROUP, 2, 8).await;
+    });
+}
+
+#[test]
+fn idle_groups_cost_no_syncs_and_little_traffic() {
+    Simulation::new(5).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 256, Settings::default()).await;
+        world.sleep(Duration::from_secs(5)).await;
+        let machine = &cluster.machines[0];
+        let measure =
+            || (machine.get_disk().get_sync_count(), world.get_network().get_sent_bytes(machine));
+        let (sync_count, sent_bytes) = measure();
+        world.sleep(Duration::from_secs(10)).await;
+        assert_eq!(measure().0, sync_count);
+        let bytes_per_second = (measure().1 - sent_bytes) / 10;
+        assert!(bytes_per_second < 20_000, "{bytes_per_second} bytes per second");
+    });
+}

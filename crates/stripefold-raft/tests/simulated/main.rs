@@ -1,0 +1,8 @@
+//! Raft hosts on the simulated platform.
+
+mod cluster;
+mod damage;
+mod failover;
+mod ledger;
+mod random_faults;
+mod storage;

@@ -1,0 +1,128 @@
+//! Log truncation, catching up, snapshots and limits.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_protocol::{Error, RaftGroupId, Settings};
+use stripefold_raft::{MAX_COMMAND_LENGTH, MembershipChange};
+use stripefold_sim_platform::{CrashKind, Simulation};
+
+use crate::cluster::{Cluster, GROUP, create_small_log_settings, get_node_id};
+
+#[test]
+fn idle_groups_and_groups_without_a_quorum_do_not_pin_the_log() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 4, create_small_log_settings()).await;
+        let (idle_group, stuck_group) = (RaftGroupId(1), RaftGroupId(3));
+        cluster.write_many(idle_group, 3, 100).await;
+        cluster
+            .change_membership(stuck_group, MembershipChange::Remove(get_node_id(1)))
+            .await
+            .unwrap();
+        cluster.machines[2].kill();
+        assert!(cluster.write(0, stuck_group, 100).await.is_err());
+        for _ in 0..10 {
+            cluster.write_many(GROUP, 50, 1000).await;
+            world.sleep(Duration::from_secs(3)).await;
+        }
+        let disk = cluster.machines[0].get_disk();
+        assert!(disk.list_files().len() < 12, "{:?}", disk.list_files());
+        (0..3).for_each(|index| cluster.start_node(index));
+        for &id in &cluster.group_ids {
+            cluster.check_convergence(id).await;
+        }
+        // Only node 0 can have won, so the relocated entry is committed now.
+        assert_eq!(
+            cluster.find_group(2, stuck_group).unwrap().read(|ledger, _, _| ledger.length),
+            1
+        );
+    });
+}
+
+#[test]
+fn a_follower_catches_up_from_the_disk_of_a_restarted_leader() {
+    Simulation::new(2).run(|world| async move {
+        let cluster = Cluster::start(world, 3, 1, Settings::default()).await;
+        cluster.machines[2].kill();
+        cluster.write_many(GROUP, 3000, 1000).await;
+        (0..3).for_each(|index| cluster.start_node(index));
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn a_snapshot_survives_a_power_loss_at_each_disk_operation() {
+    for operation_count in 0..30 {
+        Simulation::new(operation_count).run(|world| async move {
+            let cluster = Cluster::start(world.clone(), 3, 1, create_small_log_settings()).await;
+            cluster.write_many(GROUP, 5, 100).await;
+            cluster.machines[2].kill();
+            cluster.write_many(GROUP, 20, 100_000).await;
+            world.sleep(Duration::from_secs(3)).await;
+            cluster.machines[2]
+                .get_disk()
+                .crash_after_operations(operation_count, CrashKind::PowerLoss);
+            cluster.start_node(2);
+            world.sleep(Duration::from_secs(2)).await;
+            cluster.machines[2].get_disk().cancel_faults();
+            cluster.start_node(2);
+            cluster.write_many(GROUP, 1, 100).await;
+            cluster.check_convergence(GROUP).await;
+        });
+    }
+}
+
+#[test]
+fn a_learner_is_promoted_only_after_it_has_caught_up() {
+    Simulation::new(3).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 4, 1, Settings::default()).await;
+        let change_membership = |change| cluster.change_membership(GROUP, change);
+        let (leader, learner) = (get_node_id(0), get_node_id(3));
+        cluster.write_many(GROUP, 20, 100).await;
+        cluster.machines[3].kill();
+        change_membership(MembershipChange::AddLearner(learner)).await.unwrap();
+        assert_eq!(change_membership(MembershipChange::Promote(learner)).await, Err(Error::Busy));
+        cluster.start_node(3);
+        world.sleep(Duration::from_secs(2)).await;
+        change_membership(MembershipChange::Promote(learner)).await.unwrap();
+        let removal = MembershipChange::Remove(leader);
+        assert!(matches!(change_membership(removal).await, Err(Error::Invalid(_))));
+        let transfer = move |group: stripefold_raft::Group<_>| async move {
+            group.transfer_leadership(learner)
+        };
+        cluster.run_on_group(0, GROUP, transfer).await.unwrap();
+        world.sleep(Duration::from_millis(20)).await;
+        assert_eq!(cluster.list_leaders(GROUP), [3]);
+        change_membership(removal).await.unwrap();
+        let watcher = cluster.find_group(0, GROUP).unwrap().watch_leadership();
+        cluster.recreate_replica(0, GROUP).await.unwrap();
+        assert!(watcher.has_changed().is_err());
+        change_membership(MembershipChange::AddLearner(leader)).await.unwrap();
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn overload_and_oversized_commands_are_refused() {
+    Simulation::new(4).run(|world| async move {
+        let cluster = Cluster::start(world, 3, 1, Settings::default()).await;
+        let oversized = cluster.write(0, GROUP, MAX_COMMAND_LENGTH + 1).await;
+        assert!(matches!(oversized, Err(Error::Invalid(_))));
+        cluster.write(0, GROUP, MAX_COMMAND_LENGTH).await.unwrap();
+        let results = join_all((0..30).map(|_| cluster.write(0, GROUP, 1 << 20))).await;
+        assert!(results.contains(&Ok(())) && results.contains(&Err(Error::Busy)), "{results:?}");
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn a_single_replica_serves_and_recovers() {
+    Simulation::new(5).run(|world| async move {
+        let cluster = Cluster::start(world, 1, 1, create_small_log_settings()).await;
+        cluster.write_many(GROUP, 200, 500).await;
+        cluster.read(0, GROUP).await.unwrap();
+        cluster.machines[0].cut_power();
+        cluster.start_node(0);
+        cluster.check_convergence(GROUP).await;
+    });
+}

@@ -1,0 +1,253 @@
+//! Ordered byte streams between machines, with latency, partitions and resets.
+
+mod connection;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use parking_lot::Mutex;
+use rand::Rng;
+use stripefold_platform::{IncomingConnection, Network};
+use stripefold_protocol::Peer;
+
+use crate::executor::Executor;
+use crate::process::Process;
+use crate::{CrashKind, Machine};
+use connection::ProcessNetwork;
+
+type Host = Arc<str>;
+/// The two ends of a connection have ids that differ in the lowest bit.
+type SocketId = u64;
+
+/// Controls the network of a simulation.
+#[derive(Clone)]
+pub struct SimulatedNetwork(Arc<Mutex<NetworkState>>);
+
+struct NetworkState {
+    executor: Arc<Executor>,
+    latency: RangeInclusive<Duration>,
+    stall: (f64, Duration),
+    /// Pairs of sender and receiver.
+    blocked_links: BTreeSet<(Host, Host)>,
+    /// Hosts that exchange nothing with any other host.
+    isolated_hosts: BTreeSet<Host>,
+    unpowered_hosts: BTreeSet<Host>,
+    listeners: BTreeMap<String, (Host, Peer, mpsc::UnboundedSender<IncomingConnection>)>,
+    sockets: BTreeMap<SocketId, Socket>,
+    connection_count: u64,
+    /// For each host, how many more of its writes succeed before one resets its connection.
+    writes_until_reset: BTreeMap<Host, u32>,
+    sent_bytes: BTreeMap<Host, u64>,
+}
+
+enum Packet {
+    Data(Bytes),
+    Finish,
+    Reset,
+}
+
+struct Socket {
+    host: Host,
+    remote_host: Host,
+    /// Packets for this end, with their arrival times in ascending order.
+    incoming: VecDeque<(Duration, Packet)>,
+    incoming_length: usize,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+    /// Bytes written since the other end disappeared.
+    lost_length: usize,
+    is_shut_down: bool,
+}
+
+impl NetworkState {
+    fn is_blocked(&self, sender: &Host, receiver: &Host) -> bool {
+        let is_isolated = |host| self.isolated_hosts.contains(host);
+        sender != receiver
+            && (is_isolated(sender)
+                || is_isolated(receiver)
+                || !self.blocked_links.is_empty()
+                    && self.blocked_links.contains(&(sender.clone(), receiver.clone())))
+    }
+
+    fn generate_arrival_time(&self) -> Duration {
+        let mut delay = self.executor.generate_duration(&self.latency);
+        if self.stall.0 > 0.0 && self.executor.lock_random().random_bool(self.stall.0) {
+            delay += self.executor.generate_duration(&(Duration::ZERO..=self.stall.1));
+        }
+        self.executor.now() + delay
+    }
+
+    fn send_packet(&mut self, receiver: SocketId, packet: Packet) {
+        let arrival = self.generate_arrival_time();
+        let Some(socket) = self.sockets.get_mut(&receiver) else { return };
+        let arrival = socket.incoming.back().map_or(arrival, |(last, _)| arrival.max(*last));
+        let writer = match &packet {
+            Packet::Data(bytes) => {
+                socket.incoming_length += bytes.len();
+                None
+            }
+            Packet::Finish | Packet::Reset => socket.writer.take(),
+        };
+        socket.incoming.push_back((arrival, packet));
+        for waker in socket.reader.take().into_iter().chain(writer) {
+            self.executor.add_timer(arrival, waker);
+        }
+    }
+
+    /// Both ends receive a reset, and the packets in flight are lost.
+    fn reset_connection(&mut self, id: SocketId) {
+        for id in [id, id ^ 1] {
+            if let Some(socket) = self.sockets.get_mut(&id) {
+                socket.incoming.retain(|(arrival, _)| *arrival <= self.executor.now());
+            }
+            self.send_packet(id, Packet::Reset);
+        }
+    }
+
+    fn find_sockets(&self, filter: impl Fn(&Socket) -> bool) -> Vec<SocketId> {
+        self.sockets.iter().filter(|(_, socket)| filter(socket)).map(|(id, _)| *id).collect()
+    }
+
+    fn wake_sockets(&mut self) {
+        let sockets = self.sockets.values_mut();
+        sockets
+            .flat_map(|end| [end.reader.take(), end.writer.take()])
+            .flatten()
+            .for_each(Waker::wake);
+    }
+}
+
+impl SimulatedNetwork {
+    pub(crate) fn new(executor: Arc<Executor>) -> Self {
+        Self(Arc::new(Mutex::new(NetworkState {
+            executor,
+            latency: Duration::from_micros(50)..=Duration::from_micros(250),
+            stall: (0.0, Duration::ZERO),
+            blocked_links: BTreeSet::new(),
+            isolated_hosts: BTreeSet::new(),
+            unpowered_hosts: BTreeSet::new(),
+            listeners: BTreeMap::new(),
+            sockets: BTreeMap::new(),
+            connection_count: 0,
+            writes_until_reset: BTreeMap::new(),
+            sent_bytes: BTreeMap::new(),
+        })))
+    }
+
+    /// Sets the one-way latency. The default is 50 to 250 microseconds.
+    pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
+        self.0.lock().latency = latency;
+    }
+
+    /// Delays each write, and all that follow it on its connection, with `probability`.
+    pub fn set_stalls(&self, probability: f64, max_duration: Duration) {
+        self.0.lock().stall = (probability, max_duration);
+    }
+
+    /// A one-way partition. As with TCP, the bytes arrive after it ends.
+    pub fn block_link(&self, sender: &Machine, receiver: &Machine) {
+        self.0.lock().blocked_links.insert((sender.0.name.clone(), receiver.0.name.clone()));
+    }
+
+    pub fn unblock_link(&self, sender: &Machine, receiver: &Machine) {
+        let mut state = self.0.lock();
+        state.blocked_links.remove(&(sender.0.name.clone(), receiver.0.name.clone()));
+        state.wake_sockets();
+    }
+
+    /// Blocks both directions between each machine of `left` and each machine of `right`.
+    pub fn partition_machines(&self, left: &[Machine], right: &[Machine]) {
+        for (first, second) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
+            self.block_link(first, second);
+            self.block_link(second, first);
+        }
+    }
+
+    /// Blocks both directions between `machine` and all other machines, including future ones.
+    pub fn isolate_machine(&self, machine: &Machine) {
+        self.0.lock().isolated_hosts.insert(machine.0.name.clone());
+    }
+
+    /// Ends the isolation of `machine` and unblocks all its links.
+    pub fn reconnect_machine(&self, machine: &Machine) {
+        let (mut state, host) = (self.0.lock(), &machine.0.name);
+        state.isolated_hosts.remove(host);
+        state.blocked_links.retain(|(sender, receiver)| sender != host && receiver != host);
+        state.wake_sockets();
+    }
+
+    pub fn heal_partitions(&self) {
+        let mut state = self.0.lock();
+        state.isolated_hosts.clear();
+        state.blocked_links.clear();
+        state.wake_sockets();
+    }
+
+    /// Resets every connection of `machine`. Requests and replies in flight are lost.
+    pub fn reset_connections(&self, machine: &Machine) {
+        let mut state = self.0.lock();
+        for id in state.find_sockets(|socket| socket.host == machine.0.name) {
+            state.reset_connection(id);
+        }
+    }
+
+    /// After `write_count` more writes of `machine`, drops the next one and resets its connection.
+    /// On a server this loses the reply to a request that was executed.
+    pub fn reset_connection_after_writes(&self, machine: &Machine, write_count: u32) {
+        self.0.lock().writes_until_reset.insert(machine.0.name.clone(), write_count);
+    }
+
+    /// The bytes that all processes of `machine` have written to connections.
+    pub fn get_sent_bytes(&self, machine: &Machine) -> u64 {
+        self.0.lock().sent_bytes.get(&machine.0.name).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn attach_process(&self, process: &Arc<Process>) -> Arc<dyn Network> {
+        let (mut state, host) = (self.0.lock(), &process.machine_name);
+        state.unpowered_hosts.remove(host);
+        // A rebooted machine answers retransmissions with a reset.
+        for id in state.find_sockets(|end| end.remote_host == *host && end.lost_length > 0) {
+            state.send_packet(id, Packet::Reset);
+        }
+        Arc::new(ProcessNetwork { network: self.clone(), process: process.clone() })
+    }
+
+    pub(crate) fn detach_machine(&self, host: &Host, kind: CrashKind) {
+        let mut state = self.0.lock();
+        state.listeners.retain(|_, (owner, ..)| owner != host);
+        if kind == CrashKind::PowerLoss {
+            state.unpowered_hosts.insert(host.clone());
+        }
+        let now = state.executor.now();
+        for id in state.find_sockets(|socket| socket.host == *host) {
+            let unread_length = state.sockets.remove(&id).map_or(0, |end| end.incoming_length);
+            if kind == CrashKind::Kill {
+                state.send_packet(id ^ 1, Packet::Reset);
+            } else if let Some(remote) = state.sockets.get_mut(&(id ^ 1)) {
+                remote.incoming.retain(|(arrival, _)| *arrival <= now);
+                remote.lost_length = unread_length;
+            }
+        }
+    }
+}
+
+impl Socket {
+    fn new(host: &Host, remote_host: &Host) -> Self {
+        Self {
+            host: host.clone(),
+            remote_host: remote_host.clone(),
+            incoming: VecDeque::new(),
+            incoming_length: 0,
+            reader: None,
+            writer: None,
+            lost_length: 0,
+            is_shut_down: false,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! `stripefold admin`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use stripefold_protocol::controller::{Administer, GetClusterStatus, NodeStatus};
+use stripefold_protocol::{Membership, NodeId, RaftGroupId, Request, Role};
+use stripefold_rpc::ClusterClient;
+use stripefold_rpc::pki::CertificateAuthority;
+
+use crate::config::{AUTHORITY_FILE_NAME, ClusterOptions, read_credentials, read_text};
+use crate::init::write_private_file;
+use crate::status::fetch_status;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct AdminArguments {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    #[command(subcommand)]
+    command: AdminCommand,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RoleArgument {
+    Client,
+    Node,
+    Admin,
+}
+
+#[derive(clap::Subcommand)]
+enum AdminCommand {
+    /// Create a credential file; needs ca.pem in the configuration directory
+    IssueCertificate {
+        /// Describes the holder, such as a host name
+        name: String,
+        #[arg(long, default_value = "client", ignore_case = true)]
+        role: RoleArgument,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    #[command(flatten)]
+    Online(OnlineCommand),
+}
+
+/// The commands that need a running cluster.
+#[derive(clap::Subcommand)]
+enum OnlineCommand {
+    /// Close a certificate's connections and refuse it from now on
+    RevokeCertificate {
+        /// The certificate id that issue-certificate printed, or the credential file
+        certificate: String,
+    },
+    /// Move all data or Raft replicas off a node
+    Drain {
+        /// Name or id
+        node: String,
+        /// Return when the node is empty
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Cancel a drain
+    Resume {
+        /// Name or id
+        node: String,
+    },
+    /// Retire a node permanently; refused while it is the only source of some data
+    Remove {
+        /// Name or id
+        node: String,
+    },
+    /// Add metadata shards
+    AddShards {
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
+        count: u16,
+    },
+}
+
+impl AdminArguments {
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            AdminCommand::IssueCertificate { name, role, output } => {
+                issue_certificate(&self.cluster.config_directory, &name, role, &output)
+            }
+            AdminCommand::Online(command) => self
+                .cluster
+                .run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
+        }
+    }
+}
+
+impl OnlineCommand {
+    async fn run(self, cluster: &ClusterClient) -> Result<()> {
+        let status = fetch_status(cluster).await.context("cannot reach the controller")?;
+        let administer =
+            async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
+        match self {
+            Self::RevokeCertificate { certificate } => {
+                let id = parse_certificate_id(&certificate)?;
+                administer(Administer::RevokeCertificate(id)).await?;
+                print_line!("Revoked certificate {id:016x}");
+            }
+            Self::Drain { node, wait } => {
+                let id = find_node(&status.nodes, &node)?;
+                administer(Administer::DrainNode(id)).await?;
+                print_line!("Draining node {id}");
+                if wait {
+                    wait_until_drained(cluster, id).await?;
+                    print_line!("Node {id} is empty");
+                }
+            }
+            Self::Resume { node } => {
+                let id = find_node(&status.nodes, &node)?;
+                administer(Administer::ResumeNode(id)).await?;
+                print_line!("Resumed node {id}");
+            }
+            Self::Remove { node } => {
+                let id = find_node(&status.nodes, &node)?;
+                administer(Administer::RemoveNode(id)).await?;
+                print_line!("Removed node {id}");
+            }
+            Self::AddShards { count } => {
+                // `raft_groups` includes the controller and shards that do not serve yet.
+                let map = cluster.wait_for_map_version(status.map_version).await;
+                let shard_count = map.raft_groups.len().saturating_sub(1) as u16 + count;
+                administer(Administer::SetShardCount(shard_count)).await?;
+                print_line!("Raised the shard count to {shard_count}");
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn call_leader<R: Request>(
+    cluster: &ClusterClient,
+    group: impl Into<RaftGroupId>,
+    request: &R,
+) -> stripefold_protocol::Result<R::Response> {
+    let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+    cluster.call_leader(group, request, deadline).await
+}
+
+/// Drawn on standard error, and only if that is a terminal.
+fn create_progress_bar(unit: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} {msg}, {eta} remaining");
+    ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(unit)
+}
+
+fn issue_certificate(
+    config_directory: &Path,
+    name: &str,
+    role: RoleArgument,
+    output: &Path,
+) -> Result<()> {
+    let role = match role {
+        RoleArgument::Client => Role::Client,
+        RoleArgument::Node => Role::Node,
+        RoleArgument::Admin => Role::Admin,
+    };
+    let path = config_directory.join(AUTHORITY_FILE_NAME);
+    let authority = CertificateAuthority::from_pem(&read_text(&path)?)
+        .with_context(|| format!("{} is not a certificate authority", path.display()))?;
+    let credentials = authority.issue(role, name)?;
+    write_private_file(output, credentials.get_pem())?;
+    let id = credentials.get_identity().certificate_id;
+    print_line!("Issued certificate {id:016x} in {}", output.display());
+    Ok(())
+}
+
+fn parse_certificate_id(text: &str) -> Result<u64> {
+    match u64::from_str_radix(text, 16) {
+        Ok(id) if text.len() == 16 => Ok(id),
+        _ => read_credentials(Path::new(text))
+            .map(|credentials| credentials.get_identity().certificate_id)
+            .context("expected 16 hexadecimal digits or a credential file"),
+    }
+}
+
+fn find_node(nodes: &[NodeStatus], name_or_id: &str) -> Result<NodeId> {
+    let matches = nodes.iter().map(|status| &status.node).filter(|node| {
+        node.id.to_string().eq_ignore_ascii_case(name_or_id)
+            || (node.name.eq_ignore_ascii_case(name_or_id)
+                && node.membership != Membership::Removed)
+    });
+    match matches.map(|node| node.id).collect::<Vec<_>>()[..] {
+        [id] => Ok(id),
+        [] => bail!("no node has the name or id {name_or_id:?}; `stripefold status` lists them"),
+        _ => bail!("several nodes are named {name_or_id:?}; use an id from `stripefold status`"),
+    }
+}
+
+async fn wait_until_drained(cluster: &ClusterClient, id: NodeId) -> Result<()> {
+    let progress = create_progress_bar("assignments moved", 0);
+    let mut initial_count = 0;
+    loop {
+        let status = call_leader(cluster, RaftGroupId::CONTROLLER, &GetClusterStatus).await?;
+        let status = status.nodes.into_iter().find(|status| status.node.id == id);
+        let Some(status) = status.filter(|status| status.assignment_count > 0) else {
+            progress.finish_and_clear();
+            return Ok(());
+        };
+        if status.node.membership == Membership::In {
+            bail!("the drain of node {id} was cancelled");
+        }
+        initial_count = initial_count.max(status.assignment_count);
+        progress.set_length(initial_count.into());
+        progress.set_position((initial_count - status.assignment_count).into());
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

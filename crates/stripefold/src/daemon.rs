@@ -1,0 +1,106 @@
+//! What every long-running process sets up: logs, metrics, limits and threads.
+
+use std::io::{IsTerminal, Write};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use metrics_exporter_prometheus::PrometheusBuilder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stripefold_platform::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Printed on standard output when the process serves requests.
+pub const READY_MESSAGE: &str = "ready";
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+const HISTOGRAM_BUCKETS: [f64; 18] = [
+    25e-6, 50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5,
+    1.0, 2.5, 5.0, 10.0,
+];
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Process options")]
+pub struct DaemonOptions {
+    /// Serve Prometheus metrics over HTTP, without authentication
+    #[arg(long = "metrics-listen", value_name = "IP:PORT")]
+    pub metrics_address: Option<SocketAddr>,
+    /// Log level, or a filter such as info,stripefold_raft=debug
+    #[arg(long, value_name = "FILTER", env = "STRIPEFOLD_LOG", default_value = "info")]
+    log_level: String,
+    /// Format of the log on standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text", ignore_case = true)]
+    log_format: LogFormat,
+    /// Threads for network and request handling [default: one per core, at most 8]
+    #[arg(long = "threads", value_name = "COUNT", env = "STRIPEFOLD_THREADS")]
+    thread_count: Option<NonZeroUsize>,
+}
+
+impl DaemonOptions {
+    /// Sets the process up and runs `task` on the main thread.
+    pub fn run_daemon(&self, task: impl AsyncFnOnce(Runtime) -> Result<()>) -> Result<()> {
+        self.install_logger()?;
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+            .context("cannot raise the limit of open files")?;
+        let default_thread_count =
+            std::thread::available_parallelism()?.get().clamp(2, MAX_DEFAULT_THREAD_COUNT);
+        let tokio = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(self.thread_count.map_or(default_thread_count, NonZeroUsize::get))
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        let result = tokio.block_on(async {
+            if let Some(address) = self.metrics_address {
+                PrometheusBuilder::new()
+                    .with_http_listener(address)
+                    .set_buckets(&HISTOGRAM_BUCKETS)?
+                    .install()
+                    .with_context(|| format!("cannot serve metrics on {address}"))?;
+            }
+            task(Runtime::from_tokio(tokio.handle().clone())).await
+        });
+        // Other threads use the runtime's timers until the process exits.
+        std::mem::forget(tokio);
+        result
+    }
+
+    fn install_logger(&self) -> Result<()> {
+        let filter = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{}", self.log_level))
+            .with_context(|| format!("invalid log level {:?}", self.log_level))?;
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        // Also where panics unwind, a process must not continue without one of its tasks.
+        let print_panic = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            print_panic(panic);
+            std::process::abort();
+        }));
+        Ok(())
+    }
+}
+
+/// Announces that the process serves requests, and returns on SIGTERM or SIGINT.
+pub async fn serve_until_signal() -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), "serving");
+    // The parent process may have closed standard output.
+    drop(writeln!(std::io::stdout(), "{READY_MESSAGE}"));
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping after a signal");
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! The commands of the `stripefold` binary, and the local cluster that its tests use.
+
+/// Like `println!`, but returns an error from the caller if standard output is closed.
+macro_rules! print_line {
+    ($($argument:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($argument)*)?
+    }};
+}
+
+pub mod config;
+pub mod demo;
+pub mod local;
+pub mod status;
+
+mod admin;
+mod daemon;
+mod init;
+mod interrupt;
+mod mount;
+mod node;
+
+use anyhow::Result;
+use stripefold_protocol::NodeKind;
+
+/// A shared file system for build farms, with erasure-coded data and Raft metadata.
+#[derive(clap::Parser)]
+#[command(name = "stripefold", version)]
+pub enum Command {
+    /// Build a C project on a temporary local cluster while a storage node is killed
+    Demo,
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Local(local::LocalCommand),
+    /// Create the configuration and the certificates of a new cluster
+    Init(init::InitArguments),
+    /// Run a metadata node
+    Metadata(node::NodeArguments),
+    /// Run a storage node
+    Storage(node::NodeArguments),
+    /// Mount the file system and serve it until it is unmounted
+    Mount(mount::MountArguments),
+    /// Show health, capacity and rebuild progress
+    Status(status::StatusArguments),
+    /// Change, check or inspect a cluster
+    Admin(admin::AdminArguments),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Demo => demo::run_demo(),
+            Self::Local(command) => command.run(),
+            Self::Init(arguments) => arguments.run(),
+            Self::Metadata(arguments) => arguments.run(NodeKind::Metadata),
+            Self::Storage(arguments) => arguments.run(NodeKind::Storage),
+            Self::Mount(arguments) => arguments.run(),
+            Self::Status(arguments) => arguments.run(),
+            Self::Admin(arguments) => arguments.run(),
+        }
+    }
+}
+
+/// True if the reader of standard output has exited, as `head` does.
+pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<std::io::Error>().map(std::io::Error::kind)
+        == Some(std::io::ErrorKind::BrokenPipe)
+}

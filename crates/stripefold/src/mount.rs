@@ -1,0 +1,73 @@
+//! `stripefold mount`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use stripefold_client::Client;
+use stripefold_fuse::MountOptions;
+use stripefold_protocol::Role;
+
+use crate::config::ClusterOptions;
+use crate::daemon::{DaemonOptions, serve_until_signal};
+
+#[derive(clap::Args)]
+pub struct MountArguments {
+    /// An existing directory
+    mountpoint: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// Refuse all changes
+    #[arg(long = "read-only")]
+    is_read_only: bool,
+    /// Let other users access the mount [default: true for root]
+    #[arg(long, value_name = "BOOL", require_equals = true, num_args = 0..=1)]
+    #[arg(default_missing_value = "true")]
+    allow_other: Option<bool>,
+    /// Honor setuid and setgid bits on exec
+    #[arg(long)]
+    allow_suid: bool,
+    /// Let device nodes be opened
+    #[arg(long)]
+    allow_devices: bool,
+    /// Drop all cached names at once when a single name cannot be invalidated
+    #[arg(long = "epoch-invalidation")]
+    use_epoch_invalidation: bool,
+    /// Threads that read requests from the kernel
+    #[arg(long = "fuse-threads", value_name = "COUNT")]
+    fuse_thread_count: Option<NonZeroUsize>,
+    #[command(flatten)]
+    daemon: DaemonOptions,
+}
+
+impl MountArguments {
+    pub fn run(self) -> Result<()> {
+        let config = self.cluster.load_config()?;
+        let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
+        stripefold_fuse::check_fuse_available()?;
+        let defaults = MountOptions::default();
+        let options = MountOptions {
+            source: config.cluster_id.to_string(),
+            allow_other: self.allow_other.unwrap_or(defaults.allow_other),
+            is_read_only: self.is_read_only,
+            allow_suid: self.allow_suid,
+            allow_devices: self.allow_devices,
+            use_epoch_invalidation: self.use_epoch_invalidation,
+            thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
+        };
+        self.daemon.run_daemon(async |runtime| {
+            let client = Client::connect(runtime, network, config)
+                .await
+                .context("cannot reach the cluster")?;
+            let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
+                .with_context(|| format!("cannot mount on {}", self.mountpoint.display()))?;
+            let result = tokio::select! {
+                result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
+                result = serve_until_signal() => {
+                    result.and_then(|()| mount.unmount().context("cannot unmount"))
+                }
+            };
+            result.and(client.shut_down().await.context("cannot save the open files"))
+        })
+    }
+}

@@ -1,0 +1,270 @@
+//! `stripefold status`.
+
+use std::fmt;
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use futures::future::join_all;
+use serde::Serialize;
+use stripefold_protocol::controller::{
+    ClusterStatus, GetClusterMap, GetClusterStatus, Health, NodeStatus,
+};
+use stripefold_protocol::storage::ProbeStorage;
+use stripefold_protocol::{Error, Membership, Node, NodeKind, RaftGroupId, Role};
+use stripefold_rpc::ClusterClient;
+
+use crate::config::ClusterOptions;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+pub(crate) const STATUS_ROLES: &[Role] = &[Role::Admin, Role::Client, Role::Node];
+
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// Print one JSON object per line
+    #[arg(long)]
+    json: bool,
+    /// Update every second
+    #[arg(long)]
+    watch: bool,
+}
+
+impl StatusArguments {
+    pub fn run(self) -> Result<()> {
+        self.cluster.run_with_client(STATUS_ROLES, async |cluster| {
+            let should_clear = self.watch && std::io::stdout().is_terminal();
+            loop {
+                let report = fetch_report(&cluster).await;
+                match self.json {
+                    true => print_line!("{}", serde_json::to_string(&report)?),
+                    false => {
+                        print_line!("{}{report}", if should_clear { CLEAR_SCREEN } else { "" })
+                    }
+                }
+                if !self.watch {
+                    ensure!(report.health != Health::Unavailable, "the cluster is unavailable");
+                    return Ok(());
+                }
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StatusReport {
+    pub health: Health,
+    pub problems: Vec<String>,
+    pub warnings: Vec<String>,
+    /// Live fragments, parity included.
+    pub stored_bytes: u64,
+    pub available_bytes: u64,
+    pub capacity_bytes: u64,
+    pub fragment_count: u64,
+    pub shard_count: u16,
+    pub rebuild: RebuildReport,
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RebuildReport {
+    pub incomplete_slot_count: u64,
+    /// Since the storage processes started.
+    pub rebuilt_bytes: u64,
+    pub remaining_bytes: u64,
+    pub bytes_per_second: u64,
+    /// `None` without a rebuild, or while its rate is unknown.
+    pub remaining_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub id: String,
+    pub role: String,
+    pub address: String,
+    pub failure_domain: String,
+    /// `in`, `draining`, `out` or `removed`.
+    pub membership: String,
+    pub is_up: bool,
+    pub stored_bytes: u64,
+    /// Slots of a storage node, or Raft replicas of a metadata node.
+    pub assignment_count: u32,
+    pub leader_count: u32,
+}
+
+pub(crate) async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatus, Error> {
+    let deadline = cluster.get_runtime().now() + STATUS_TIMEOUT;
+    cluster.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline).await
+}
+
+pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {
+    let mut status = match fetch_status(cluster).await {
+        Ok(status) => status,
+        Err(error) => return StatusReport::create_unavailable(format!("no controller: {error}")),
+    };
+    // The failure detector needs seconds, in which the health would still be reported as ok.
+    let nodes = status.nodes.iter_mut().filter(|status| status.node.is_up);
+    let probes = nodes.map(async |status| {
+        let error = probe_node(cluster, &status.node).await.err()?;
+        status.node.is_up = false;
+        let problem = format!("{} does not answer: {error}", status.node.name);
+        (status.assignment_count > 0).then_some(problem)
+    });
+    status.problems.extend(join_all(probes).await.into_iter().flatten());
+    if status.health == Health::Ok && !status.problems.is_empty() {
+        status.health = Health::Degraded;
+    }
+    StatusReport::from_status(status, cluster.get_map().shard_count)
+}
+
+async fn probe_node(cluster: &ClusterClient, node: &Node) -> Result<(), Error> {
+    let rpc = cluster.get_rpc();
+    if node.kind == NodeKind::Metadata {
+        let request = GetClusterMap { known_version: u64::MAX, should_wait: false };
+        return rpc.call(&node.address, &request, PROBE_TIMEOUT).await.map(drop);
+    }
+    let id = rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT).await?;
+    if id == node.id { Ok(()) } else { Err(Error::WrongNode) }
+}
+
+pub(crate) fn format_lowercase(value: impl fmt::Debug) -> String {
+    format!("{value:?}").to_lowercase()
+}
+
+impl StatusReport {
+    pub(crate) fn create_unavailable(problem: String) -> Self {
+        let status = ClusterStatus {
+            health: Health::Unavailable,
+            problems: vec![problem],
+            warnings: Vec::new(),
+            map_version: 0,
+            usage: Default::default(),
+            incomplete_slot_count: 0,
+            rebuild_bytes_per_second: 0,
+            nodes: Vec::new(),
+        };
+        Self::from_status(status, 0)
+    }
+
+    fn from_status(mut status: ClusterStatus, shard_count: u16) -> Self {
+        status.nodes.retain(|status| {
+            status.node.membership != Membership::Removed || status.assignment_count > 0
+        });
+        let mut nodes: Vec<_> = status.nodes.into_iter().map(NodeReport::from).collect();
+        // Ordering by length first puts storage-2 before storage-10.
+        nodes.sort_by_cached_key(|node| (node.role.clone(), node.name.len(), node.name.clone()));
+        let (usage, rate) = (status.usage, status.rebuild_bytes_per_second);
+        let is_estimable = status.incomplete_slot_count > 0 && rate > 0;
+        Self {
+            health: status.health,
+            problems: status.problems,
+            warnings: status.warnings,
+            stored_bytes: usage.stored_bytes,
+            available_bytes: usage.available_bytes,
+            capacity_bytes: usage.capacity_bytes,
+            fragment_count: usage.fragment_count,
+            shard_count,
+            rebuild: RebuildReport {
+                incomplete_slot_count: status.incomplete_slot_count,
+                rebuilt_bytes: usage.rebuilt_bytes,
+                remaining_bytes: usage.rebuild_remaining_bytes,
+                bytes_per_second: rate,
+                remaining_seconds: is_estimable
+                    .then(|| usage.rebuild_remaining_bytes.div_ceil(rate)),
+            },
+            nodes,
+        }
+    }
+
+    /// Everything except the node table.
+    pub(crate) fn write_summary(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(output, "health:   {}", format_lowercase(self.health))?;
+        for (label, lines) in [("problem", &self.problems), ("warning", &self.warnings)] {
+            for line in lines {
+                writeln!(output, "{label}:  {}", line.replace(char::is_control, "?"))?;
+            }
+        }
+        if self.nodes.is_empty() {
+            return Ok(());
+        }
+        let [stored, available, capacity] =
+            [self.stored_bytes, self.available_bytes, self.capacity_bytes].map(ByteSize);
+        writeln!(output, "capacity: {stored} stored, {available} of {capacity} available")?;
+        if self.rebuild.incomplete_slot_count > 0 {
+            writeln!(output, "rebuild:  {}", self.rebuild)?;
+        }
+        Ok(())
+    }
+}
+
+impl From<NodeStatus> for NodeReport {
+    fn from(NodeStatus { node, usage, assignment_count, leader_count }: NodeStatus) -> Self {
+        Self {
+            name: node.name,
+            id: node.id.to_string(),
+            role: format_lowercase(node.kind),
+            address: node.address.to_string(),
+            failure_domain: node.failure_domain,
+            membership: format_lowercase(node.membership),
+            is_up: node.is_up,
+            stored_bytes: usage.stored_bytes,
+            assignment_count,
+            leader_count,
+        }
+    }
+}
+
+impl fmt::Display for RebuildReport {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (remaining, rate) = (ByteSize(self.remaining_bytes), ByteSize(self.bytes_per_second));
+        write!(output, "{} slots and {remaining} remaining", self.incomplete_slot_count)?;
+        let Some(seconds) = self.remaining_seconds else { return Ok(()) };
+        write!(
+            output,
+            ", {rate}/s, about {}",
+            humantime::format_duration(Duration::from_secs(seconds))
+        )
+    }
+}
+
+impl fmt::Display for StatusReport {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_summary(output)?;
+        let rows = self.nodes.iter().map(|node| {
+            let (count, is_up) = (node.assignment_count, node.is_up);
+            let load = match node.role.as_str() {
+                "storage" => format!("{count} slots, {}", ByteSize(node.stored_bytes)),
+                _ => format!("{count} replicas, {} leaders", node.leader_count),
+            };
+            let state = format!("{}, {}", if is_up { "up" } else { "down" }, node.membership);
+            [&node.name, &node.id, &node.address, &node.failure_domain, &state, &load]
+                .map(String::clone)
+        });
+        write_table(output, ["NAME", "ID", "ADDRESS", "DOMAIN", "STATE", "LOAD"], rows)
+    }
+}
+
+/// Starts with an empty line. Writes nothing if there are no rows.
+pub(crate) fn write_table<const WIDTH: usize>(
+    output: &mut fmt::Formatter<'_>,
+    titles: [&str; WIDTH],
+    rows: impl Iterator<Item = [String; WIDTH]>,
+) -> fmt::Result {
+    let rows = rows.map(|row| row.map(|cell| cell.replace(char::is_control, "?")));
+    let rows: Vec<_> = std::iter::once(titles.map(String::from)).chain(rows).collect();
+    let widths: [usize; WIDTH] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    for row in rows.iter().filter(|_| rows.len() > 1) {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        write!(output, "\n{}", cells.collect::<String>().trim_end())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,4 @@
+//! Tests on real processes and mounts.
+
+#[allow(dead_code)]
+mod harness;

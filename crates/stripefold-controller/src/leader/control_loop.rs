@@ -1,0 +1,176 @@
+//! The leader's periodic work: failure detection, planning and metrics.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use metrics::gauge;
+use rand::SeedableRng;
+use stripefold_platform::Instant;
+use stripefold_protocol::controller::Health;
+use stripefold_protocol::{NodeKind, Result};
+
+use super::Leader;
+use super::status::build_status;
+use crate::planning::{Random, cohorts, moves, nodes, replicas};
+use crate::state::ClusterState;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The most that one tick adds to a node's silence: a leader that was paused has observed nothing.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(250);
+/// How often log counters are persisted and metrics are refreshed.
+const RECORD_INTERVAL: Duration = Duration::from_secs(2);
+/// Planning samples slots, so it also repeats on an unchanged map.
+const REPLAN_INTERVAL: Duration = Duration::from_secs(10);
+/// After a node joins, placement depends on the time for at most this long.
+const JOIN_PLANNING_DURATION: Duration = Duration::from_secs(6);
+/// A leader that hears no majority of the storage nodes for this long lets another replica try.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Optional moves per node at a time. A move of a small slot is mostly waiting for heartbeats.
+const LARGE_SLOT_MOVE_LIMIT: u32 = 4;
+const SMALL_SLOT_MOVE_LIMIT: u32 = 32;
+const SMALL_SLOT_BYTES: u64 = 4 << 20;
+
+pub(super) async fn run(leader: &Leader) {
+    let runtime = leader.cluster.get_runtime();
+    let now = runtime.now();
+    let mut control_loop = ControlLoop {
+        leader,
+        last_tick_time: now,
+        last_record_time: now,
+        last_contact_time: now,
+        last_plan: (now, 0),
+    };
+    loop {
+        runtime.sleep(TICK_INTERVAL).await;
+        if let Err(error) = control_loop.run_tick().await {
+            tracing::debug!(%error, "cannot change the cluster state");
+        }
+    }
+}
+
+struct ControlLoop<'a> {
+    leader: &'a Leader,
+    last_tick_time: Instant,
+    last_record_time: Instant,
+    /// When a majority of the storage nodes was last heard.
+    last_contact_time: Instant,
+    /// The time and the map version of the last planning of slots.
+    last_plan: (Instant, u64),
+}
+
+impl ControlLoop<'_> {
+    async fn run_tick(&mut self) -> Result<()> {
+        let leader = self.leader;
+        let settings = leader.cluster.get_settings();
+        let now = leader.cluster.get_runtime().now();
+        let elapsed =
+            (now - std::mem::replace(&mut self.last_tick_time, now)).min(MAX_TICK_DURATION);
+        let is_record_due = now - self.last_record_time >= RECORD_INTERVAL;
+        let observe = |draft: &mut ClusterState| {
+            let mut observations = leader.observations.lock();
+            observations.advance_time(draft, elapsed);
+            observations.detect_failures(draft, settings);
+            observations.apply_heartbeats(draft, is_record_due);
+            let reports = observations.collect_leader_reports(|id| draft.is_up(id));
+            let reports: BTreeMap<_, _> =
+                reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
+            replicas::plan_replicas(&mut draft.map, settings, &reports);
+            Ok(observations.is_majority_silent(draft, NodeKind::Storage))
+        };
+        if !leader.edit_state(observe).await? {
+            self.last_contact_time = now;
+            self.plan_slots(now).await?;
+        } else if now - self.last_contact_time >= ISOLATION_TIMEOUT {
+            self.last_contact_time = now;
+            self.transfer_leadership()?;
+        }
+        if is_record_due {
+            self.last_record_time = now;
+            self.export_metrics();
+        }
+        Ok(())
+    }
+
+    async fn plan_slots(&mut self, now: Instant) -> Result<()> {
+        let leader = self.leader;
+        let _guard = leader.lock_state().await?;
+        let state = leader.get_state();
+        let settled_duration = now - *leader.last_join_time.lock();
+        if self.last_plan.1 == state.map.version
+            && now - self.last_plan.0 < REPLAN_INTERVAL
+            && settled_duration > JOIN_PLANNING_DURATION
+        {
+            return Ok(());
+        }
+        let is_settled = settled_duration >= cohorts::compute_settling_time(&state);
+        let move_limit = if is_settled { self.choose_move_limit(&state) } else { 0 };
+        let runtime = leader.cluster.get_runtime();
+        let mut random = Random::seed_from_u64(runtime.generate_u64());
+        let settings = leader.cluster.get_settings().clone();
+        let mut draft = ClusterState::clone(&state);
+        let plan = move || {
+            nodes::retire_replaced_nodes(&mut draft);
+            moves::plan_moves(&mut draft, move_limit, &mut random);
+            cohorts::create_groups(&mut draft, &settings, settled_duration, &mut random);
+            draft
+        };
+        leader.commit_draft(&state, &runtime.run_blocking(plan).await).await?;
+        self.last_plan = (now, state.map.version);
+        Ok(())
+    }
+
+    /// Returns 0 until every node has reported to this leader.
+    fn choose_move_limit(&self, state: &ClusterState) -> u32 {
+        let observations = self.leader.observations.lock();
+        let nodes = || state.iterate_nodes(NodeKind::Storage);
+        let heartbeats = nodes().filter_map(|node| observations.get_heartbeat(node.id));
+        let stored_bytes: u128 =
+            heartbeats.map(|heartbeat| u128::from(heartbeat.usage.stored_bytes)).sum();
+        let slot_count: usize =
+            state.map.placement_groups.iter().map(|group| group.slots.len()).sum();
+        if nodes().any(|node| observations.is_awaited(node)) {
+            0
+        } else if stored_bytes <= u128::from(SMALL_SLOT_BYTES) * slot_count as u128 {
+            SMALL_SLOT_MOVE_LIMIT
+        } else {
+            LARGE_SLOT_MOVE_LIMIT
+        }
+    }
+
+    fn transfer_leadership(&self) -> Result<()> {
+        let followers = self.leader.group.get_status().followers;
+        let candidates: Vec<_> =
+            followers.iter().filter(|(_, status)| status.is_caught_up).collect();
+        let index = self.leader.cluster.get_runtime().generate_index(candidates.len());
+        candidates.get(index).map_or(Ok(()), |(id, _)| self.leader.group.transfer_leadership(**id))
+    }
+
+    fn export_metrics(&self) {
+        let (state, settings) = (self.leader.get_state(), self.leader.cluster.get_settings());
+        let observations = self.leader.observations.lock();
+        if state.map.nodes.values().any(|node| observations.is_awaited(node)) {
+            return;
+        }
+        let status = build_status(&state, settings, &observations, &BTreeSet::new());
+        drop(observations);
+        let health = match status.health {
+            Health::Ok => 0,
+            Health::Degraded => 1,
+            Health::Unavailable => 2,
+        };
+        let down_node_count = status.nodes.iter().filter(|entry| !entry.node.is_up).count();
+        let values = [
+            ("stripefold_controller_health", health),
+            ("stripefold_controller_map_version", status.map_version),
+            ("stripefold_controller_down_nodes", down_node_count as u64),
+            ("stripefold_controller_incomplete_slots", status.incomplete_slot_count),
+            ("stripefold_controller_capacity_bytes", status.usage.capacity_bytes),
+            ("stripefold_controller_available_bytes", status.usage.available_bytes),
+            ("stripefold_controller_stored_bytes", status.usage.stored_bytes),
+            ("stripefold_controller_rebuild_remaining_bytes", status.usage.rebuild_remaining_bytes),
+        ];
+        for (name, value) in values {
+            gauge!(name).set(value as f64);
+        }
+    }
+}

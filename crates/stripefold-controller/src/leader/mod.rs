@@ -1,0 +1,197 @@
+//! The leader of the controller group, for the duration of one term.
+
+mod control_loop;
+mod observations;
+mod requests;
+mod status;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Result, encode};
+use stripefold_raft::Group;
+use stripefold_rpc::{ClusterClient, Router};
+use tokio::sync::{MutexGuard, watch};
+
+use self::observations::Observations;
+use crate::state::{ClusterState, ControllerMachine};
+
+/// Bounds the number of requests that wait to change the state.
+const EDIT_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Gives request handlers access to the leader while this node is one.
+#[derive(Clone)]
+pub struct Controller {
+    cluster: ClusterClient,
+    leader: watch::Sender<Option<Arc<Leader>>>,
+    /// Another node that leads, according to the local replica.
+    known_leader: Arc<Mutex<Option<NodeId>>>,
+}
+
+struct Leader {
+    cluster: ClusterClient,
+    group: Group<ControllerMachine>,
+    observations: Mutex<Observations>,
+    /// When a node last joined or returned, or this term began.
+    last_join_time: Mutex<Instant>,
+    /// Held from reading the state until its changes are applied.
+    edit_lock: tokio::sync::Mutex<()>,
+    /// The start time of the last round of probes, and the nodes that failed it.
+    last_probe: tokio::sync::Mutex<(Instant, BTreeSet<NodeId>)>,
+}
+
+impl Controller {
+    pub fn new(cluster: ClusterClient) -> Self {
+        Self { cluster, leader: watch::Sender::new(None), known_leader: Arc::default() }
+    }
+
+    pub fn add_routes(&self, router: &mut Router) {
+        requests::add_routes(self, router);
+    }
+
+    fn get_leader(&self) -> Result<Arc<Leader>> {
+        self.leader.borrow().clone().ok_or_else(|| self.describe_redirection())
+    }
+
+    fn describe_redirection(&self) -> Error {
+        let known_leader = *self.known_leader.lock();
+        let leader = known_leader.or_else(|| self.cluster.get_leader_hint(RaftGroupId::CONTROLLER));
+        Error::NotLeader { leader }
+    }
+
+    /// Acts as the controller in each term in which the local replica leads.
+    pub async fn run(self, group: Group<ControllerMachine>) {
+        let _resignation = Resignation(self.clone());
+        let mut receiver = group.watch_leadership();
+        loop {
+            let leadership = *receiver.borrow_and_update();
+            self.leader.send_replace(None);
+            *self.known_leader.lock() = leadership.leader;
+            let lead = async {
+                if leadership.is_serving {
+                    let leader = Arc::new(Leader::new(self.cluster.clone(), group.clone()));
+                    leader.publish_first_map().await;
+                    self.leader.send_replace(Some(leader.clone()));
+                    control_loop::run(&leader).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                result = receiver.wait_for(|current| *current != leadership) => {
+                    if result.is_err() {
+                        return;
+                    }
+                }
+                () = lead => {}
+            }
+        }
+    }
+}
+
+/// Withdraws the leader when [`Controller::run`] ends or is cancelled.
+struct Resignation(Controller);
+
+impl Drop for Resignation {
+    fn drop(&mut self) {
+        self.0.leader.send_replace(None);
+        *self.0.known_leader.lock() = None;
+    }
+}
+
+impl Leader {
+    fn new(cluster: ClusterClient, group: Group<ControllerMachine>) -> Self {
+        Self {
+            last_join_time: Mutex::new(cluster.get_runtime().now()),
+            cluster,
+            group,
+            observations: Mutex::default(),
+            edit_lock: tokio::sync::Mutex::default(),
+            last_probe: tokio::sync::Mutex::default(),
+        }
+    }
+
+    fn get_state(&self) -> Arc<ClusterState> {
+        self.group.read(|machine, _, _| machine.state.clone())
+    }
+
+    /// The first leader copies the founding map, which becomes version 1 again, into the state.
+    async fn publish_first_map(&self) {
+        while self.get_state().sequence == 0 {
+            let founding_map = self.cluster.get_map();
+            let copy_map = |draft: &mut ClusterState| {
+                draft.map = (*founding_map).clone();
+                Ok(())
+            };
+            if self.edit_state(copy_map).await.is_err() {
+                self.cluster.get_runtime().sleep(control_loop::TICK_INTERVAL).await;
+            }
+        }
+        self.publish_map();
+    }
+
+    fn publish_map(&self) {
+        let state = self.get_state();
+        if state.map.version > self.cluster.get_map().version {
+            self.cluster.install_map(state.map.clone());
+        }
+    }
+
+    async fn lock_state(&self) -> Result<MutexGuard<'_, ()>> {
+        let runtime = self.cluster.get_runtime();
+        let lock = runtime.run_with_timeout(EDIT_LOCK_TIMEOUT, self.edit_lock.lock());
+        lock.await.map_err(|_| Error::Busy)
+    }
+
+    /// Runs `edit` on a copy of the state and commits the difference.
+    async fn edit_state<T>(&self, edit: impl FnOnce(&mut ClusterState) -> Result<T>) -> Result<T> {
+        let _guard = self.lock_state().await?;
+        self.edit_locked_state(edit).await
+    }
+
+    async fn edit_locked_state<T>(
+        &self,
+        edit: impl FnOnce(&mut ClusterState) -> Result<T>,
+    ) -> Result<T> {
+        let state = self.get_state();
+        let mut draft = ClusterState::clone(&state);
+        let output = edit(&mut draft)?;
+        self.commit_draft(&state, &draft).await?;
+        Ok(output)
+    }
+
+    async fn commit_draft(&self, state: &ClusterState, draft: &ClusterState) -> Result<()> {
+        for change in state.compute_changes(draft) {
+            if !self.group.propose(encode(&change).into()).await? {
+                return Err(Error::Busy);
+            }
+        }
+        self.publish_map();
+        log_changes(state, draft);
+        Ok(())
+    }
+}
+
+fn log_changes(state: &ClusterState, draft: &ClusterState) {
+    for node in draft.map.nodes.values() {
+        let old_status = state.map.nodes.get(&node.id).map(|old| (old.membership, old.is_up));
+        if old_status != Some((node.membership, node.is_up)) {
+            let (name, membership) = (&node.name, node.membership);
+            tracing::info!(node = %node.id, ?name, ?membership, node.is_up, "node changed");
+        }
+    }
+    let (old_groups, groups) = (&state.map.placement_groups, &draft.map.placement_groups);
+    if let Some(group) = groups.get(old_groups.len()) {
+        let group_count = groups.len() - old_groups.len();
+        tracing::info!(group_count, code = %group.code, "created placement groups");
+    }
+    let epoch_count: u64 =
+        groups.iter().zip(old_groups).map(|(new, old)| new.epoch - old.epoch).sum();
+    if epoch_count > 0 {
+        tracing::info!(slot_count = epoch_count, "assigned slots");
+        metrics::counter!("stripefold_controller_slot_assignments_total").increment(epoch_count);
+    }
+}

@@ -1,0 +1,185 @@
+//! What the leader has heard from each node, and the failure detector.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::controller::StorageHeartbeat;
+use stripefold_protocol::{Membership, Node, NodeId, NodeKind, RaftGroupId, Settings};
+
+use crate::messages::LeaderReport;
+use crate::planning::{nodes, slots};
+use crate::state::ClusterState;
+
+/// Nodes send a heartbeat every second.
+pub const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nodes that fall silent together all pass this limit before the first passes [`DOWN_TIMEOUT`].
+const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Divides `node_out_timeout` for a node in a group that has lost two slots.
+const URGENT_TIMEOUT_DIVISOR: u32 = 6;
+const RATE_SAMPLE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Observation {
+    /// The time without a heartbeat during which this leader was running.
+    silence: Duration,
+    has_reported: bool,
+    /// The last heartbeat of a storage node, with the highest log counter of its process.
+    pub heartbeat: Option<StorageHeartbeat>,
+    led_groups: Vec<LeaderReport>,
+    /// A time and the node's `rebuilt_bytes` at that time.
+    rate_sample: Option<(Instant, u64)>,
+    pub rebuild_bytes_per_second: u64,
+}
+
+#[derive(Default)]
+pub struct Observations(BTreeMap<NodeId, Observation>);
+
+impl Observations {
+    pub fn get(&self, id: NodeId) -> Option<&Observation> {
+        self.0.get(&id)
+    }
+
+    pub fn get_heartbeat(&self, id: NodeId) -> Option<&StorageHeartbeat> {
+        self.get(id)?.heartbeat.as_ref()
+    }
+
+    fn get_silence(&self, id: NodeId) -> Duration {
+        self.get(id).map_or(Duration::ZERO, |observation| observation.silence)
+    }
+
+    fn record_contact(&mut self, id: NodeId) -> &mut Observation {
+        let observation = self.0.entry(id).or_default();
+        (observation.silence, observation.has_reported) = (Duration::ZERO, true);
+        observation
+    }
+
+    pub fn record_storage_heartbeat(&mut self, mut heartbeat: StorageHeartbeat, now: Instant) {
+        let observation = self.record_contact(heartbeat.node);
+        if let Some(previous) = observation.heartbeat.as_ref().filter(|_| !heartbeat.is_starting) {
+            heartbeat.log_counter = heartbeat.log_counter.max(previous.log_counter);
+        }
+        let rebuilt_bytes = heartbeat.usage.rebuilt_bytes;
+        let (sample_time, sample_bytes) =
+            *observation.rate_sample.get_or_insert((now, rebuilt_bytes));
+        if now - sample_time >= RATE_SAMPLE_DURATION {
+            let byte_count = rebuilt_bytes.saturating_sub(sample_bytes) as f64;
+            observation.rebuild_bytes_per_second =
+                (byte_count / (now - sample_time).as_secs_f64()) as u64;
+            observation.rate_sample = Some((now, rebuilt_bytes));
+        }
+        observation.heartbeat = Some(heartbeat);
+    }
+
+    pub fn record_led_groups(&mut self, id: NodeId, led_groups: Vec<LeaderReport>) {
+        self.record_contact(id).led_groups = led_groups;
+    }
+
+    pub fn advance_time(&mut self, state: &ClusterState, elapsed: Duration) {
+        for id in state.map.nodes.keys() {
+            self.0.entry(*id).or_default().silence += elapsed;
+        }
+    }
+
+    /// The node has sent a heartbeat to this leader recently.
+    pub fn is_live(&self, node: &Node) -> bool {
+        matches!(node.membership, Membership::In | Membership::Draining)
+            && self
+                .get(node.id)
+                .is_some_and(|seen| seen.has_reported && seen.silence < DOWN_TIMEOUT)
+    }
+
+    /// The node has neither reported to this leader nor had the time to.
+    pub fn is_awaited(&self, node: &Node) -> bool {
+        node.is_up && !self.is_live(node) && self.get_silence(node.id) < DOWN_TIMEOUT
+    }
+
+    /// Returns for each Raft group the report with the highest term, and its sender.
+    pub fn collect_leader_reports(
+        &self,
+        is_live: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<RaftGroupId, (NodeId, LeaderReport)> {
+        let mut reports: Vec<_> = (self.0.iter())
+            .filter(|(id, observation)| !observation.led_groups.is_empty() && is_live(**id))
+            .flat_map(|(id, observation)| observation.led_groups.iter().map(|report| (*id, report)))
+            .collect();
+        reports.sort_by_key(|(_, report)| report.term);
+        reports.into_iter().map(|(id, report)| (report.group, (id, report.clone()))).collect()
+    }
+
+    /// When most nodes of a kind are silent, the leader is probably the one that is cut off. If it
+    /// is not, no rebuild could succeed anyway.
+    pub fn is_majority_silent(&self, state: &ClusterState, kind: NodeKind) -> bool {
+        let members = || {
+            (state.iterate_nodes(kind))
+                .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+        };
+        2 * members().filter(|node| self.get_silence(node.id) >= LATE_TIMEOUT).count()
+            > members().count()
+    }
+
+    /// Marks nodes as up, down and out.
+    pub fn detect_failures(&mut self, state: &mut ClusterState, settings: &Settings) {
+        for kind in [NodeKind::Metadata, NodeKind::Storage] {
+            let is_majority_silent = self.is_majority_silent(state, kind);
+            let members: Vec<_> = (state.map.nodes.values())
+                .filter(|node| node.kind == kind)
+                .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+                .cloned()
+                .collect();
+            let mut urgent_ids = None;
+            for node in members {
+                let is_live = self.is_live(&node);
+                let Some(observation) = self.0.get_mut(&node.id) else { continue };
+                if is_majority_silent {
+                    // Each node gets the whole `node_out_timeout` after the outage.
+                    observation.silence = observation.silence.min(DOWN_TIMEOUT);
+                }
+                let down_duration =
+                    observation.silence.checked_sub(DOWN_TIMEOUT).filter(|_| !is_majority_silent);
+                let is_up = is_live || (node.is_up && down_duration.is_none());
+                if is_up != node.is_up
+                    && let Some(node) = state.edit_node(node.id)
+                {
+                    node.is_up = is_up;
+                }
+                if let Some(down_duration) = down_duration
+                    && down_duration >= settings.node_out_timeout / URGENT_TIMEOUT_DIVISOR
+                    && (down_duration >= settings.node_out_timeout
+                        || urgent_ids
+                            .get_or_insert_with(|| list_urgent_nodes(state))
+                            .contains(&node.id))
+                {
+                    nodes::mark_out(state, node.id);
+                }
+            }
+        }
+    }
+
+    /// Copies usage, completed slots and damaged slots from the heartbeats into the state.
+    pub fn apply_heartbeats(&self, state: &mut ClusterState, should_record_counters: bool) {
+        for heartbeat in self.0.values().filter_map(|observation| observation.heartbeat.as_ref()) {
+            let id = heartbeat.node;
+            nodes::record_usage(state, id, &heartbeat.usage);
+            if should_record_counters {
+                let record = state.node_records.entry(id).or_default();
+                record.log_counter = record.log_counter.max(heartbeat.log_counter);
+            }
+            for assignment in &heartbeat.completed_slots {
+                slots::complete_slot(state, id, assignment);
+            }
+            for assignment in &heartbeat.damaged_slots {
+                slots::record_damage(state, id, assignment);
+            }
+        }
+    }
+}
+
+/// The holders in groups that have lost at least two slots.
+fn list_urgent_nodes(state: &ClusterState) -> BTreeSet<NodeId> {
+    let groups = state.map.placement_groups.iter().enumerate();
+    groups
+        .filter(|(index, _)| state.count_lost_slots(*index, |id| state.is_up(id)) >= 2)
+        .flat_map(|(_, group)| group.slots.iter().map(|slot| slot.holder))
+        .collect()
+}

@@ -1,0 +1,178 @@
+//! The requests that only the controller's leader answers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_protocol::controller::{
+    Administer, ClusterStatus, GetClusterStatus, HeartbeatVerdict, StorageHeartbeat,
+};
+use stripefold_protocol::storage::ProbeStorage;
+use stripefold_protocol::{Error, Node, NodeId, NodeKind, Peer, Request, Result, Role};
+use stripefold_rpc::Router;
+
+use super::status::build_status;
+use super::{Controller, Leader};
+use crate::member::wait_for_newer_map;
+use crate::messages::{FollowClusterMap, MetadataHeartbeat, NodeDescription, ProbeMetadata};
+use crate::planning::{administration, nodes};
+use crate::state::ClusterState;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
+    add_route(controller, router, |leader, _, request| leader.handle_storage_heartbeat(request));
+    add_route(controller, router, |leader, _, request| leader.handle_metadata_heartbeat(request));
+    add_route(controller, router, |leader, _, request| leader.administer(request));
+    add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));
+
+    let controller = controller.clone();
+    router.route(move |_, request: FollowClusterMap| {
+        let controller = controller.clone();
+        async move {
+            let mut leader = controller.leader.subscribe();
+            tokio::select! {
+                biased;
+                _ = leader.wait_for(Option::is_none) => Err(controller.describe_redirection()),
+                map = wait_for_newer_map(&controller.cluster, request.known_version) => {
+                    Ok(map.map(|map| map.create_update(request.known_version)))
+                }
+            }
+        }
+    });
+}
+
+fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(
+    controller: &Controller,
+    router: &mut Router,
+    handler: impl Fn(Arc<Leader>, Peer, R) -> F + Send + Sync + 'static,
+) {
+    let controller = controller.clone();
+    router.route(move |peer, request: R| {
+        let response = controller.get_leader().map(|leader| handler(leader, peer, request));
+        async move { response?.await }
+    });
+}
+
+impl Leader {
+    async fn handle_storage_heartbeat(
+        self: Arc<Self>,
+        heartbeat: StorageHeartbeat,
+    ) -> Result<HeartbeatVerdict> {
+        let description = nodes::describe_storage_node(&heartbeat);
+        let admit = |draft: &mut ClusterState| {
+            let observations = self.observations.lock();
+            let previous = observations.get_heartbeat(heartbeat.node);
+            nodes::admit_storage_node(
+                draft,
+                &heartbeat,
+                previous.map_or(0, |seen| seen.log_counter),
+            )
+        };
+        let record = || {
+            let now = self.cluster.get_runtime().now();
+            self.observations.lock().record_storage_heartbeat(heartbeat.clone(), now);
+        };
+        self.handle_heartbeat(&description, heartbeat.is_starting, admit, record).await
+    }
+
+    async fn handle_metadata_heartbeat(
+        self: Arc<Self>,
+        heartbeat: MetadataHeartbeat,
+    ) -> Result<HeartbeatVerdict> {
+        let MetadataHeartbeat { node, founding_id, is_starting, led_groups } = heartbeat;
+        if founding_id != self.get_state().map.replica_plan.founding_id {
+            return Ok(HeartbeatVerdict::Foreign);
+        }
+        let admit = |draft: &mut ClusterState| nodes::admit_node(draft, &node, is_starting);
+        let record = || self.observations.lock().record_led_groups(node.id, led_groups);
+        self.handle_heartbeat(&node, is_starting, admit, record).await
+    }
+
+    /// The heartbeat of a known, running node only updates the leader's memory.
+    async fn handle_heartbeat(
+        &self,
+        description: &NodeDescription,
+        is_starting: bool,
+        admit: impl FnOnce(&mut ClusterState) -> Result<Option<HeartbeatVerdict>>,
+        record: impl FnOnce(),
+    ) -> Result<HeartbeatVerdict> {
+        let is_admitted = nodes::is_admitted(&self.get_state(), description);
+        // The lock covers `record`: the control loop must not persist a counter from before a rollback.
+        let mut guard = None;
+        if is_starting || !is_admitted {
+            // A deposed leader could lack the node or its latest log counter.
+            self.group.confirm_leadership().await?;
+            guard = Some(self.lock_state().await?);
+            if let Some(refusal) = self.edit_locked_state(admit).await? {
+                tracing::warn!(node = %description.id, name = ?description.name, ?refusal, "refused node");
+                return Ok(refusal);
+            }
+        }
+        if !is_admitted && description.kind == NodeKind::Storage {
+            *self.last_join_time.lock() = self.cluster.get_runtime().now();
+        }
+        record();
+        drop(guard);
+        Ok(HeartbeatVerdict::Accepted { map_version: self.get_state().map.version })
+    }
+
+    async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {
+        self.group.confirm_leadership().await?;
+        let settings = self.cluster.get_settings();
+        self.edit_state(|draft| administration::administer(draft, settings, &request)).await?;
+        tracing::info!(?request, "applied an operator's request");
+        Ok(())
+    }
+
+    /// Mounts ask only for the usage, and there are thousands of them, so they cause no probes.
+    async fn get_status(self: Arc<Self>, peer: Peer) -> Result<ClusterStatus> {
+        let mut unanswered_ids = BTreeSet::new();
+        if peer.role != Role::Client {
+            self.group.confirm_leadership().await?;
+            unanswered_ids = self.probe_nodes().await;
+        }
+        let state = self.get_state();
+        let observations = self.observations.lock();
+        let mut nodes = state.map.nodes.values();
+        if nodes.any(|node| observations.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
+            return Err(Error::Busy);
+        }
+        Ok(build_status(&state, self.cluster.get_settings(), &observations, &unanswered_ids))
+    }
+
+    /// Returns the nodes that fail a probe sent after this call. Concurrent calls share one round.
+    async fn probe_nodes(&self) -> BTreeSet<NodeId> {
+        let runtime = self.cluster.get_runtime();
+        let call_time = runtime.now();
+        let mut last_probe = self.last_probe.lock().await;
+        if last_probe.0 <= call_time {
+            let (start_time, state) = (runtime.now(), self.get_state());
+            let nodes: Vec<_> = {
+                let observations = self.observations.lock();
+                let is_probed =
+                    |node: &&Arc<Node>| observations.is_live(node) || observations.is_awaited(node);
+                state.map.nodes.values().filter(is_probed).collect()
+            };
+            let answers = join_all(nodes.iter().map(|node| self.probe_node(node))).await;
+            let failures =
+                nodes.iter().zip(answers).filter(|(node, answer)| *answer != Ok(node.id));
+            *last_probe = (start_time, failures.map(|(node, _)| node.id).collect());
+        }
+        last_probe.1.clone()
+    }
+
+    /// Returns the identity at the node's address.
+    async fn probe_node(&self, node: &Node) -> Result<NodeId> {
+        let rpc = self.cluster.get_rpc();
+        if node.kind == NodeKind::Storage {
+            return rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT).await;
+        }
+        let (id, led_groups) = rpc.call(&node.address, &ProbeMetadata, PROBE_TIMEOUT).await?;
+        if id == node.id {
+            self.observations.lock().record_led_groups(id, led_groups);
+        }
+        Ok(id)
+    }
+}

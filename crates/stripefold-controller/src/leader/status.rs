@@ -1,0 +1,207 @@
+//! Health and the other figures of the cluster status.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashSet;
+use stripefold_protocol::controller::{ClusterStatus, Health, NodeStatus, StorageUsage};
+use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
+
+use super::observations::Observations;
+use crate::messages::LeaderReport;
+use crate::planning::{cohorts, replicas, slots};
+use crate::state::ClusterState;
+
+/// `unanswered_ids` are nodes that have just failed a probe, ahead of the failure detector.
+pub fn build_status(
+    state: &ClusterState,
+    settings: &Settings,
+    observations: &Observations,
+    unanswered_ids: &BTreeSet<NodeId>,
+) -> ClusterStatus {
+    let live_ids = (state.map.nodes.values())
+        .filter(|node| observations.is_live(node) && !unanswered_ids.contains(&node.id))
+        .map(|node| node.id)
+        .collect();
+    let status = ClusterStatus {
+        health: Health::Ok,
+        problems: Vec::new(),
+        warnings: Vec::new(),
+        map_version: state.map.version,
+        usage: StorageUsage::default(),
+        incomplete_slot_count: 0,
+        rebuild_bytes_per_second: 0,
+        nodes: Vec::new(),
+    };
+    let mut builder = StatusBuilder { state, settings, observations, live_ids, status };
+    let reports = observations.collect_leader_reports(|id| builder.live_ids.contains(&id));
+    builder.check_raft_groups(&reports);
+    builder.check_placement_groups();
+    builder.check_failure_domains();
+    builder.add_nodes(&reports);
+    builder.status
+}
+
+type LeaderReports = BTreeMap<RaftGroupId, (NodeId, LeaderReport)>;
+
+struct StatusBuilder<'a> {
+    state: &'a ClusterState,
+    settings: &'a Settings,
+    observations: &'a Observations,
+    live_ids: FxHashSet<NodeId>,
+    status: ClusterStatus,
+}
+
+impl StatusBuilder<'_> {
+    /// `Health::Ok` adds a warning.
+    fn add_finding(&mut self, health: Health, text: String) {
+        if health == Health::Ok {
+            return self.status.warnings.push(text);
+        }
+        if self.status.health != Health::Unavailable {
+            self.status.health = health;
+        }
+        self.status.problems.push(text);
+    }
+
+    fn add_count(&mut self, health: Health, description: &str, count: usize) {
+        if count > 0 {
+            self.add_finding(health, format!("{description}: {count}"));
+        }
+    }
+
+    fn check_raft_groups(&mut self, reports: &LeaderReports) {
+        let map = &self.state.map;
+        let (mut leaderless_count, mut degraded_count, mut small_count, mut moving_count) =
+            (0, 0, 0, 0);
+        for group in replicas::iterate_group_ids(map).take(usize::from(map.shard_count) + 1) {
+            let Some((_, report)) = reports.get(&group) else {
+                leaderless_count += 1;
+                continue;
+            };
+            let voters = &report.members.voters;
+            let is_whole = report.is_whole && voters.iter().all(|id| self.live_ids.contains(id));
+            degraded_count += usize::from(!is_whole);
+            small_count +=
+                usize::from(voters.len() < replicas::get_min_replica_count(self.settings));
+            moving_count +=
+                usize::from(*voters != map.get_replicas(group).iter().copied().collect());
+        }
+        let starting_count = map.raft_groups.len() - 1 - usize::from(map.shard_count);
+        self.add_count(Health::Unavailable, "Raft groups without a leader", leaderless_count);
+        self.add_count(
+            Health::Degraded,
+            "Raft groups with a replica down or behind",
+            degraded_count,
+        );
+        self.add_count(Health::Ok, "Raft groups with too few metadata nodes", small_count);
+        self.add_count(Health::Ok, "Raft groups whose replicas are moving", moving_count);
+        self.add_count(Health::Ok, "new shards that do not serve yet", starting_count);
+    }
+
+    fn check_placement_groups(&mut self) {
+        let (mut unreadable_count, mut degraded_count, mut writable_count) = (0, 0, 0);
+        let is_live = |id| self.live_ids.contains(&id);
+        for (index, group) in self.state.map.placement_groups.iter().enumerate() {
+            let parity_count = usize::from(group.code.parity_count);
+            let lost_count = self.state.count_lost_slots(index, is_live);
+            unreadable_count += usize::from(lost_count > parity_count);
+            degraded_count += usize::from((1..=parity_count).contains(&lost_count));
+            let live_count = group.slots.iter().filter(|slot| is_live(slot.holder)).count();
+            writable_count += usize::from(group.is_writable && live_count > parity_count);
+            let incomplete_slots = group.slots.iter().filter(|slot| !slot.is_complete);
+            self.status.incomplete_slot_count += incomplete_slots.count() as u64;
+        }
+        if writable_count == 0 {
+            self.add_finding(Health::Unavailable, "no placement group accepts writes".into());
+        }
+        self.add_count(
+            Health::Unavailable,
+            "placement groups with too few fragments",
+            unreadable_count,
+        );
+        self.add_count(
+            Health::Degraded,
+            "placement groups with reduced redundancy",
+            degraded_count,
+        );
+    }
+
+    fn check_failure_domains(&mut self) {
+        let map = &self.state.map;
+        let preferred_code = cohorts::choose_preferred_code(self.state, self.settings);
+        let current_code = cohorts::get_current_code(self.state);
+        let domain_count = cohorts::count_domains(self.state);
+        if domain_count < preferred_code.get_width() && current_code != Some(preferred_code) {
+            let consequence = match current_code {
+                Some(code) => format!("new data uses {code}"),
+                None => format!("any write needs {}", preferred_code.parity_count + 1),
+            };
+            let text = format!(
+                "storage nodes are in {domain_count} failure domains, but code {preferred_code} needs {}: {consequence}",
+                preferred_code.get_width()
+            );
+            self.add_finding(
+                if current_code.is_some() { Health::Ok } else { Health::Unavailable },
+                text,
+            );
+        }
+        let shared_count = (map.placement_groups.iter())
+            .filter(|group| {
+                let domains =
+                    group.slots.iter().map(|slot| &map.nodes[&slot.holder].failure_domain);
+                domains.collect::<FxHashSet<_>>().len() < group.slots.len()
+            })
+            .count();
+        self.add_count(
+            Health::Ok,
+            "placement groups with two slots in one failure domain",
+            shared_count,
+        );
+    }
+
+    fn add_nodes(&mut self, reports: &LeaderReports) {
+        let assignment_counts = self.state.count_assignments();
+        let mut damaged_slot_count = 0;
+        for node in self.state.map.nodes.values() {
+            let assignment_count = assignment_counts.get(&node.id).copied().unwrap_or(0);
+            if node.membership == Membership::Removed && assignment_count == 0 {
+                continue;
+            }
+            let is_up = self.live_ids.contains(&node.id);
+            let heartbeat = self.observations.get_heartbeat(node.id);
+            if !is_up {
+                let health = if assignment_count > 0 { Health::Degraded } else { Health::Ok };
+                self.add_finding(health, format!("node {:?} ({}) is down", node.name, node.id));
+            } else if let Some(heartbeat) = heartbeat {
+                add_usage(&mut self.status.usage, &heartbeat.usage);
+                let observation = self.observations.get(node.id);
+                self.status.rebuild_bytes_per_second +=
+                    observation.map_or(0, |observation| observation.rebuild_bytes_per_second);
+                damaged_slot_count += (heartbeat.damaged_slots.iter())
+                    .filter(|slot| slots::check_assignment(self.state, node.id, slot).is_some())
+                    .count();
+            }
+            self.status.nodes.push(NodeStatus {
+                node: Node { is_up, ..Node::clone(node) },
+                usage: heartbeat.map(|heartbeat| heartbeat.usage).unwrap_or_default(),
+                assignment_count,
+                leader_count: reports.values().filter(|(leader, _)| *leader == node.id).count()
+                    as u32,
+            });
+        }
+        let damaged_fragment_count = self.status.usage.damaged_fragment_count as usize;
+        self.add_count(Health::Degraded, "slots with missing fragments", damaged_slot_count);
+        self.add_count(Health::Degraded, "damaged fragments", damaged_fragment_count);
+    }
+}
+
+fn add_usage(total: &mut StorageUsage, usage: &StorageUsage) {
+    let add = |sum: &mut u64, value| *sum = sum.saturating_add(value);
+    add(&mut total.capacity_bytes, usage.capacity_bytes);
+    add(&mut total.available_bytes, usage.available_bytes);
+    add(&mut total.stored_bytes, usage.stored_bytes);
+    add(&mut total.fragment_count, usage.fragment_count);
+    add(&mut total.damaged_fragment_count, usage.damaged_fragment_count);
+    add(&mut total.rebuilt_bytes, usage.rebuilt_bytes);
+    add(&mut total.rebuild_remaining_bytes, usage.rebuild_remaining_bytes);
+}

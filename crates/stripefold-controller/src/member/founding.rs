@@ -1,0 +1,180 @@
+//! Founding a cluster, or obtaining the map of a founded one.
+//!
+//! Only the node at the first metadata address founds, and only if the nodes at all metadata
+//! addresses are unfounded. It writes map version 1 to its disk, and the others copy it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use stripefold_platform::NodePlatform;
+use stripefold_protocol::{Address, ClusterMap, Error, NodeId, Result, Settings};
+use stripefold_rpc::ClusterClient;
+
+use super::map_cache::{read_map, write_map};
+use crate::messages::{FoundingState, GetFoundingState, NodeDescription};
+use crate::planning::replicas::add_groups;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+const SHARDS_PER_NODE: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// Holds the last coordinator that was told so.
+    Unfounded(Option<NodeId>),
+    /// The cluster is founded, but this node has no map on its disk.
+    WithoutMap,
+    Founded,
+}
+
+pub struct Founding(Mutex<Progress>);
+
+impl Founding {
+    /// Installs the map that is on the disk, if any.
+    pub async fn load(platform: &NodePlatform, cluster: &ClusterClient) -> Result<Self> {
+        let progress = match read_map(platform).await {
+            Ok(Some(map)) => {
+                cluster.install_map(map);
+                Progress::Founded
+            }
+            Ok(None) => Progress::Unfounded(None),
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!(%error, "cached map is unreadable");
+                Progress::WithoutMap
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Self(Mutex::new(progress)))
+    }
+
+    pub fn describe(
+        &self,
+        request: &GetFoundingState,
+        cluster: &ClusterClient,
+        description: NodeDescription,
+    ) -> Result<FoundingState> {
+        match &mut *self.0.lock() {
+            Progress::Unfounded(coordinator) => {
+                *coordinator = request.coordinator.or(*coordinator);
+                Ok(FoundingState::Unfounded(description))
+            }
+            Progress::WithoutMap => Err(Error::Busy),
+            Progress::Founded => Ok(FoundingState::Founded(ClusterMap::clone(&cluster.get_map()))),
+        }
+    }
+
+    /// Returns once the node has a map on its disk.
+    pub async fn obtain_map(
+        &self,
+        platform: &NodePlatform,
+        cluster: &ClusterClient,
+        node_id: NodeId,
+    ) -> Result<()> {
+        let runtime = &platform.runtime;
+        let mut request = GetFoundingState { coordinator: None };
+        let mut last_log_time = runtime.now();
+        loop {
+            let progress = *self.0.lock();
+            if progress == Progress::Founded {
+                return Ok(());
+            }
+            let map = match poll_founders(cluster, &request).await {
+                PollResult::Founded(map) => Some(map),
+                PollResult::Unfounded(founders)
+                    if founders.first().is_some_and(|first| first.id == node_id) =>
+                {
+                    // The founders must know the coordinator when they answer, which takes a second round.
+                    match request.coordinator.replace(node_id) {
+                        Some(_) => Some(create_map(
+                            founders,
+                            cluster.get_settings(),
+                            runtime.generate_u64(),
+                        )?),
+                        None => continue,
+                    }
+                }
+                PollResult::Unfounded(_) => None,
+                PollResult::Incomplete(addresses) => {
+                    if runtime.now() - last_log_time >= LOG_INTERVAL {
+                        last_log_time = runtime.now();
+                        tracing::warn!(?addresses, "founding waits for all metadata nodes");
+                    }
+                    None
+                }
+            };
+            if let Some(map) = map.filter(|_| self.commit_to_map(progress)) {
+                let map = Arc::new(map);
+                write_map(platform, map.clone()).await?;
+                tracing::info!(map.version, "joined the cluster");
+                cluster.install_map(map);
+                *self.0.lock() = Progress::Founded;
+                return Ok(());
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fails if this node told a new coordinator during the poll that it is unfounded: the map may
+    /// come from a predecessor that has lost its disk, and both foundings must not take effect.
+    fn commit_to_map(&self, progress_before_poll: Progress) -> bool {
+        let mut progress = self.0.lock();
+        let is_unchanged = *progress == progress_before_poll;
+        if is_unchanged {
+            *progress = Progress::WithoutMap;
+        }
+        is_unchanged
+    }
+}
+
+enum PollResult {
+    Founded(ClusterMap),
+    /// In the order of the metadata addresses.
+    Unfounded(Vec<NodeDescription>),
+    /// Holds the addresses that did not answer.
+    Incomplete(Vec<Address>),
+}
+
+async fn poll_founders(cluster: &ClusterClient, request: &GetFoundingState) -> PollResult {
+    let addresses = &cluster.get_config().metadata_addresses;
+    let mut calls: FuturesUnordered<_> = (addresses.iter().enumerate())
+        .map(|(index, address)| async move {
+            (index, cluster.get_rpc().call(address, request, POLL_TIMEOUT).await)
+        })
+        .collect();
+    let (mut founders, mut failed_addresses) = (Vec::new(), Vec::new());
+    while let Some((index, result)) = calls.next().await {
+        match result {
+            Ok(FoundingState::Founded(map)) => return PollResult::Founded(map),
+            Ok(FoundingState::Unfounded(description)) => founders.push((index, description)),
+            Err(_) => failed_addresses.push(addresses[index].clone()),
+        }
+    }
+    if !failed_addresses.is_empty() {
+        return PollResult::Incomplete(failed_addresses);
+    }
+    founders.sort_by_key(|(index, _)| *index);
+    PollResult::Unfounded(founders.into_iter().map(|(_, description)| description).collect())
+}
+
+pub fn create_map(
+    founders: Vec<NodeDescription>,
+    settings: &Settings,
+    founding_id: u64,
+) -> Result<ClusterMap> {
+    let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+    for founder in founders {
+        let mut node = founder.into_node();
+        node.version = 1;
+        map.nodes.insert(node.id, Arc::new(node));
+    }
+    map.shard_count = settings.shard_count.unwrap_or((SHARDS_PER_NODE * map.nodes.len()) as u16);
+    let group_count = usize::from(map.shard_count) + 1;
+    add_groups(&mut map, settings, group_count)?;
+    map.replica_plan.founding_id = founding_id;
+    map.replica_plan.version = 1;
+    Ok(map)
+}

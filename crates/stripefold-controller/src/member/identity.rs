@@ -1,0 +1,120 @@
+//! A metadata node's identity, and the part of its disk that belongs to that identity.
+//!
+//! Raft files carry the node id in their names. Taking a new identity therefore sets the old files
+//! aside without touching them.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_platform::{BoxFuture, Disk, DiskFile, DiskSpace, KeyValueStore, NodePlatform};
+use stripefold_protocol::{ClusterId, Error, NodeId, Result};
+
+const IDENTITY_FILE: &str = "metadata-identity";
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    cluster_id: ClusterId,
+    node_id: NodeId,
+}
+
+/// Runs `job`, which may block on the disk, on a thread of its own.
+pub async fn run_disk_job<T, F>(
+    platform: &NodePlatform,
+    job: impl FnOnce(Arc<dyn Disk>) -> F,
+) -> Result<T>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let job = job(platform.disk.clone());
+    platform.runtime.spawn_thread("controller-disk", async move { drop(sender.send(job.await)) });
+    receiver.await.map_err(|_| Error::Disk("the disk thread has ended".into()))?
+}
+
+/// Creates an identity if the disk has no readable one.
+pub async fn load_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
+    let read =
+        |disk: Arc<dyn Disk>| async move { read_record_file::<Identity>(&*disk, IDENTITY_FILE) };
+    match run_disk_job(platform, read).await {
+        Ok(Some(identity)) if identity.cluster_id == cluster_id => Ok(identity.node_id),
+        Ok(Some(identity)) => Err(Error::Invalid(format!(
+            "the data directory belongs to cluster {}, not to cluster {cluster_id}",
+            identity.cluster_id
+        ))),
+        Ok(None) => create_identity(platform, cluster_id).await,
+        Err(error @ Error::Corrupt(_)) => {
+            tracing::error!(%error, "identity is unreadable");
+            create_identity(platform, cluster_id).await
+        }
+        Err(error) => Err(error),
+    }
+}
+
+pub async fn create_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
+    let node_id = NodeId(platform.runtime.generate_u64().max(1));
+    let identity = Identity { cluster_id, node_id };
+    let write = |disk: Arc<dyn Disk>| async move {
+        write_record_file(&*disk, IDENTITY_FILE, &identity).await
+    };
+    run_disk_job(platform, write).await?;
+    tracing::info!(node = %node_id, "created a new identity");
+    Ok(node_id)
+}
+
+/// The files and stores of one identity.
+pub struct IdentityDisk {
+    disk: Arc<dyn Disk>,
+    prefix: String,
+}
+
+impl IdentityDisk {
+    pub fn new(disk: Arc<dyn Disk>, node_id: NodeId) -> Self {
+        Self { disk, prefix: format!("{node_id}-") }
+    }
+
+    fn add_prefix(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+}
+
+impl Disk for IdentityDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.open_file(&self.add_prefix(name))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let names = self.disk.list_files()?;
+        Ok(names
+            .iter()
+            .filter_map(|name| name.strip_prefix(&self.prefix))
+            .map(String::from)
+            .collect())
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.disk.rename_file(&self.add_prefix(source), &self.add_prefix(target))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(&self.add_prefix(name))
+    }
+
+    fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>> {
+        self.disk.sync_directory()
+    }
+
+    fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
+        self.disk.open_store(&self.add_prefix(name))
+    }
+
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_store(&self.add_prefix(name))
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        self.disk.get_space()
+    }
+}

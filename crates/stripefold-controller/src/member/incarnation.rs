@@ -1,0 +1,283 @@
+//! A metadata node under one identity: its Raft host, its replicas and its heartbeats.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::{Disk, NodePlatform, Task};
+use stripefold_protocol::controller::HeartbeatVerdict;
+use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
+use stripefold_raft::{Group, RaftHost, StateMachine};
+use stripefold_rpc::{Router, Server};
+use tokio::sync::Notify;
+
+use super::identity::{IdentityDisk, run_disk_job};
+use super::map_cache::{follow_controller, write_map};
+use super::replica::{AnyReplica, Replica};
+use super::{Member, MemberState};
+use crate::messages::{GetGroupMembers, LeaderReport, MetadataHeartbeat, ProbeMetadata};
+use crate::planning::replicas::iterate_group_ids;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits the writes of a large map. A stale copy only delays a restart until the controller answers.
+const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+
+struct LocalReplica {
+    replica: Arc<dyn AnyReplica>,
+    _tasks: Vec<Task>,
+}
+
+pub struct Incarnation<S> {
+    member: Arc<MemberState<S>>,
+    node_id: NodeId,
+    host: RaftHost,
+    replicas: Mutex<BTreeMap<RaftGroupId, LocalReplica>>,
+    report_changed: Arc<Notify>,
+}
+
+impl<S: StateMachine> Incarnation<S> {
+    /// Opens the identity's replicas, which stay passive until [`Self::run`].
+    pub async fn open(member: &Member<S>) -> Result<Arc<Self>> {
+        let (node_id, member) = (member.get_node_id(), member.0.clone());
+        let disk = Arc::new(IdentityDisk::new(member.platform.disk.clone(), node_id));
+        let platform = NodePlatform { disk, ..member.platform.clone() };
+        let (rpc, settings) = (member.cluster.get_rpc().clone(), member.cluster.get_settings());
+        let host = RaftHost::open(platform, rpc, node_id, settings).await?;
+        let (replicas, report_changed) = Default::default();
+        let incarnation = Arc::new(Self { member, node_id, host, replicas, report_changed });
+        for group in incarnation.host.list_groups() {
+            incarnation.open_replica(group, &[]).await?;
+        }
+        Ok(incarnation)
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        self.host.add_routes(router);
+        let incarnation = self.clone();
+        router.route(move |_, _: ProbeMetadata| {
+            std::future::ready(Ok((incarnation.node_id, incarnation.build_reports())))
+        });
+        let incarnation = self.clone();
+        router.route(move |_, GetGroupMembers { group }| {
+            let replica =
+                incarnation.replicas.lock().get(&group).map(|local| local.replica.clone());
+            async move { replica.ok_or(Error::NotLeader { leader: None })?.confirm_members().await }
+        });
+    }
+
+    /// `Error::Corrupt` means that the node must continue under a new identity.
+    pub async fn run(&self, server: &Server) -> Result<Infallible> {
+        let MemberState { platform, cluster, founding, .. } = &*self.member;
+        founding.obtain_map(platform, cluster, self.node_id).await?;
+        self.set_peers(&cluster.get_map());
+        self.host.activate().await?;
+        tokio::select! {
+            biased;
+            error = self.host.wait_for_damage() => Err(error),
+            result = self.follow_map(server) => result,
+            result = self.send_heartbeats() => result,
+            result = self.persist_maps() => result,
+            result = self.remove_obsolete_data() => result,
+            never = follow_controller(cluster) => match never {},
+        }
+    }
+
+    fn set_peers(&self, map: &ClusterMap) {
+        let peers = map.nodes.values().filter(|node| {
+            node.kind == NodeKind::Metadata && node.membership != Membership::Removed
+        });
+        self.host.set_peers(peers.map(|node| (node.id, node.address.clone())).collect());
+    }
+
+    /// Opens each replica that the map assigns to this node.
+    async fn follow_map(&self, server: &Server) -> Result<Infallible> {
+        let mut version = 0;
+        loop {
+            let map = self.member.cluster.wait_for_map_version(version + 1).await;
+            version = map.version;
+            self.set_peers(&map);
+            server.set_revoked_certificates(&map.revoked_certificates);
+            for group in iterate_group_ids(&map) {
+                let replicas = map.get_replicas(group);
+                if replicas.contains(&self.node_id) && !self.replicas.lock().contains_key(&group) {
+                    let is_founded = group.0 < map.replica_plan.founded_group_count;
+                    self.open_replica(group, if is_founded { &[] } else { replicas }).await?;
+                }
+            }
+        }
+    }
+
+    async fn open_replica(&self, id: RaftGroupId, founding_voters: &[NodeId]) -> Result<()> {
+        let replica = if let Some(shard) = id.to_shard() {
+            let group = self.host.open_group::<S>(id, founding_voters).await?;
+            self.member.shards.send_modify(|shards| drop(shards.insert(shard, group.clone())));
+            self.start_replica(group, Vec::new())
+        } else {
+            let group = self.host.open_group(id, founding_voters).await?;
+            let controller = self.member.controller.clone().run(group.clone());
+            self.start_replica(group, vec![self.member.platform.runtime.spawn_scoped(controller)])
+        };
+        self.replicas.lock().insert(id, replica);
+        Ok(())
+    }
+
+    fn start_replica<M: StateMachine>(
+        &self,
+        group: Group<M>,
+        mut tasks: Vec<Task>,
+    ) -> LocalReplica {
+        let replica = Arc::new(Replica::new(group));
+        let (running_replica, cluster) = (replica.clone(), self.member.cluster.clone());
+        let (node_id, report_changed) = (self.node_id, self.report_changed.clone());
+        tasks.push(self.member.platform.runtime.spawn_scoped(async move {
+            running_replica.run(&cluster, node_id, || report_changed.notify_one()).await;
+        }));
+        LocalReplica { replica, _tasks: tasks }
+    }
+
+    fn build_reports(&self) -> Vec<LeaderReport> {
+        let now = self.member.platform.runtime.now();
+        self.replicas.lock().values().filter_map(|local| local.replica.build_report(now)).collect()
+    }
+
+    async fn send_heartbeats(&self) -> Result<Infallible> {
+        let cluster = &self.member.cluster;
+        let runtime = cluster.get_runtime();
+        let mut heartbeat = MetadataHeartbeat {
+            node: self.member.describe_node(),
+            founding_id: cluster.get_map().replica_plan.founding_id,
+            is_starting: true,
+            led_groups: Vec::new(),
+        };
+        loop {
+            heartbeat.led_groups = self.build_reports();
+            let deadline = runtime.now() + HEARTBEAT_INTERVAL;
+            match cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await {
+                Ok(HeartbeatVerdict::Accepted { .. }) => heartbeat.is_starting = false,
+                Ok(HeartbeatVerdict::Removed) => return Err(self.explain_removal().await),
+                Ok(HeartbeatVerdict::Foreign) => {
+                    return Err(Error::Invalid(
+                        "the cluster was founded again on empty disks, and this data directory belongs to its predecessor".into(),
+                    ));
+                }
+                Err(error) if error.is_transient() => {}
+                Err(error) => tracing::warn!(%error, "the controller refused a heartbeat"),
+            }
+            runtime.sleep(MIN_HEARTBEAT_INTERVAL).await;
+            let wait_for_change = async {
+                while self.build_reports() == heartbeat.led_groups {
+                    self.report_changed.notified().await;
+                }
+            };
+            runtime.run_until(deadline, wait_for_change).await.ok();
+        }
+    }
+
+    /// A removed identity with a successor at its address means that an old disk was restored.
+    async fn explain_removal(&self) -> Error {
+        let cluster = &self.member.cluster;
+        let mut maps = cluster.watch_map();
+        let has_removal = |map: &Arc<ClusterMap>| {
+            map.nodes.get(&self.node_id).is_some_and(|node| node.membership == Membership::Removed)
+        };
+        let removal = async { drop(maps.wait_for(has_removal).await) };
+        cluster.get_runtime().run_with_timeout(REQUEST_TIMEOUT, removal).await.ok();
+        let has_successor = cluster.get_map().nodes.values().any(|node| {
+            node.address == self.member.config.advertised_address
+                && node.membership != Membership::Removed
+                && node.id != self.node_id
+        });
+        if has_successor {
+            return Error::Corrupt(format!("identity {} has been replaced", self.node_id));
+        }
+        Error::Invalid(format!(
+            "node {} was removed from the cluster: empty its data directory to add it again",
+            self.node_id
+        ))
+    }
+
+    async fn persist_maps(&self) -> Result<Infallible> {
+        let MemberState { platform, cluster, .. } = &*self.member;
+        let mut version = 0;
+        loop {
+            let map = cluster.wait_for_map_version(version + 1).await;
+            match write_map(platform, map.clone()).await {
+                Ok(()) => version = map.version,
+                Err(error) => tracing::warn!(%error, "cannot write the cached map"),
+            }
+            platform.runtime.sleep(MAP_WRITE_INTERVAL).await;
+        }
+    }
+
+    async fn remove_obsolete_data(&self) -> Result<Infallible> {
+        let mut erased_ids = BTreeSet::new();
+        loop {
+            self.member.platform.runtime.sleep(CLEANUP_INTERVAL).await;
+            let map = self.member.cluster.get_map();
+            let groups: Vec<_> = self.replicas.lock().keys().copied().collect();
+            for group in groups {
+                self.remove_replica_if_obsolete(group).await?;
+            }
+            for node in map.nodes.values() {
+                if node.kind == NodeKind::Metadata
+                    && node.membership == Membership::Removed
+                    && node.id != self.node_id
+                    && !map.raft_groups.iter().any(|replicas| replicas.contains(&node.id))
+                    && erased_ids.insert(node.id)
+                {
+                    self.erase_identity(node.id).await;
+                }
+            }
+        }
+    }
+
+    /// The map can be stale, so the group's leader must confirm that this node is no member.
+    async fn remove_replica_if_obsolete(&self, group: RaftGroupId) -> Result<()> {
+        let cluster = &self.member.cluster;
+        let is_assigned = || {
+            let map = cluster.get_map();
+            map.get_replicas(group).is_empty() || map.get_replicas(group).contains(&self.node_id)
+        };
+        if is_assigned() {
+            return Ok(());
+        }
+        let deadline = cluster.get_runtime().now() + REQUEST_TIMEOUT;
+        if let Ok(members) = cluster.call_leader(group, &GetGroupMembers { group }, deadline).await
+            && !members.voters.contains(&self.node_id)
+            && !members.learners.contains(&self.node_id)
+            && !is_assigned()
+        {
+            if let Some(shard) = group.to_shard() {
+                self.member.shards.send_modify(|shards| drop(shards.remove(&shard)));
+            }
+            self.host.remove_group(group).await?;
+            self.replicas.lock().remove(&group);
+            tracing::info!(%group, "removed the local replica");
+            // The map may have assigned the group again while `follow_map` saw the old replica.
+            if is_assigned() {
+                self.open_replica(group, &[]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the files of a retired identity, if this disk has any.
+    async fn erase_identity(&self, id: NodeId) {
+        let erase = |disk| async move {
+            let disk = IdentityDisk::new(disk, id);
+            if disk.list_files()?.is_empty() { Ok(()) } else { RaftHost::erase(&disk).await }
+        };
+        if let Err(error) = run_disk_job(&self.member.platform, erase).await {
+            tracing::warn!(node = %id, %error, "cannot delete the files of a retired identity");
+        }
+    }
+
+    pub fn close(&self) {
+        self.replicas.lock().clear();
+    }
+}

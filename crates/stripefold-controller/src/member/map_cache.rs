@@ -1,0 +1,82 @@
+//! The cached cluster map: following the controller, serving watchers, and the copy on disk.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_platform::{Disk, NodePlatform};
+use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
+use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
+use stripefold_rpc::{ClusterClient, Router};
+
+use super::identity::run_disk_job;
+use crate::messages::{FollowClusterMap, MAP_POLL_DURATION};
+
+const MAP_FILE: &str = "cluster-map";
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub async fn read_map(platform: &NodePlatform) -> Result<Option<ClusterMap>> {
+    run_disk_job(platform, |disk| async move { read_record_file(&*disk, MAP_FILE) }).await
+}
+
+pub async fn write_map(platform: &NodePlatform, map: Arc<ClusterMap>) -> Result<()> {
+    let write =
+        |disk: Arc<dyn Disk>| async move { write_record_file(&*disk, MAP_FILE, &map).await };
+    run_disk_job(platform, write).await
+}
+
+/// Returns `None` if no version after `known_version` arrives within the poll duration.
+pub async fn wait_for_newer_map(
+    cluster: &ClusterClient,
+    known_version: u64,
+) -> Option<Arc<ClusterMap>> {
+    let map = cluster.wait_for_map_version(known_version.saturating_add(1));
+    cluster.get_runtime().run_with_timeout(MAP_POLL_DURATION, map).await.ok()
+}
+
+pub fn add_map_route(cluster: &ClusterClient, router: &mut Router) {
+    // Watchers wake together and mostly know the same version, so they share one computed update.
+    let last_update = Arc::new(Mutex::new(None::<(u64, ClusterMapUpdate)>));
+    let cluster = cluster.clone();
+    router.route(move |_, GetClusterMap { known_version, should_wait }| {
+        let (cluster, last_update) = (cluster.clone(), last_update.clone());
+        async move {
+            if should_wait {
+                wait_for_newer_map(&cluster, known_version).await;
+            }
+            let map = cluster.get_map();
+            if map.version <= known_version {
+                return Ok(None);
+            }
+            let mut last_update = last_update.lock();
+            last_update.take_if(|(base_version, update)| {
+                (*base_version, update.changes.version) != (known_version, map.version)
+            });
+            let create_update = || (known_version, map.create_update(known_version));
+            Ok(Some(last_update.get_or_insert_with(create_update).1.clone()))
+        }
+    });
+}
+
+pub async fn follow_controller(cluster: &ClusterClient) -> Infallible {
+    let runtime = cluster.get_runtime();
+    loop {
+        let request = FollowClusterMap { known_version: cluster.get_map().version };
+        let deadline = runtime.now() + 2 * MAP_POLL_DURATION;
+        match cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await {
+            Ok(Some(update)) => {
+                let mut map = ClusterMap::clone(&cluster.get_map());
+                if update.changes.replica_plan.founding_id == map.replica_plan.founding_id {
+                    map.apply_update(update);
+                    cluster.install_map(map);
+                } else {
+                    runtime.sleep(RETRY_DELAY).await;
+                }
+            }
+            Ok(None) => {}
+            Err(_) => runtime.sleep(RETRY_DELAY).await,
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The part of a metadata node that does not depend on the shard logic.
+
+pub(crate) mod founding;
+mod identity;
+mod incarnation;
+mod map_cache;
+mod replica;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::NodePlatform;
+use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, NodeKind, Result, ShardId};
+use stripefold_raft::{Group, StateMachine};
+use stripefold_rpc::{ClusterClient, Router, Server};
+use tokio::sync::watch;
+
+use self::founding::Founding;
+use self::incarnation::Incarnation;
+pub(crate) use self::map_cache::wait_for_newer_map;
+use crate::leader::Controller;
+use crate::messages::{GetFoundingState, NodeDescription};
+
+/// Lets the listener of the previous identity close, and limits the rate of new identities.
+const RESTART_DELAY: Duration = Duration::from_millis(200);
+
+/// A metadata node that hosts shards with the state machine `S`. It runs until the process exits.
+pub struct Member<S>(Arc<MemberState<S>>);
+
+struct MemberState<S> {
+    platform: NodePlatform,
+    config: NodeConfig,
+    cluster: ClusterClient,
+    controller: Controller,
+    founding: Founding,
+    node_id: Mutex<NodeId>,
+    shards: watch::Sender<BTreeMap<ShardId, Group<S>>>,
+}
+
+impl<S> Clone for Member<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S> MemberState<S> {
+    fn describe_node(&self) -> NodeDescription {
+        NodeDescription {
+            id: *self.node_id.lock(),
+            kind: NodeKind::Metadata,
+            name: self.config.name.clone(),
+            address: self.config.advertised_address.clone(),
+            failure_domain: self.config.failure_domain.clone(),
+        }
+    }
+}
+
+impl<S: StateMachine> Member<S> {
+    /// Returns once the node listens. Founding or joining continues in the background.
+    pub async fn start(
+        platform: NodePlatform,
+        cluster: ClusterConfig,
+        node: NodeConfig,
+        add_routes: impl FnOnce(&Self, &mut Router),
+    ) -> Result<Self> {
+        let node_id = identity::load_identity(&platform, cluster.cluster_id).await?;
+        let cluster =
+            ClusterClient::new(platform.runtime.clone(), platform.network.clone(), cluster);
+        let member = Self(Arc::new(MemberState {
+            founding: Founding::load(&platform, &cluster).await?,
+            controller: Controller::new(cluster.clone()),
+            node_id: Mutex::new(node_id),
+            shards: watch::Sender::default(),
+            config: node,
+            platform,
+            cluster,
+        }));
+        let mut router = member.build_router();
+        add_routes(&member, &mut router);
+        let (incarnation, server) = member.start_incarnation(&router).await?;
+        let supervisor = member.clone();
+        member.0.platform.runtime.spawn(async move {
+            let Err(error) = supervisor.supervise(&router, incarnation, server).await;
+            supervisor.0.platform.runtime.exit_process(&error.to_string());
+        });
+        Ok(member)
+    }
+
+    pub fn get_cluster(&self) -> &ClusterClient {
+        &self.0.cluster
+    }
+
+    /// Fails with `NotLeader` if the shard has no replica on this node.
+    pub fn get_shard(&self, shard: ShardId) -> Result<Group<S>> {
+        let group = self.0.shards.borrow().get(&shard).cloned();
+        group.ok_or_else(|| Error::NotLeader {
+            leader: self.0.cluster.get_leader_hint(shard.into()),
+        })
+    }
+
+    pub fn watch_shards(&self) -> watch::Receiver<BTreeMap<ShardId, Group<S>>> {
+        self.0.shards.subscribe()
+    }
+
+    /// Changes when the node sets aside a rolled-back or corrupt disk.
+    pub fn get_node_id(&self) -> NodeId {
+        *self.0.node_id.lock()
+    }
+
+    /// The routes that outlast an identity.
+    fn build_router(&self) -> Router {
+        let mut router = Router::new();
+        self.0.controller.add_routes(&mut router);
+        map_cache::add_map_route(&self.0.cluster, &mut router);
+        let state = self.0.clone();
+        router.route(move |_, request: GetFoundingState| {
+            std::future::ready(state.founding.describe(
+                &request,
+                &state.cluster,
+                state.describe_node(),
+            ))
+        });
+        router
+    }
+
+    async fn start_incarnation(&self, router: &Router) -> Result<(Arc<Incarnation<S>>, Server)> {
+        let incarnation = match Incarnation::open(self).await {
+            Err(error @ Error::Corrupt(_)) => {
+                self.replace_identity(&error).await?;
+                Incarnation::open(self).await?
+            }
+            result => result?,
+        };
+        let mut router = router.clone();
+        incarnation.add_routes(&mut router);
+        let MemberState { platform, cluster, config, .. } = &*self.0;
+        let (runtime, network) = (platform.runtime.clone(), platform.network.clone());
+        let cluster_id = cluster.get_config().cluster_id;
+        let server =
+            Server::start(runtime, network, cluster_id, &config.listen_address, router).await?;
+        server.set_revoked_certificates(&cluster.get_map().revoked_certificates);
+        Ok((incarnation, server))
+    }
+
+    async fn supervise(
+        &self,
+        router: &Router,
+        mut incarnation: Arc<Incarnation<S>>,
+        mut server: Server,
+    ) -> Result<Infallible> {
+        loop {
+            let Err(error) = incarnation.run(&server).await;
+            if !matches!(error, Error::Corrupt(_)) {
+                return Err(error);
+            }
+            incarnation.close();
+            drop((incarnation, server));
+            self.replace_identity(&error).await?;
+            self.0.platform.runtime.sleep(RESTART_DELAY).await;
+            (incarnation, server) = self.start_incarnation(router).await?;
+        }
+    }
+
+    async fn replace_identity(&self, error: &Error) -> Result<()> {
+        tracing::error!(node = %self.get_node_id(), %error, "setting the disk's replicas aside");
+        metrics::counter!("stripefold_controller_identity_replacements_total").increment(1);
+        self.0.shards.send_modify(BTreeMap::clear);
+        let cluster_id = self.0.cluster.get_config().cluster_id;
+        let node_id = identity::create_identity(&self.0.platform, cluster_id).await?;
+        *self.0.node_id.lock() = node_id;
+        Ok(())
+    }
+}

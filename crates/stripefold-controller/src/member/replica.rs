@@ -1,0 +1,189 @@
+//! One local Raft replica. While it leads, it moves its group towards the map.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_protocol::{ClusterMap, Error, NodeId, Result};
+use stripefold_raft::{Group, GroupMembers, GroupStatus, MembershipChange, StateMachine};
+use stripefold_rpc::ClusterClient;
+
+use crate::messages::LeaderReport;
+
+const CHANGE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often a leader that agrees with the map checks its followers.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A busy follower may lag for this long and still count as redundancy.
+const LAG_TOLERANCE: Duration = Duration::from_secs(2);
+/// How long the preferred leader must be caught up before it takes over. Each recent transfer
+/// doubles it, so a node that cannot keep leadership does not disturb the group often.
+const TRANSFER_DELAY: Duration = Duration::from_secs(2);
+const MAX_TRANSFER_DELAY: Duration = Duration::from_secs(32);
+
+/// A replica of either state machine.
+pub trait AnyReplica: Send + Sync {
+    /// Returns `None` unless this replica leads.
+    fn build_report(&self, now: Instant) -> Option<LeaderReport>;
+    fn confirm_members(&self) -> BoxFuture<'_, Result<GroupMembers>>;
+}
+
+pub struct Replica<M> {
+    group: Group<M>,
+    /// When all voters had last caught up.
+    last_whole_time: Mutex<Option<Instant>>,
+}
+
+impl<M: StateMachine> AnyReplica for Replica<M> {
+    fn build_report(&self, now: Instant) -> Option<LeaderReport> {
+        let GroupStatus { leadership, members, followers, .. } = self.group.get_status();
+        let voters = || followers.iter().filter(|(id, _)| members.voters.contains(id));
+        let mut last_whole_time = self.last_whole_time.lock();
+        if !leadership.is_serving || voters().any(|(_, follower)| !follower.is_active) {
+            *last_whole_time = None;
+        } else if voters().all(|(_, follower)| follower.is_caught_up) {
+            *last_whole_time = Some(now);
+        }
+        let is_whole = last_whole_time.is_some_and(|time| now - time < LAG_TOLERANCE);
+        let (group, term) = (self.group.get_id(), leadership.term);
+        leadership.is_serving.then_some(LeaderReport { group, term, members, is_whole })
+    }
+
+    fn confirm_members(&self) -> BoxFuture<'_, Result<GroupMembers>> {
+        Box::pin(async {
+            self.group.confirm_leadership().await?;
+            Ok(self.group.get_status().members)
+        })
+    }
+}
+
+enum Step {
+    Change(MembershipChange),
+    Transfer(NodeId),
+    /// Waits for a follower to catch up.
+    Wait,
+}
+
+impl<M: StateMachine> Replica<M> {
+    pub fn new(group: Group<M>) -> Self {
+        Self { group, last_whole_time: Mutex::default() }
+    }
+
+    /// Ends when the group is removed. Calls `notify` when the replica's report may have changed.
+    pub async fn run(&self, cluster: &ClusterClient, node_id: NodeId, notify: impl Fn()) {
+        let runtime = cluster.get_runtime();
+        let mut leadership = self.group.watch_leadership();
+        let mut balancer = LeaderBalancer::default();
+        loop {
+            notify();
+            if !leadership.borrow_and_update().is_serving {
+                balancer.ready_time = None;
+                match leadership.changed().await {
+                    Ok(()) => continue,
+                    Err(_) => return,
+                }
+            }
+            let (map, status) = (cluster.get_map(), self.group.get_status());
+            let targets = map.list_target_replicas(self.group.get_id());
+            let step = choose_membership_step(&status, &targets, node_id).or_else(|| {
+                // The controller's leader keeps the failure detector's state, so it stays put.
+                let preferred_leader =
+                    *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
+                balancer.choose_transfer(runtime, &map, &status, preferred_leader)
+            });
+            let delay = if step.is_some() { CHANGE_RETRY_DELAY } else { CHECK_INTERVAL };
+            let result = match step {
+                Some(Step::Change(change)) => self.group.change_membership(change).await.inspect(|()| {
+                    tracing::info!(group = %self.group.get_id(), ?change, "changed the membership");
+                }),
+                Some(Step::Transfer(target)) => self.group.transfer_leadership(target),
+                Some(Step::Wait) | None => Ok(()),
+            };
+            if let Err(error) = result
+                && error != Error::Busy
+            {
+                tracing::debug!(group = %self.group.get_id(), %error, "cannot follow the replica plan");
+            }
+            if let Ok(Err(_)) = runtime.run_with_timeout(delay, leadership.changed()).await {
+                return;
+            }
+        }
+    }
+}
+
+/// Adds before it removes, so that a move never lowers the number of voters.
+fn choose_membership_step(
+    status: &GroupStatus,
+    targets: &[NodeId],
+    node_id: NodeId,
+) -> Option<Step> {
+    let GroupMembers { voters, learners } = &status.members;
+    let is_caught_up =
+        |id: &&NodeId| status.followers.get(id).is_some_and(|follower| follower.is_caught_up);
+    let mut missing_voters = targets.iter().filter(|id| !voters.contains(id));
+    if targets.is_empty() {
+        return None;
+    }
+    let change = if let Some(id) = learners.iter().find(|id| !targets.contains(id)) {
+        MembershipChange::Remove(*id)
+    } else if let Some(id) = missing_voters.clone().find(|id| !learners.contains(id)) {
+        MembershipChange::AddLearner(*id)
+    } else if let Some(id) = missing_voters.clone().find(is_caught_up) {
+        MembershipChange::Promote(*id)
+    } else if missing_voters.next().is_some() {
+        return Some(Step::Wait);
+    } else {
+        let surplus_voters = voters.iter().filter(|id| !targets.contains(id));
+        let id = surplus_voters.min_by_key(|id| (**id == node_id, is_caught_up(id)))?;
+        if *id == node_id {
+            return Some(
+                targets.iter().find(is_caught_up).map_or(Step::Wait, |id| Step::Transfer(*id)),
+            );
+        }
+        // The remaining voters must be able to commit without the removed one.
+        let ready_count =
+            voters.iter().filter(|other| *other != id).filter(is_caught_up).count() + 1;
+        if 2 * ready_count < voters.len() {
+            return Some(Step::Wait);
+        }
+        MembershipChange::Remove(*id)
+    };
+    Some(Step::Change(change))
+}
+
+#[derive(Default)]
+struct LeaderBalancer {
+    /// Since when the preferred leader has been able to take over.
+    ready_time: Option<Instant>,
+    /// The time of the last transfer, and the delay before it.
+    last_transfer: Option<(Instant, Duration)>,
+}
+
+impl LeaderBalancer {
+    fn choose_transfer(
+        &mut self,
+        runtime: &Runtime,
+        map: &ClusterMap,
+        status: &GroupStatus,
+        preferred_leader: NodeId,
+    ) -> Option<Step> {
+        let now = runtime.now();
+        let is_up = map.nodes.get(&preferred_leader).is_some_and(|node| node.is_up);
+        let Some(follower) =
+            status.followers.get(&preferred_leader).filter(|follower| is_up && follower.is_active)
+        else {
+            self.ready_time = None;
+            return None;
+        };
+        let delay = match self.last_transfer {
+            Some((time, delay)) if now - time < 2 * MAX_TRANSFER_DELAY => {
+                (2 * delay).min(MAX_TRANSFER_DELAY)
+            }
+            _ => TRANSFER_DELAY,
+        };
+        if now - *self.ready_time.get_or_insert(now) < delay || !follower.is_caught_up {
+            return None;
+        }
+        (self.ready_time, self.last_transfer) = (None, Some((now, delay)));
+        Some(Step::Transfer(preferred_leader))
+    }
+}

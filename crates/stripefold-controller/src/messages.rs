@@ -1,0 +1,98 @@
+//! Requests between metadata nodes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::controller::{ClusterMapUpdate, HeartbeatVerdict};
+use stripefold_protocol::{
+    Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, define_request,
+};
+use stripefold_raft::GroupMembers;
+
+/// The longest time for which a map request waits for a newer version.
+pub const MAP_POLL_DURATION: Duration = Duration::from_secs(10);
+
+/// What a node says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescription {
+    pub id: NodeId,
+    pub kind: NodeKind,
+    pub name: String,
+    pub address: Address,
+    pub failure_domain: String,
+}
+
+impl NodeDescription {
+    pub fn is_recorded_in(&self, node: &Node) -> bool {
+        self.name == node.name
+            && self.address == node.address
+            && self.failure_domain == node.failure_domain
+    }
+
+    pub fn into_node(self) -> Node {
+        let Self { id, kind, name, address, failure_domain } = self;
+        Node {
+            id,
+            kind,
+            name,
+            address,
+            failure_domain,
+            membership: Membership::In,
+            is_up: true,
+            used_percent: 0,
+            version: 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFoundingState {
+    /// Set by the node at the first metadata address, which founds the cluster.
+    pub coordinator: Option<NodeId>,
+}
+define_request!(10, GetFoundingState => FoundingState, Role::NODE);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FoundingState {
+    Unfounded(NodeDescription),
+    Founded(ClusterMap),
+}
+
+/// Registers a metadata node and reports the groups that it leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MetadataHeartbeat {
+    pub node: NodeDescription,
+    pub founding_id: u64,
+    /// Set until a heartbeat of this process is accepted.
+    pub is_starting: bool,
+    pub led_groups: Vec<LeaderReport>,
+}
+define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReport {
+    pub group: RaftGroupId,
+    pub term: u64,
+    pub members: GroupMembers,
+    /// Every voter answers and has caught up.
+    pub is_whole: bool,
+}
+
+/// Returns the node's identity and the groups that it leads now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeMetadata;
+define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
+
+/// A long poll that only the controller's leader answers, so that caches do not follow each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowClusterMap {
+    pub known_version: u64,
+}
+define_request!(13, FollowClusterMap => Option<ClusterMapUpdate>, Role::NODE);
+
+/// Answered by the group's leader after it has confirmed its leadership.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetGroupMembers {
+    pub group: RaftGroupId,
+}
+define_request!(14, GetGroupMembers => GroupMembers, Role::NODE);

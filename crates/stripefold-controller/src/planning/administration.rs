@@ -1,0 +1,118 @@
+//! An operator's changes. Each is safe to repeat.
+
+use std::collections::BTreeSet;
+
+use stripefold_protocol::controller::Administer;
+use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result, Settings};
+
+use super::nodes::mark_removed;
+use super::replicas::{add_groups, get_min_replica_count};
+use crate::state::ClusterState;
+
+const MAX_SHARD_COUNT: u16 = 1024;
+const MAX_REVOKED_CERTIFICATE_COUNT: usize = 10_000;
+
+pub fn administer(
+    state: &mut ClusterState,
+    settings: &Settings,
+    request: &Administer,
+) -> Result<()> {
+    match *request {
+        Administer::DrainNode(id) => {
+            check_drain(state, settings, find_member(state, id)?)?;
+            set_draining(state, id, true);
+        }
+        Administer::ResumeNode(id) => {
+            find_member(state, id)?;
+            set_draining(state, id, false);
+        }
+        Administer::RemoveNode(id) if state.has_membership(id, Membership::Removed) => {}
+        Administer::RemoveNode(id) => {
+            check_removal(state, find_member(state, id)?)?;
+            mark_removed(state, id);
+        }
+        Administer::SetShardCount(shard_count) => {
+            let current_count = state.map.raft_groups.len() - 1;
+            if !(current_count..=MAX_SHARD_COUNT.into()).contains(&shard_count.into()) {
+                return Err(Error::Invalid(format!(
+                    "shard count is {shard_count}, but must be from {current_count} to {MAX_SHARD_COUNT}"
+                )));
+            }
+            add_groups(&mut state.map, settings, usize::from(shard_count) + 1)?;
+        }
+        Administer::RevokeCertificate(certificate_id) => {
+            let revoked = &mut state.map.revoked_certificates;
+            if let Err(index) = revoked.binary_search(&certificate_id) {
+                if revoked.len() >= MAX_REVOKED_CERTIFICATE_COUNT {
+                    return Err(Error::Invalid(format!(
+                        "{MAX_REVOKED_CERTIFICATE_COUNT} certificates are already revoked"
+                    )));
+                }
+                revoked.insert(index, certificate_id);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn find_member(state: &ClusterState, id: NodeId) -> Result<&Node> {
+    let node = state.map.nodes.get(&id).filter(|node| node.membership != Membership::Removed);
+    node.map(AsRef::as_ref).ok_or_else(|| Error::Invalid(format!("the cluster has no node {id}")))
+}
+
+fn set_draining(state: &mut ClusterState, id: NodeId, is_draining: bool) {
+    state.node_records.entry(id).or_default().is_draining = is_draining;
+    if let Some(node) = state.edit_node(id).filter(|node| node.membership != Membership::Out) {
+        node.membership = if is_draining { Membership::Draining } else { Membership::In };
+    }
+}
+
+/// Refuses a drain that could never finish.
+fn check_drain(state: &ClusterState, settings: &Settings, node: &Node) -> Result<()> {
+    let others = (state.iterate_nodes(node.kind))
+        .filter(|other| other.id != node.id && other.membership == Membership::In);
+    let (remaining_count, required_count, unit) = match node.kind {
+        NodeKind::Metadata => (others.count(), get_min_replica_count(settings), "metadata nodes"),
+        NodeKind::Storage => {
+            let domains: BTreeSet<_> = others.map(|other| &other.failure_domain).collect();
+            let widths = (state.map.placement_groups.iter())
+                .filter(|group| group.slots.iter().any(|slot| slot.holder == node.id))
+                .map(|group| group.slots.len());
+            (domains.len(), widths.max().unwrap_or(0), "failure domains")
+        }
+    };
+    if remaining_count < required_count {
+        return Err(Error::Invalid(format!(
+            "draining {:?} would leave {remaining_count} {unit}, but its groups need {required_count}: add a node first",
+            node.name
+        )));
+    }
+    Ok(())
+}
+
+fn check_removal(state: &ClusterState, node: &Node) -> Result<()> {
+    let assignment_count = state.count_assignments().get(&node.id).copied().unwrap_or(0);
+    if node.is_up && assignment_count > 0 {
+        return Err(Error::Invalid(format!(
+            "{:?} still has {assignment_count} assignments: drain it first",
+            node.name
+        )));
+    }
+    let is_up = |id| state.is_up(id);
+    let is_last_source = state.map.placement_groups.iter().enumerate().any(|(index, group)| {
+        let mut slots = group.slots.iter();
+        slots.any(|slot| slot.holder == node.id || slot.previous_holders.contains(&node.id))
+            && state.count_lost_slots(index, is_up) > group.code.parity_count.into()
+    });
+    let is_needed_for_quorum = state.map.raft_groups.iter().any(|replicas| {
+        replicas.contains(&node.id)
+            && 2 * replicas.iter().filter(|id| is_up(**id)).count() <= replicas.len()
+    });
+    if is_last_source || is_needed_for_quorum {
+        return Err(Error::Invalid(format!(
+            "{:?} has data that the live nodes cannot rebuild: start it or another failed node",
+            node.name
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,255 @@
+//! Reassignment of slots: rebuild, drain and rebalancing.
+
+use std::cmp::Reverse;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use stripefold_protocol::{Membership, PlacementGroup};
+
+use super::Random;
+use super::layout::{Layout, LayoutNode};
+use super::slots::assign_slot;
+use crate::state::ClusterState;
+
+/// A move must lower the higher of two loads by this factor.
+const BALANCE_TOLERANCE: f64 = 1.02;
+/// Bounds the search in a cluster whose failure domains allow no better balance.
+const SAMPLED_SLOTS_PER_DONOR: usize = 32;
+
+/// A group index and a slot index.
+type SlotPosition = (usize, usize);
+
+/// Reassigns the slots of nodes that are out. If `move_limit` is not 0 and no rebuild is running,
+/// also starts optional moves, up to that many into and out of each node.
+pub fn plan_moves(state: &mut ClusterState, move_limit: u32, random: &mut Random) {
+    let layout = Layout::build(state);
+    let mut planner = Planner { state, layout, move_limit, random };
+    planner.reassign_lost_slots();
+    if move_limit > 0 && !planner.is_rebuilding() {
+        planner.evacuate_slots();
+        let has_down_member = planner
+            .layout
+            .nodes
+            .iter()
+            .any(|node| !node.is_up && node.membership == Membership::In);
+        if !has_down_member {
+            planner.rebalance_cohorts();
+        }
+    }
+}
+
+struct Planner<'a> {
+    state: &'a mut ClusterState,
+    layout: Layout,
+    move_limit: u32,
+    random: &'a mut Random,
+}
+
+impl Planner<'_> {
+    fn get_group(&self, group_index: usize) -> &PlacementGroup {
+        &self.state.map.placement_groups[group_index]
+    }
+
+    fn get_cohort(&self, group_index: usize) -> usize {
+        self.state.group_records[group_index].cohort as usize
+    }
+
+    fn get_holder(&self, (group_index, slot_index): SlotPosition) -> &LayoutNode {
+        self.layout.get_node(self.get_group(group_index).slots[slot_index].holder)
+    }
+
+    fn count_lost_slots(&self, group_index: usize) -> usize {
+        self.state.count_lost_slots(group_index, |node| self.layout.get_node(node).is_up)
+    }
+
+    fn list_slots(&self, is_selected: impl Fn(SlotPosition) -> bool) -> Vec<SlotPosition> {
+        let groups = self.state.map.placement_groups.iter().enumerate();
+        groups
+            .flat_map(|(index, group)| (0..group.slots.len()).map(move |slot| (index, slot)))
+            .filter(|position| is_selected(*position))
+            .collect()
+    }
+
+    /// A group that has lost more than m slots cannot be rebuilt, and must not block the others.
+    fn is_rebuilding(&self) -> bool {
+        self.state.map.placement_groups.iter().enumerate().any(|(index, group)| {
+            group.slots.iter().any(|slot| !slot.is_complete)
+                && (1..=group.code.parity_count.into()).contains(&self.count_lost_slots(index))
+        })
+    }
+
+    /// A group takes part in one optional move at a time, and only with all its holders up.
+    fn is_stable(&self, group_index: usize) -> bool {
+        let slots = &self.get_group(group_index).slots;
+        slots.iter().all(|slot| slot.is_complete && self.layout.get_node(slot.holder).is_up)
+    }
+
+    /// Counts the other slots of the group whose holder is in `domain`.
+    fn count_in_domain(&self, (group_index, slot_index): SlotPosition, domain: usize) -> usize {
+        (0..self.get_group(group_index).slots.len())
+            .filter(|other| *other != slot_index)
+            .filter(|other| self.get_holder((group_index, *other)).domain == domain)
+            .count()
+    }
+
+    fn move_slot(&mut self, position: SlotPosition, receiver_index: usize) {
+        let cohort = self.get_cohort(position.0);
+        let donor_index = self.layout.get_index(self.get_holder(position).id);
+        let donor = &mut self.layout.nodes[donor_index];
+        donor.slot_counts[cohort] -= 1;
+        donor.outgoing_count += 1;
+        let receiver = &mut self.layout.nodes[receiver_index];
+        receiver.slot_counts[cohort] += 1;
+        receiver.incoming_count += 1;
+        assign_slot(self.state, position.0, position.1, receiver.id);
+    }
+
+    /// Among the nodes that can take the slot, returns the one with the lowest `rank`. `rank` also
+    /// receives the number of the group's other slots in the node's failure domain.
+    fn choose_receiver<R: PartialOrd>(
+        &mut self,
+        (group_index, slot_index): SlotPosition,
+        rank: impl Fn(&LayoutNode, u8) -> Option<R>,
+    ) -> Option<usize> {
+        let node_count = self.layout.nodes.len();
+        let mut is_excluded = vec![false; node_count];
+        let mut domain_counts = vec![0; self.layout.domain_count];
+        for (index, slot) in self.get_group(group_index).slots.iter().enumerate() {
+            is_excluded[self.layout.get_index(slot.holder)] = true;
+            if index != slot_index {
+                domain_counts[self.layout.get_node(slot.holder).domain] += 1;
+                // A node never stores two fragments of one stripe.
+                for previous_holder in &slot.previous_holders {
+                    is_excluded[self.layout.get_index(*previous_holder)] = true;
+                }
+            }
+        }
+        let first_index = self.random.random_range(0..node_count);
+        let mut best = None;
+        for index in (first_index..node_count).chain(0..first_index) {
+            let node = &self.layout.nodes[index];
+            if node.can_receive()
+                && !is_excluded[index]
+                && let Some(rank) = rank(node, domain_counts[node.domain])
+                && best.as_ref().is_none_or(|(best_rank, _)| rank < *best_rank)
+            {
+                best = Some((rank, index));
+            }
+        }
+        best.map(|(_, index)| index)
+    }
+
+    /// Spreads the rebuild over all nodes rather than filling the emptiest one, because its
+    /// duration is that of the busiest receiver. Without a free failure domain a slot shares one:
+    /// that still restores the tolerance of m node failures.
+    fn reassign_lost_slots(&mut self) {
+        if !self.layout.nodes.iter().any(LayoutNode::is_gone) {
+            return;
+        }
+        let mut positions = self.list_slots(|position| self.get_holder(position).is_gone());
+        positions.sort_by_cached_key(|position| Reverse(self.count_lost_slots(position.0)));
+        for position in positions {
+            let cohort = self.get_cohort(position.0);
+            let group = self.get_group(position.0);
+            let parity_count = group.code.parity_count;
+            let previous_holders = group.slots[position.1].previous_holders.clone();
+            let receiver = self.choose_receiver(position, |node, domain_count| {
+                (domain_count < parity_count).then(|| {
+                    let is_new = !previous_holders.contains(&node.id);
+                    let backlog = f64::from(node.incoming_count + 1) / node.weight;
+                    (domain_count, node.is_full, is_new, backlog, node.compute_load(cohort, 1))
+                })
+            });
+            if let Some(receiver_index) = receiver {
+                self.move_slot(position, receiver_index);
+            }
+        }
+    }
+
+    /// Moves slots off draining nodes and out of failure domains that they share within a group.
+    fn evacuate_slots(&mut self) {
+        let move_limit = self.move_limit;
+        for group_index in 0..self.state.group_records.len() {
+            let slots = &self.get_group(group_index).slots;
+            let holders: Vec<_> =
+                slots.iter().map(|slot| self.layout.get_node(slot.holder)).collect();
+            let is_misplaced = |holder: &LayoutNode| {
+                holder.membership == Membership::Draining
+                    || holders.iter().filter(|other| other.domain == holder.domain).count() > 1
+            };
+            let slot_indexes: Vec<_> = (0..holders.len())
+                .filter(|index| is_misplaced(holders[*index]))
+                .filter(|index| holders[*index].outgoing_count < move_limit)
+                .collect();
+            let cohort = self.get_cohort(group_index);
+            for slot_index in slot_indexes {
+                if !self.is_stable(group_index) {
+                    break;
+                }
+                let position = (group_index, slot_index);
+                let receiver = self.choose_receiver(position, |node, domain_count| {
+                    (domain_count == 0 && !node.is_full && node.incoming_count < move_limit)
+                        .then(|| node.compute_load(cohort, 1))
+                });
+                if let Some(receiver_index) = receiver {
+                    self.move_slot(position, receiver_index);
+                }
+            }
+        }
+    }
+
+    /// Balances each cohort by itself, so that old data spreads onto new nodes like new data.
+    fn rebalance_cohorts(&mut self) {
+        let mut positions = self.list_slots(|_| true);
+        positions.shuffle(self.random);
+        let mut samples = vec![vec![Vec::new(); self.layout.nodes.len()]; self.layout.cohort_count];
+        for position in positions {
+            let holder_index = self.layout.get_index(self.get_holder(position).id);
+            let sample = &mut samples[self.get_cohort(position.0)][holder_index];
+            if sample.len() < SAMPLED_SLOTS_PER_DONOR {
+                sample.push(position);
+            }
+        }
+        for (cohort, samples) in samples.iter().enumerate() {
+            let mut is_domain_saturated = vec![false; self.layout.domain_count];
+            while let Some(receiver_index) = self.find_lightest_node(cohort, &is_domain_saturated) {
+                match self.find_donated_slot(cohort, receiver_index, samples) {
+                    Some(position) => self.move_slot(position, receiver_index),
+                    None => is_domain_saturated[self.layout.nodes[receiver_index].domain] = true,
+                }
+            }
+        }
+    }
+
+    fn find_lightest_node(&self, cohort: usize, is_domain_saturated: &[bool]) -> Option<usize> {
+        (self.layout.nodes.iter().enumerate())
+            .filter(|(_, node)| node.can_receive() && !node.is_full)
+            .filter(|(_, node)| node.incoming_count < self.move_limit)
+            .filter(|(_, node)| !is_domain_saturated[node.domain])
+            .min_by(|(_, a), (_, b)| {
+                a.compute_load(cohort, 1).total_cmp(&b.compute_load(cohort, 1))
+            })
+            .map(|(index, _)| index)
+    }
+
+    /// Searches the most loaded nodes for a slot that the receiver can take.
+    fn find_donated_slot(
+        &self,
+        cohort: usize,
+        receiver_index: usize,
+        samples: &[Vec<SlotPosition>],
+    ) -> Option<SlotPosition> {
+        let receiver = &self.layout.nodes[receiver_index];
+        let min_load = receiver.compute_load(cohort, 1) * BALANCE_TOLERANCE;
+        let mut donors: Vec<_> = (self.layout.nodes.iter().enumerate())
+            .filter(|(_, node)| node.can_receive() && node.outgoing_count < self.move_limit)
+            .map(|(index, node)| (node.compute_load(cohort, 0), index))
+            .filter(|(load, _)| *load > min_load)
+            .collect();
+        donors.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut positions = donors.iter().flat_map(|(_, index)| &samples[*index]).copied();
+        positions.find(|position| {
+            self.count_in_domain(*position, receiver.domain) == 0 && self.is_stable(position.0)
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! Nodes that join, return or are replaced.
+
+use std::sync::Arc;
+
+use stripefold_protocol::controller::{HeartbeatVerdict, StorageHeartbeat, StorageUsage};
+use stripefold_protocol::{Error, Membership, NodeId, NodeKind, Result};
+
+use super::slots::mark_rolled_back;
+use crate::messages::NodeDescription;
+use crate::state::ClusterState;
+
+const MAX_TEXT_LENGTH: usize = 300;
+/// Retired identities included.
+const MAX_NODE_COUNT: usize = 10_000;
+/// A smaller change of a node's disk usage does not change the map.
+const USED_PERCENT_STEP: u8 = 2;
+
+pub fn describe_storage_node(heartbeat: &StorageHeartbeat) -> NodeDescription {
+    NodeDescription {
+        id: heartbeat.node,
+        kind: NodeKind::Storage,
+        name: heartbeat.name.clone(),
+        address: heartbeat.address.clone(),
+        failure_domain: heartbeat.failure_domain.clone(),
+    }
+}
+
+/// True if a heartbeat of a running node requires no change of the state.
+pub fn is_admitted(state: &ClusterState, description: &NodeDescription) -> bool {
+    state.map.nodes.get(&description.id).is_some_and(|node| {
+        node.kind == description.kind
+            && description.is_recorded_in(node)
+            && matches!(node.membership, Membership::In | Membership::Draining)
+    })
+}
+
+/// Registers or updates a node. Returns the verdict for a node that is refused.
+pub fn admit_node(
+    state: &mut ClusterState,
+    description: &NodeDescription,
+    is_starting: bool,
+) -> Result<Option<HeartbeatVerdict>> {
+    let NodeDescription { id, name, address, failure_domain, .. } = description;
+    if [&**name, address, failure_domain].iter().any(|text| text.len() > MAX_TEXT_LENGTH) {
+        return Err(Error::Invalid(format!(
+            "name, address and failure domain must not exceed {MAX_TEXT_LENGTH} bytes"
+        )));
+    }
+    match state.map.nodes.get(id) {
+        Some(node) if node.kind != description.kind => {
+            return Err(Error::Invalid(format!("node {id} is registered as {:?}", node.kind)));
+        }
+        Some(node) if node.membership == Membership::Removed => {
+            return Ok(Some(HeartbeatVerdict::Removed));
+        }
+        None if state.map.nodes.len() >= MAX_NODE_COUNT => {
+            return Err(Error::Invalid(format!("the cluster already has {MAX_NODE_COUNT} nodes")));
+        }
+        _ => {}
+    }
+
+    // One address has one process, so another identity there is gone. It is out rather than removed,
+    // because its disk may merely be unmounted.
+    let replaced_ids: Vec<NodeId> = (state.map.nodes.values())
+        .filter(|node| node.id != *id && node.address == *address)
+        .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+        .map(|node| node.id)
+        .collect();
+    if !is_starting && replaced_ids.iter().any(|other| state.is_up(*other)) {
+        return Err(Error::Invalid(format!("address {address:?} belongs to another node")));
+    }
+    for replaced_id in replaced_ids {
+        mark_out(state, replaced_id);
+    }
+
+    let mut node = description.clone().into_node();
+    if state.get_node_record(*id).is_draining {
+        node.membership = Membership::Draining;
+    }
+    if let Some(old_node) = state.map.nodes.get(id) {
+        (node.used_percent, node.version) = (old_node.used_percent, old_node.version);
+    }
+    state.map.nodes.insert(*id, Arc::new(node));
+    Ok(None)
+}
+
+/// `witnessed_counter` is the highest log counter that the leader has received from the node.
+pub fn admit_storage_node(
+    state: &mut ClusterState,
+    heartbeat: &StorageHeartbeat,
+    witnessed_counter: u64,
+) -> Result<Option<HeartbeatVerdict>> {
+    let id = heartbeat.node;
+    // A node stores fragments only after it is registered, so these belong to a lost metadata tier.
+    if !state.map.nodes.contains_key(&id) && heartbeat.usage.fragment_count > 0 {
+        return Ok(Some(HeartbeatVerdict::Foreign));
+    }
+    if let Some(refusal) =
+        admit_node(state, &describe_storage_node(heartbeat), heartbeat.is_starting)?
+    {
+        return Ok(Some(refusal));
+    }
+    if heartbeat.is_starting {
+        let record = state.node_records.entry(id).or_default();
+        let witnessed_counter = witnessed_counter.max(record.log_counter);
+        record.log_counter = heartbeat.log_counter;
+        if heartbeat.log_counter < witnessed_counter {
+            tracing::warn!(node = %id, heartbeat.log_counter, witnessed_counter, "disk was rolled back");
+            mark_rolled_back(state, id);
+        }
+    }
+    record_usage(state, id, &heartbeat.usage);
+    Ok(None)
+}
+
+pub fn record_usage(state: &mut ClusterState, id: NodeId, usage: &StorageUsage) {
+    let record = state.node_records.entry(id).or_default();
+    // Some file systems report a size that varies with their content.
+    if record.capacity_bytes.abs_diff(usage.capacity_bytes) > record.capacity_bytes / 20 {
+        record.capacity_bytes = usage.capacity_bytes;
+    }
+    let used_bytes = u128::from(usage.capacity_bytes.saturating_sub(usage.available_bytes));
+    let used_percent = (100 * used_bytes / u128::from(usage.capacity_bytes.max(1))) as u8;
+    if (state.map.nodes.get(&id))
+        .is_some_and(|node| node.used_percent.abs_diff(used_percent) >= USED_PERCENT_STEP)
+        && let Some(node) = state.edit_node(id)
+    {
+        node.used_percent = used_percent;
+    }
+}
+
+pub fn mark_out(state: &mut ClusterState, id: NodeId) {
+    if let Some(node) = state.edit_node(id) {
+        (node.membership, node.is_up) = (Membership::Out, false);
+    }
+}
+
+pub fn mark_removed(state: &mut ClusterState, id: NodeId) {
+    if let Some(node) = state.edit_node(id) {
+        (node.membership, node.is_up) = (Membership::Removed, false);
+    }
+}
+
+/// Retires each identity that has a successor at its address and that no group names any more.
+pub fn retire_replaced_nodes(state: &mut ClusterState) {
+    let nodes = || state.map.nodes.values();
+    let replaced_ids: Vec<NodeId> = nodes()
+        .filter(|node| node.membership == Membership::Out)
+        .filter(|node| nodes().any(|other| other.is_up && other.address == node.address))
+        .map(|node| node.id)
+        .collect();
+    if !replaced_ids.is_empty() {
+        let assignment_counts = state.count_assignments();
+        for id in replaced_ids.into_iter().filter(|id| !assignment_counts.contains_key(id)) {
+            mark_removed(state, id);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Placement of Raft replicas and preferred leaders.
+//!
+//! A replica moves in three steps: the map lists the new one and marks the old one as leaving, the
+//! group's leader changes the membership, and the map drops the old one when the leader reports that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use stripefold_protocol::{
+    ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result, Settings,
+};
+
+use crate::messages::LeaderReport;
+
+const SMALL_REPLICA_COUNT: usize = 3;
+const LARGE_REPLICA_COUNT: usize = 5;
+/// Snapshots that are sent at a time for drains and balance. Replacements have no limit.
+const MAX_OPTIONAL_MOVE_COUNT: usize = 4;
+
+pub fn get_min_replica_count(settings: &Settings) -> usize {
+    settings.metadata_replica_count.map_or(SMALL_REPLICA_COUNT, usize::from)
+}
+
+pub fn iterate_group_ids(map: &ClusterMap) -> impl Iterator<Item = RaftGroupId> + use<> {
+    (0..map.raft_groups.len() as u32).map(RaftGroupId)
+}
+
+/// Appends Raft groups until there are `group_count`. Their first replicas found them.
+pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize) -> Result<()> {
+    let mut planner = Planner::new(map, settings);
+    let replica_count = planner.choose_replica_count(0);
+    for index in planner.map.raft_groups.len()..group_count {
+        let group = RaftGroupId(index as u32);
+        planner.map.raft_groups.push(Vec::new());
+        while planner.map.get_replicas(group).len() < replica_count
+            && let Some(node) = planner.choose_receiver(group, None)
+        {
+            planner.add_replica(group, node);
+        }
+        let leader_counts = planner.count_leaders();
+        let replicas = &mut planner.map.raft_groups[index];
+        if replicas.is_empty() {
+            return Err(Error::Unavailable("no metadata node can receive a replica".into()));
+        }
+        let first_replica = replicas[0];
+        replicas.sort_by_key(|node| leader_counts[node] - usize::from(*node == first_replica));
+    }
+    Ok(())
+}
+
+/// `reports` holds the current leaders' reports.
+pub fn plan_replicas(
+    map: &mut ClusterMap,
+    settings: &Settings,
+    reports: &BTreeMap<RaftGroupId, LeaderReport>,
+) {
+    let plan = &mut map.replica_plan;
+    while reports.contains_key(&RaftGroupId(plan.founded_group_count))
+        && (plan.founded_group_count as usize) < map.raft_groups.len()
+    {
+        plan.founded_group_count += 1;
+    }
+    let founded_groups = (0..plan.founded_group_count).map(RaftGroupId);
+    map.shard_count = map.shard_count.max(plan.founded_group_count.saturating_sub(1) as u16);
+
+    let mut planner = Planner::new(map, settings);
+    let mut stable_groups = Vec::new();
+    for group in founded_groups {
+        let targets: BTreeSet<_> = planner.map.list_target_replicas(group).into_iter().collect();
+        let report = reports.get(&group);
+        let report = report.filter(|report| report.members.voters == targets);
+        if report.is_some_and(|report| report.members.learners.is_empty()) {
+            planner.drop_leaving_replicas(group);
+        }
+        planner.replace_lost_replicas(group);
+        if report.is_some_and(|report| report.is_whole)
+            && planner.map.get_replicas(group).len() == targets.len()
+        {
+            stable_groups.push(group);
+        }
+    }
+    let founded_count = planner.map.replica_plan.founded_group_count as usize;
+    let mut move_count = founded_count - stable_groups.len();
+    for group in stable_groups {
+        if move_count < MAX_OPTIONAL_MOVE_COUNT && planner.improve_group(group) {
+            move_count += 1;
+        }
+    }
+    planner.balance_leaders();
+}
+
+struct Planner<'a> {
+    map: &'a mut ClusterMap,
+    settings: &'a Settings,
+    nodes: BTreeMap<NodeId, Arc<Node>>,
+    /// Leaving replicas are not counted.
+    replica_counts: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(map: &'a mut ClusterMap, settings: &'a Settings) -> Self {
+        let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata);
+        let nodes: BTreeMap<_, _> = nodes.map(|node| (node.id, node.clone())).collect();
+        let mut replica_counts: BTreeMap<_, _> = nodes.keys().map(|id| (*id, 0)).collect();
+        for node in iterate_group_ids(map).flat_map(|group| map.list_target_replicas(group)) {
+            *replica_counts.entry(node).or_default() += 1;
+        }
+        Self { map, settings, nodes, replica_counts }
+    }
+
+    fn can_receive(&self, id: NodeId) -> bool {
+        self.nodes[&id].is_up && self.nodes[&id].membership == Membership::In
+    }
+
+    fn is_gone(&self, id: NodeId) -> bool {
+        matches!(self.nodes[&id].membership, Membership::Out | Membership::Removed)
+    }
+
+    /// A group of five does not shrink because a node is out, only after a drain or a removal.
+    fn choose_replica_count(&self, current_count: usize) -> usize {
+        let is_counted = |node: &&Arc<Node>| {
+            node.membership == Membership::In
+                || (node.membership == Membership::Out && current_count >= LARGE_REPLICA_COUNT)
+        };
+        let is_large = self.nodes.values().filter(is_counted).count() >= LARGE_REPLICA_COUNT;
+        match self.settings.metadata_replica_count {
+            None if is_large => LARGE_REPLICA_COUNT,
+            _ => get_min_replica_count(self.settings),
+        }
+    }
+
+    /// Counts the group's replicas in the failure domain of `node`, other than `excluded`.
+    fn count_in_domain(&self, targets: &[NodeId], node: NodeId, excluded: Option<NodeId>) -> usize {
+        let domain = &self.nodes[&node].failure_domain;
+        (targets.iter())
+            .filter(|other| {
+                Some(**other) != excluded && self.nodes[other].failure_domain == *domain
+            })
+            .count()
+    }
+
+    fn choose_receiver(&self, group: RaftGroupId, replaced: Option<NodeId>) -> Option<NodeId> {
+        let targets = self.map.list_target_replicas(group);
+        // Rotating the candidates varies which nodes share groups.
+        let candidates =
+            self.nodes.keys().copied().cycle().skip(group.0 as usize % self.nodes.len());
+        (candidates.take(self.nodes.len()))
+            .filter(|node| self.can_receive(*node) && !targets.contains(node))
+            .min_by_key(|node| {
+                (self.count_in_domain(&targets, *node, replaced), self.replica_counts[node])
+            })
+    }
+
+    fn add_replica(&mut self, group: RaftGroupId, node: NodeId) {
+        *self.replica_counts.entry(node).or_default() += 1;
+        if !self.map.replica_plan.leaving_replicas.remove(&(group, node)) {
+            self.map.raft_groups[group.0 as usize].push(node);
+        }
+    }
+
+    fn mark_leaving(&mut self, group: RaftGroupId, node: NodeId) {
+        *self.replica_counts.entry(node).or_default() -= 1;
+        self.map.replica_plan.leaving_replicas.insert((group, node));
+        let replicas = &mut self.map.raft_groups[group.0 as usize];
+        replicas.retain(|replica| *replica != node);
+        replicas.push(node);
+    }
+
+    fn drop_leaving_replicas(&mut self, group: RaftGroupId) {
+        let leaving_replicas = &mut self.map.replica_plan.leaving_replicas;
+        self.map.raft_groups[group.0 as usize]
+            .retain(|node| !leaving_replicas.remove(&(group, *node)));
+    }
+
+    fn replace_lost_replicas(&mut self, group: RaftGroupId) {
+        let targets = self.map.list_target_replicas(group);
+        let mut excess_count =
+            targets.len().saturating_sub(self.choose_replica_count(targets.len()));
+        for node in targets {
+            if !self.is_gone(node) {
+                continue;
+            }
+            if excess_count > 0 {
+                excess_count -= 1;
+                self.mark_leaving(group, node);
+            } else if let Some(receiver) = self.choose_receiver(group, Some(node)) {
+                self.add_replica(group, receiver);
+                self.mark_leaving(group, node);
+            }
+        }
+    }
+
+    /// Starts one change of the replica count, a drain, or a move that improves the spread.
+    fn improve_group(&mut self, group: RaftGroupId) -> bool {
+        let targets = self.map.list_target_replicas(group);
+        let rank = |node: NodeId, excluded: NodeId| {
+            let is_draining = self.nodes[&node].membership == Membership::Draining;
+            let added_count = usize::from(node != excluded);
+            let domain_count = self.count_in_domain(&targets, node, Some(excluded));
+            (is_draining, domain_count, self.replica_counts[&node] + added_count)
+        };
+        let Some(donor) = targets.iter().copied().max_by_key(|node| rank(*node, *node)) else {
+            return false;
+        };
+        let replica_count = self.choose_replica_count(targets.len());
+        let (receiver, donor) = match targets.len().cmp(&replica_count) {
+            std::cmp::Ordering::Less => (self.choose_receiver(group, None), None),
+            std::cmp::Ordering::Greater => (None, Some(donor)),
+            std::cmp::Ordering::Equal => {
+                let moves = targets.iter().filter_map(|donor| {
+                    let receiver = self.choose_receiver(group, Some(*donor))?;
+                    (rank(receiver, *donor) < rank(*donor, *donor)).then_some((receiver, *donor))
+                });
+                moves.max_by_key(|(_, donor)| rank(*donor, *donor)).unzip()
+            }
+        };
+        receiver.into_iter().for_each(|node| self.add_replica(group, node));
+        donor.into_iter().for_each(|node| self.mark_leaving(group, node));
+        receiver.is_some() || donor.is_some()
+    }
+
+    /// The controller group does little work, so only shards count.
+    fn count_leaders(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts: BTreeMap<_, _> = self.nodes.keys().map(|id| (*id, 1)).collect();
+        for leader in self.map.raft_groups.iter().skip(1).filter_map(|replicas| replicas.first()) {
+            *counts.entry(*leader).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Each change lowers the sum of the squared leader counts, so the plan cannot oscillate.
+    fn balance_leaders(&mut self) {
+        let mut counts = self.count_leaders();
+        for group in (1..self.map.replica_plan.founded_group_count).map(RaftGroupId) {
+            let targets = self.map.list_target_replicas(group);
+            let leader = self.map.get_replicas(group)[0];
+            let candidates = targets.iter().copied().filter(|node| self.can_receive(*node));
+            let Some(successor) = candidates.min_by_key(|node| counts[node]) else { continue };
+            if self.nodes[&leader].membership != Membership::In
+                || counts[&successor] + 1 < counts[&leader]
+            {
+                *counts.entry(leader).or_default() -= 1;
+                *counts.entry(successor).or_default() += 1;
+                self.map.raft_groups[group.0 as usize].sort_by_key(|node| *node != successor);
+            }
+        }
+    }
+}

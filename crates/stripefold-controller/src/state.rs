@@ -1,0 +1,265 @@
+//! The replicated state of the controller group.
+//!
+//! The leader edits a copy of the state and proposes the difference, so applying a command involves
+//! no decision and replicas with different settings stay identical.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{
+    ClusterMap, Membership, Node, NodeId, NodeKind, PlacementGroup, RaftGroupId, ReplicaPlan,
+    Result, decode, encode,
+};
+use stripefold_raft::{GroupStore, StateMachine};
+
+/// Keeps a command below the Raft limit even with the widest code.
+const MAX_GROUPS_PER_CHANGE: usize = 1024;
+
+const HEADER_PREFIX: u8 = b'h';
+const SEQUENCE_PREFIX: u8 = b's';
+const NODE_PREFIX: u8 = b'n';
+const NODE_RECORD_PREFIX: u8 = b'r';
+const GROUP_PREFIX: u8 = b'g';
+
+/// What the controller knows of a node besides its map entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub capacity_bytes: u64,
+    /// The witness against a rollback of the node's disk (I8).
+    pub log_counter: u64,
+    /// Outlasts a period in which the node is out.
+    pub is_draining: bool,
+}
+
+/// What the controller knows of a placement group besides its map entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// Groups of one cohort were created together and so hold similar amounts of data.
+    pub cohort: u32,
+    /// Bit `s` is set if slot `s` has fragments that none of its holders, past or present, stores.
+    pub damaged_slot_mask: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ClusterState {
+    /// The number of applied changes.
+    pub sequence: u64,
+    pub map: ClusterMap,
+    pub node_records: BTreeMap<NodeId, NodeRecord>,
+    /// Parallel to `map.placement_groups`.
+    pub group_records: Vec<GroupRecord>,
+}
+
+/// The map fields that are neither nodes nor placement groups.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Header {
+    raft_groups: Vec<Vec<NodeId>>,
+    replica_plan: ReplicaPlan,
+    shard_count: u16,
+    revoked_certificates: Vec<u64>,
+}
+
+/// The controller group's only command.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Change {
+    /// The change has no effect on a state with another sequence number.
+    base_sequence: u64,
+    header: Option<Header>,
+    nodes: Vec<Arc<Node>>,
+    node_records: Vec<(NodeId, NodeRecord)>,
+    groups: Vec<(Arc<PlacementGroup>, GroupRecord)>,
+}
+
+impl Change {
+    fn has_map_changes(&self) -> bool {
+        self.header.is_some() || !self.nodes.is_empty() || !self.groups.is_empty()
+    }
+}
+
+impl ClusterState {
+    pub fn iterate_nodes(&self, kind: NodeKind) -> impl Iterator<Item = &Node> {
+        self.map.nodes.values().map(Arc::as_ref).filter(move |node| node.kind == kind)
+    }
+
+    pub fn edit_node(&mut self, id: NodeId) -> Option<&mut Node> {
+        self.map.nodes.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub fn edit_group(&mut self, index: usize) -> &mut PlacementGroup {
+        Arc::make_mut(&mut self.map.placement_groups[index])
+    }
+
+    pub fn get_node_record(&self, id: NodeId) -> NodeRecord {
+        self.node_records.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.map.nodes.get(&id).is_some_and(|node| node.is_up)
+    }
+
+    pub fn has_membership(&self, id: NodeId, membership: Membership) -> bool {
+        self.map.nodes.get(&id).is_some_and(|node| node.membership == membership)
+    }
+
+    /// Counts the slots of a group that have fragments on no node for which `is_live` holds.
+    pub fn count_lost_slots(&self, group_index: usize, is_live: impl Fn(NodeId) -> bool) -> usize {
+        let damaged_slot_mask = self.group_records[group_index].damaged_slot_mask;
+        let slots = self.map.placement_groups[group_index].slots.iter().enumerate();
+        slots
+            .filter(|(index, slot)| {
+                damaged_slot_mask >> index & 1 == 1
+                    || !is_live(slot.holder)
+                    || !slot.previous_holders.iter().all(|node| is_live(*node))
+            })
+            .count()
+    }
+
+    /// Counts for each node the slots and Raft groups that name it.
+    pub fn count_assignments(&self) -> BTreeMap<NodeId, u32> {
+        let slots = self.map.placement_groups.iter().flat_map(|group| &group.slots);
+        let holders = slots.flat_map(|slot| slot.previous_holders.iter().chain([&slot.holder]));
+        let mut counts = BTreeMap::new();
+        for node in holders.chain(self.map.raft_groups.iter().flatten()) {
+            *counts.entry(*node).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Returns the commands that turn this state into `draft`. Node changes come last, so that a
+    /// rollback is recorded as handled only once all the node's slots are marked.
+    pub fn compute_changes(&self, draft: &Self) -> Vec<Change> {
+        let mut groups = Vec::new();
+        for (index, group) in draft.map.placement_groups.iter().enumerate() {
+            let record = draft.group_records[index];
+            if self.map.placement_groups.get(index) != Some(group)
+                || self.group_records[index] != record
+            {
+                groups.push((group.clone(), record));
+            }
+        }
+        let mut changes: Vec<Change> = (groups.chunks(MAX_GROUPS_PER_CHANGE))
+            .map(|chunk| Change { groups: chunk.to_vec(), ..Change::default() })
+            .collect();
+        let mut last = changes.pop().unwrap_or_default();
+        last.header = Some(draft.copy_header()).filter(|header| *header != self.copy_header());
+        last.nodes = (draft.map.nodes.values())
+            .filter(|node| self.map.nodes.get(&node.id) != Some(node))
+            .cloned()
+            .collect();
+        last.node_records = (draft.node_records.iter())
+            .filter(|(id, record)| self.node_records.get(id) != Some(record))
+            .map(|(id, record)| (*id, *record))
+            .collect();
+        if last.has_map_changes() || !last.node_records.is_empty() {
+            changes.push(last);
+        }
+        for (change, sequence) in changes.iter_mut().zip(self.sequence..) {
+            change.base_sequence = sequence;
+        }
+        changes
+    }
+
+    fn copy_header(&self) -> Header {
+        Header {
+            raft_groups: self.map.raft_groups.clone(),
+            replica_plan: self.map.replica_plan.clone(),
+            shard_count: self.map.shard_count,
+            revoked_certificates: self.map.revoked_certificates.clone(),
+        }
+    }
+
+    fn set_header(&mut self, header: Header) {
+        self.map.raft_groups = header.raft_groups;
+        self.map.replica_plan = header.replica_plan;
+        self.map.shard_count = header.shard_count;
+        self.map.revoked_certificates = header.revoked_certificates;
+    }
+
+    /// New groups arrive in index order.
+    fn set_group(&mut self, group: Arc<PlacementGroup>, record: GroupRecord) {
+        let index = group.id.0 as usize;
+        if index < self.group_records.len() {
+            self.map.placement_groups[index] = group;
+            self.group_records[index] = record;
+        } else {
+            self.map.placement_groups.push(group);
+            self.group_records.push(record);
+        }
+    }
+
+    fn apply_change(&mut self, change: Change, store: &mut GroupStore) {
+        self.sequence += 1;
+        self.map.version += u64::from(change.has_map_changes());
+        let version = self.map.version;
+        store.put(build_key(SEQUENCE_PREFIX, 0), encode(&(self.sequence, version)));
+        if let Some(mut header) = change.header {
+            header.replica_plan.version = version;
+            store.put(build_key(HEADER_PREFIX, 0), encode(&header));
+            self.set_header(header);
+        }
+        for mut node in change.nodes {
+            Arc::make_mut(&mut node).version = version;
+            store.put(build_key(NODE_PREFIX, node.id.0), encode(&node));
+            self.map.nodes.insert(node.id, node);
+        }
+        for (id, record) in change.node_records {
+            store.put(build_key(NODE_RECORD_PREFIX, id.0), encode(&(id, record)));
+            self.node_records.insert(id, record);
+        }
+        for (mut group, record) in change.groups {
+            Arc::make_mut(&mut group).version = version;
+            store.put(build_key(GROUP_PREFIX, group.id.0.into()), encode(&(&group, record)));
+            self.set_group(group, record);
+        }
+    }
+}
+
+fn build_key(prefix: u8, number: u64) -> Vec<u8> {
+    [&[prefix][..], &number.to_be_bytes()].concat()
+}
+
+fn load_values<T: DeserializeOwned>(store: &GroupStore, prefix: u8) -> Result<Vec<T>> {
+    let mut values = Vec::new();
+    store.scan(&[prefix], &[prefix + 1], &mut |_, value| {
+        values.push(decode(value));
+        ControlFlow::Continue(())
+    })?;
+    values.into_iter().collect()
+}
+
+pub struct ControllerMachine {
+    pub state: Arc<ClusterState>,
+}
+
+impl StateMachine for ControllerMachine {
+    /// False if the change was based on another state.
+    type Output = bool;
+
+    fn load(_: RaftGroupId, _: u64, store: &GroupStore) -> Result<Self> {
+        let mut state = ClusterState::default();
+        (state.sequence, state.map.version) =
+            load_values(store, SEQUENCE_PREFIX)?.pop().unwrap_or_default();
+        if let Some(header) = load_values(store, HEADER_PREFIX)?.pop() {
+            state.set_header(header);
+        }
+        let nodes = load_values::<Arc<Node>>(store, NODE_PREFIX)?;
+        state.map.nodes = nodes.into_iter().map(|node| (node.id, node)).collect();
+        state.node_records = load_values(store, NODE_RECORD_PREFIX)?.into_iter().collect();
+        for (group, record) in load_values(store, GROUP_PREFIX)? {
+            state.set_group(group, record);
+        }
+        Ok(Self { state: Arc::new(state) })
+    }
+
+    fn apply(&mut self, _: u64, command: &[u8], store: &mut GroupStore) -> Result<bool> {
+        let change: Change = decode(command)?;
+        let is_current = change.base_sequence == self.state.sequence;
+        if is_current {
+            Arc::make_mut(&mut self.state).apply_change(change, store);
+        }
+        Ok(is_current)
+    }
+}

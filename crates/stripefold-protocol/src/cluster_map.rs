@@ -131,10 +131,12 @@ impl ClusterMap {
     }
 
     /// Applies an update that was created for this map's version or an older one. Ignores an update
-    /// that is not newer, and keeps a placement group that is ahead of the update.
+    /// that is not newer or is from another founding, and keeps a placement group that is ahead.
     pub fn apply_update(&mut self, update: ClusterMapUpdate) {
         let changes = update.changes;
-        if changes.version <= self.version {
+        let is_foreign =
+            self.version > 0 && changes.replica_plan.founding_id != self.replica_plan.founding_id;
+        if changes.version <= self.version || is_foreign {
             return;
         }
         self.version = changes.version;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_disk::{LogOptions, LogPosition, SegmentLog};
-use stripefold_platform::{NodePlatform, Task};
+use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Result, Settings};
 use stripefold_rpc::{Router, RpcClient};
 use tokio::sync::{Notify, Semaphore};
@@ -27,6 +27,7 @@ use crate::transport::{self, Peer};
 use crate::witness::WitnessTable;
 use crate::{Group, GroupMembers, StateMachine};
 
+const LOG_NAME: &str = "raft-log";
 const STORE_NAME: &str = "raft-state";
 const MAX_GROUP_ID: u32 = 1 << 16;
 const MAX_SEGMENT_SIZE: u64 = 32 << 20;
@@ -64,6 +65,14 @@ impl RaftHost {
         let log_queue = &state.node.log_queue;
         log_queue.wait_until_durable(log_queue.request_batch()).await;
         Ok(Self(Arc::new(state)))
+    }
+
+    /// Deletes the log and the store. No host may be open on `disk`.
+    pub fn erase(disk: &dyn Disk) -> Result<()> {
+        disk.remove_store(STORE_NAME)?;
+        let names = disk.list_files()?;
+        let mut names = names.iter().filter(|name| name.starts_with(LOG_NAME));
+        Ok(names.try_for_each(|name| disk.remove_file(name))?)
     }
 
     pub fn add_routes(&self, router: &mut Router) {
@@ -180,7 +189,7 @@ async fn recover_node(
 
     let log_retention = settings.raft_log_retention.as_u64();
     let segment_size = (log_retention / 4).min(MAX_SEGMENT_SIZE);
-    let options = LogOptions { name: "raft-log", segment_size };
+    let options = LogOptions { name: LOG_NAME, segment_size };
     let mut replayed = ReplayedLog::default();
     let replay = |event| replayed.replay_event(event);
     let log =

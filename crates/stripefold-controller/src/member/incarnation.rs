@@ -14,7 +14,7 @@ use stripefold_rpc::{Router, Server};
 use tokio::sync::Notify;
 
 use super::identity::{IdentityDisk, run_disk_job};
-use super::map_cache::{follow_controller, write_map};
+use super::map_cache::{follow_controller, wait_for_map_change, write_map};
 use super::replica::{AnyReplica, Replica};
 use super::{Member, MemberState};
 use crate::messages::{GetGroupMembers, LeaderReport, MetadataHeartbeat, ProbeMetadata};
@@ -98,7 +98,7 @@ impl<S: StateMachine> Incarnation<S> {
     async fn follow_map(&self, server: &Server) -> Result<Infallible> {
         let mut version = 0;
         loop {
-            let map = self.member.cluster.wait_for_map_version(version + 1).await;
+            let map = wait_for_map_change(&self.member.cluster, version).await;
             version = map.version;
             self.set_peers(&map);
             server.set_revoked_certificates(&map.revoked_certificates);
@@ -205,7 +205,7 @@ impl<S: StateMachine> Incarnation<S> {
         let MemberState { platform, cluster, .. } = &*self.member;
         let mut version = 0;
         loop {
-            let map = cluster.wait_for_map_version(version + 1).await;
+            let map = wait_for_map_change(cluster, version).await;
             match write_map(platform, map.clone()).await {
                 Ok(()) => version = map.version,
                 Err(error) => tracing::warn!(%error, "cannot write the cached map"),
@@ -270,7 +270,7 @@ impl<S: StateMachine> Incarnation<S> {
     async fn erase_identity(&self, id: NodeId) {
         let erase = |disk| async move {
             let disk = IdentityDisk::new(disk, id);
-            if disk.list_files()?.is_empty() { Ok(()) } else { RaftHost::erase(&disk).await }
+            if disk.list_files()?.is_empty() { Ok(()) } else { RaftHost::erase(&disk) }
         };
         if let Err(error) = run_disk_job(&self.member.platform, erase).await {
             tracing::warn!(node = %id, %error, "cannot delete the files of a retired identity");

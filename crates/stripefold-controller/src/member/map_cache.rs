@@ -27,12 +27,18 @@ pub async fn write_map(platform: &NodePlatform, map: Arc<ClusterMap>) -> Result<
     run_disk_job(platform, write).await
 }
 
+/// Unlike `wait_for_map_version`, this does not make the client search for the next version.
+pub async fn wait_for_map_change(cluster: &ClusterClient, known_version: u64) -> Arc<ClusterMap> {
+    drop(cluster.watch_map().wait_for(|map| map.version > known_version).await);
+    cluster.get_map()
+}
+
 /// Returns `None` if no version after `known_version` arrives within the poll duration.
 pub async fn wait_for_newer_map(
     cluster: &ClusterClient,
     known_version: u64,
 ) -> Option<Arc<ClusterMap>> {
-    let map = cluster.wait_for_map_version(known_version.saturating_add(1));
+    let map = wait_for_map_change(cluster, known_version);
     cluster.get_runtime().run_with_timeout(MAP_POLL_DURATION, map).await.ok()
 }
 

@@ -1,0 +1,118 @@
+//! flock, POSIX and open file description locks.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use libc::{F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
+
+use super::support::*;
+use crate::harness::{TestCluster, wait_until};
+
+/// Returns the structure as `fcntl` left it.
+fn control_lock(
+    file: &File,
+    command: i32,
+    lock_type: i32,
+    range: std::ops::Range<i64>,
+) -> io::Result<libc::flock> {
+    let mut lock = libc::flock {
+        l_type: lock_type as i16,
+        l_whence: libc::SEEK_SET as i16,
+        l_start: range.start,
+        l_len: range.end - range.start,
+        l_pid: 0,
+    };
+    // SAFETY: the descriptor is open, and the lock commands take a pointer to `flock`.
+    let result = unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) };
+    if result == 0 { Ok(lock) } else { Err(io::Error::last_os_error()) }
+}
+
+#[test]
+fn counter_under_each_kind_of_lock_is_exact() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let kinds: [fn(&File, i32) -> io::Result<()>; 3] = [
+        |file, lock_type| if lock_type == F_UNLCK { file.unlock() } else { file.lock() },
+        |file, lock_type| control_lock(file, F_SETLKW, lock_type, 0..8).map(drop),
+        |file, lock_type| control_lock(file, F_OFD_SETLKW, lock_type, 0..8).map(drop),
+    ];
+    for (index, set_lock) in kinds.into_iter().enumerate() {
+        let name = index.to_string();
+        save_file(a.join(&name), 0u64.to_le_bytes()).unwrap();
+        // The file stays open, so only the lock flushes and revalidates.
+        let count = |mount: &Path| {
+            let file = open_read_write(mount.join(&name));
+            for _ in 0..100 {
+                set_lock(&file, F_WRLCK).unwrap();
+                let mut bytes = [0; 8];
+                file.read_exact_at(&mut bytes, 0).unwrap();
+                file.write_all_at(&(u64::from_le_bytes(bytes) + 1).to_le_bytes(), 0).unwrap();
+                set_lock(&file, F_UNLCK).unwrap();
+            }
+        };
+        run_concurrently(|| count(&a), || count(&b));
+        assert_eq!(fs::read(b.join(&name)).unwrap(), 200u64.to_le_bytes(), "lock kind {index}");
+    }
+    let count = |mount: &Path| {
+        run_script(mount, "seq 40 | xargs -P 4 -I % flock lock sh -c 'echo $(($(cat n) + 1)) > n'")
+    };
+    save_file(a.join("n"), "0").unwrap();
+    run_concurrently(|| count(&a), || count(&b));
+    assert_eq!(fs::read_to_string(a.join("n")).unwrap(), "80\n");
+}
+
+#[test]
+fn range_locks_conflict_by_range_mode_and_class() {
+    let cluster = TestCluster::start();
+    let [first, second] = cluster.get_mounts().map(|mount| open_read_write(mount.join("file")));
+    control_lock(&first, F_SETLK, F_WRLCK, 10..20).unwrap();
+    control_lock(&first, F_SETLK, F_RDLCK, 30..40).unwrap();
+    assert_errno(control_lock(&second, F_OFD_SETLK, F_RDLCK, 19..21).map(drop), libc::EAGAIN);
+    assert_errno(control_lock(&second, F_SETLK, F_WRLCK, 35..36).map(drop), libc::EAGAIN);
+    control_lock(&second, F_SETLK, F_RDLCK, 20..40).unwrap();
+    second.try_lock().unwrap();
+
+    control_lock(&first, F_SETLK, F_UNLCK, 10..15).unwrap();
+    let conflict = control_lock(&second, F_OFD_GETLK, F_WRLCK, 0..20).unwrap();
+    assert_eq!((i32::from(conflict.l_type), conflict.l_start, conflict.l_len), (F_WRLCK, 15, 5));
+}
+
+#[test]
+fn close_releases_locks() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (first, second) = (open_read_write(&a), open_read_write(&b));
+    control_lock(&first, F_SETLK, F_WRLCK, 0..1).unwrap();
+    close_file(File::open(&a).unwrap()).unwrap();
+    control_lock(&second, F_SETLK, F_WRLCK, 0..1).unwrap();
+
+    // In its own process, because the children of parallel tests inherit this one's descriptors.
+    let script = "for i in {1..50}; do exec 9< file; flock --nonblock 9; exec 9<&-; done";
+    run_script(&cluster.get_mountpoint(0), script);
+    wait_until("the other mount's flock is released", || second.try_lock().is_ok());
+}
+
+#[test]
+fn lock_wait_has_no_timeout_and_can_be_interrupted() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=2s").start();
+    let [a, b] = cluster.get_mounts();
+    let holder = open_read_write(a.join("file"));
+    holder.lock().unwrap();
+    // `flock --timeout` interrupts its own wait with a signal that it handles.
+    run_script(&b, "status=0; flock --timeout 0.3 -E 42 file true || status=$?; test $status = 42");
+    let waiter = open_read_write(b.join("file"));
+    thread::scope(|scope| {
+        let wait = scope.spawn(|| waiter.lock());
+        thread::sleep(Duration::from_secs(5));
+        assert!(!wait.is_finished());
+        holder.unlock().unwrap();
+        wait.join().unwrap().unwrap();
+    });
+    waiter.unlock().unwrap();
+    holder.try_lock().expect("the interrupted wait left a lock behind");
+}

@@ -1,0 +1,10 @@
+//! The behavior of mounts that docs/semantics.md states. `a` and `b` are two mounts.
+
+mod coherence;
+mod conformance;
+mod faults;
+mod features;
+mod locks;
+mod signals;
+mod support;
+mod tools;

@@ -1,0 +1,48 @@
+//! Signals that arrive during a call.
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::thread;
+use std::time::Duration;
+
+use super::support::*;
+use crate::harness::{TestCluster, wait_until};
+
+const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
+
+#[test]
+fn handled_signals_do_not_fail_calls() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("signals.c"), include_str!("fixtures/signals.c")).unwrap();
+    run_script(&a, "cc -o signals signals.c && mkdir output && cd output && ../signals");
+    assert_eq!(list_names(b.join("output")).len(), 100);
+}
+
+#[test]
+fn fatal_signal_ends_a_call_that_the_cluster_does_not_answer() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+    let [a, _] = cluster.get_mounts();
+    run_script(&a, "mkdir directory");
+    warm_caches(|| assert!(!a.join("directory/new").exists()));
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    for signal in [libc::SIGTERM, libc::SIGKILL] {
+        // The handled signal comes first, and the kernel reports only that one to the mount.
+        let script = r#"trap : USR1; : > "$A/directory/new""#;
+        let mut child = build_shell_command("/".as_ref(), script).env("A", &a).spawn().unwrap();
+        for signal in [libc::SIGUSR1, signal] {
+            thread::sleep(Duration::from_millis(700));
+            assert!(child.try_wait().unwrap().is_none());
+            // SAFETY: kill has no memory effects, and the child has not been reaped.
+            assert_eq!(unsafe { libc::kill(child.id() as i32, signal) }, 0);
+        }
+        wait_until("the process exits", || child.try_wait().unwrap().is_some());
+        assert_eq!(child.wait().unwrap().signal(), Some(signal));
+    }
+    METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
+    save_file(a.join("directory/other"), "content").unwrap();
+    // Whether or not the create took effect, the kernel's cache agrees with the directory.
+    wait_until("lookup and listing agree", || {
+        fs::exists(a.join("directory/new")).unwrap() == (list_names(a.join("directory")).len() == 2)
+    });
+}

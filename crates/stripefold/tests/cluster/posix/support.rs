@@ -1,0 +1,137 @@
+//! File and process helpers of the POSIX tests.
+
+use std::fmt::Debug;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use crate::harness::{TestCluster, run_command};
+
+impl TestCluster {
+    pub fn get_mounts(&self) -> [PathBuf; 2] {
+        [0, 1].map(|index| self.get_mountpoint(index))
+    }
+}
+
+/// A command that runs `script` in `directory` and stops at the first failure.
+pub fn build_shell_command(directory: &Path, script: &str) -> Command {
+    let mut command = Command::new("bash");
+    command.args(["-euo", "pipefail", "-c", script]).current_dir(directory).env("LC_ALL", "C");
+    command
+}
+
+#[track_caller]
+pub fn capture_output(command: &mut Command) -> String {
+    run_command(command).trim_end().to_owned()
+}
+
+#[track_caller]
+pub fn run_script(directory: &Path, script: &str) -> String {
+    capture_output(&mut build_shell_command(directory, script))
+}
+
+#[track_caller]
+pub fn assert_errno<T: Debug, E: Into<io::Error>>(result: Result<T, E>, expected_errno: i32) {
+    let error: io::Error = result.expect_err("call succeeded, expected an error").into();
+    assert_eq!(error.raw_os_error(), Some(expected_errno), "{error}");
+}
+
+/// Dropping a `File` ignores the result of `close`.
+pub fn close_file(file: File) -> io::Result<()> {
+    use std::os::fd::IntoRawFd;
+    // SAFETY: `file` owned the descriptor, which is not used again.
+    let result = unsafe { libc::close(file.into_raw_fd()) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Creates or replaces the content of `path` and checks `close`.
+pub fn save_file(path: impl AsRef<Path>, content: impl AsRef<[u8]>) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    io::Write::write_all(&mut file, content.as_ref())?;
+    close_file(file)
+}
+
+pub fn open_read_write(path: impl AsRef<Path>) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+pub fn list_names(directory: impl AsRef<Path>) -> Vec<String> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut names: Vec<_> =
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+/// Non-zero bytes that depend on `seed` and on their offset.
+pub fn generate_content(seed: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|offset| ((seed * 131 + offset * 7 + offset / 251) % 255 + 1) as u8).collect()
+}
+
+/// Repeats `access` until a lease has been granted and the kernel has cached the replies.
+pub fn warm_caches(mut access: impl FnMut()) {
+    for _ in 0..5 {
+        access();
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Calls `step` with 0, 1, ... on each of `thread_count` threads for as long as `action` runs. The
+/// first argument is the thread's index.
+pub fn repeat_during(
+    thread_count: usize,
+    step: impl Fn(usize, usize) + Sync,
+    action: impl FnOnce(),
+) {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let (is_stopped, step) = (&AtomicBool::new(false), &step);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(is_stopped);
+        for thread_index in 0..thread_count {
+            scope.spawn(move || {
+                for iteration in 0.. {
+                    step(thread_index, iteration);
+                    if is_stopped.load(Ordering::Relaxed) {
+                        break;
+                    }
+                }
+            });
+        }
+        action();
+    });
+}
+
+/// Starts both functions at the same instant.
+pub fn run_concurrently<A: Send, B>(
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B,
+) -> (A, B) {
+    let barrier = std::sync::Barrier::new(2);
+    thread::scope(|scope| {
+        let first = scope.spawn(|| {
+            barrier.wait();
+            first()
+        });
+        barrier.wait();
+        let second_result = second();
+        (first.join().unwrap(), second_result)
+    })
+}
+
+/// A test that changes its user or mounts a file system returns early if this is false.
+pub fn check_root() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        eprintln!("skipped: this test needs root");
+    }
+    is_root
+}

@@ -1,9 +1,17 @@
 //! The contract with a cache above the client, which is the kernel's in a mount.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
+use futures::future::join;
+use rustc_hash::FxHashMap;
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
+
+/// The limit of names and inodes that the kernel may hold under one lease. It bounds the work of
+/// one invalidation.
+const MAX_RECORDS_PER_LEASE: usize = 65_536;
 
 /// Invalidation of what the kernel has cached from replies.
 ///
@@ -25,11 +33,100 @@ pub trait KernelCache: Send + Sync + 'static {
 #[derive(Debug, Default)]
 pub struct Validity {
     deadline: Instant,
+    guards: Vec<ReplyGuard>,
 }
 
 impl Validity {
     /// The kernel timeout for a reply that is delivered at `now`. Zero without a lease.
     pub fn get_timeout(&self, now: Instant) -> Duration {
         self.deadline - now
+    }
+
+    /// The validity of a reply that depends on two leases.
+    pub(crate) fn intersect(mut self, other: Self) -> Self {
+        self.deadline = self.deadline.min(other.deadline);
+        self.guards.extend(other.guards);
+        self
+    }
+}
+
+/// Its receiver completes when the last clone is dropped.
+type ReplyGuard = Arc<oneshot::Sender<()>>;
+
+/// What the kernel may hold under one lease, and until when.
+#[derive(Default)]
+pub(crate) struct KernelRecords {
+    names: FxHashMap<Name, Instant>,
+    inodes: FxHashMap<InodeId, Instant>,
+    /// The latest deadline of any record.
+    deadline: Instant,
+    replies: Option<(ReplyGuard, oneshot::Receiver<()>)>,
+}
+
+impl KernelRecords {
+    pub fn is_full(&self) -> bool {
+        self.names.len() + self.inodes.len() >= MAX_RECORDS_PER_LEASE
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub fn get_name_deadline(&self, name: &Name) -> Instant {
+        self.names.get(name).copied().unwrap_or_default()
+    }
+
+    pub fn record_name(&mut self, name: &Name, deadline: Instant) -> Validity {
+        let recorded = self.names.entry(name.clone()).or_default();
+        *recorded = deadline.max(*recorded);
+        self.create_validity(deadline)
+    }
+
+    pub fn record_inode(&mut self, inode: InodeId, deadline: Instant) -> Validity {
+        let recorded = self.inodes.entry(inode).or_default();
+        *recorded = deadline.max(*recorded);
+        self.create_validity(deadline)
+    }
+
+    fn create_validity(&mut self, deadline: Instant) -> Validity {
+        self.deadline = self.deadline.max(deadline);
+        let (guard, _) = self.replies.get_or_insert_with(|| {
+            let (sender, receiver) = oneshot::channel();
+            (Arc::new(sender), receiver)
+        });
+        Validity { deadline, guards: vec![guard.clone()] }
+    }
+
+    /// Moves the unexpired record of `inode` into records of its own.
+    pub fn split_off_inode(&mut self, inode: InodeId, now: Instant) -> Option<Self> {
+        let deadline = self.inodes.remove(&inode).filter(|deadline| *deadline > now)?;
+        Some(Self { inodes: [(inode, deadline)].into_iter().collect(), deadline, ..Self::default() })
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        if self.deadline <= now {
+            *self = Self::default();
+        }
+        self.names.retain(|_, deadline| *deadline > now);
+        self.inodes.retain(|_, deadline| *deadline > now);
+    }
+
+    /// Invalidates every record. The names are those of `directory`.
+    pub async fn invalidate(self, kernel: Arc<dyn KernelCache>, directory: InodeId) {
+        if let Some((guard, delivered)) = self.replies {
+            drop(guard);
+            let _cancelled = delivered.await;
+        }
+        let attributes = async {
+            if !self.inodes.is_empty() {
+                kernel.invalidate_attributes(self.inodes.into_keys().collect()).await;
+            }
+        };
+        let entries = async {
+            if !self.names.is_empty() {
+                kernel.invalidate_entries(directory, self.names.into_keys().collect()).await;
+            }
+        };
+        join(attributes, entries).await;
     }
 }

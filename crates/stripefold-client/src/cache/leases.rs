@@ -1,0 +1,190 @@
+//! The life cycle of leases: request, grant, renewal, revocation and release.
+
+use futures::FutureExt;
+use futures::future::join;
+use stripefold_platform::Instant;
+use stripefold_protocol::SessionId;
+use stripefold_protocol::metadata::{
+    Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
+};
+
+use super::{CacheRequest, Invalidation, ShardCache, get_key_directory};
+use crate::kernel::KernelRecords;
+
+pub(crate) struct LeaseBatch {
+    pub keys_to_acquire: Vec<LeaseKey>,
+    /// Grants of `session`.
+    pub leases_to_release: Vec<(LeaseKey, u64)>,
+    pub session: Option<SessionId>,
+}
+
+impl ShardCache {
+    /// Queues the acquisition of `key`, unless it is held, in flight or recently refused.
+    pub fn request_lease(&mut self, key: LeaseKey) {
+        let is_needless =
+            self.units.get(&key).is_some_and(|unit| unit.grant.is_some() || unit.is_requested);
+        if is_needless
+            || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
+            || self.context.refusals.is_backing_off(key, self.now)
+        {
+            return;
+        }
+        self.ensure_unit(key).is_requested = true;
+        self.keys_to_acquire.push(key);
+        self.start_sending_leases();
+    }
+
+    pub fn is_lease_requested(&self, key: LeaseKey) -> bool {
+        self.units.get(&key).is_some_and(|unit| unit.is_requested)
+    }
+
+    pub fn has_leases(&self) -> bool {
+        self.grant_count > 0 || self.is_sending_leases || !self.invalidations.is_empty()
+    }
+
+    pub(super) fn start_sending_leases(&mut self) {
+        if !std::mem::replace(&mut self.is_sending_leases, true) {
+            self.requests.push(CacheRequest::SendLeaseBatches);
+        }
+    }
+
+    pub fn take_lease_batch(&mut self) -> Option<LeaseBatch> {
+        fn take_batch<T>(queue: &mut Vec<T>) -> Vec<T> {
+            queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).collect()
+        }
+        self.is_sending_leases =
+            !self.keys_to_acquire.is_empty() || !self.leases_to_release.is_empty();
+        self.is_sending_leases.then(|| LeaseBatch {
+            keys_to_acquire: take_batch(&mut self.keys_to_acquire),
+            leases_to_release: take_batch(&mut self.leases_to_release),
+            session: self.session,
+        })
+    }
+
+    /// Identifies the current set of leases, if `session` is the current session.
+    pub fn get_generation(&self, session: SessionId) -> Option<u64> {
+        (self.session == Some(session)).then_some(self.generation)
+    }
+
+    /// Ends the request for `key` that was sent in `generation`.
+    pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
+        let is_current = generation == Some(self.generation);
+        let unit = self.ensure_unit(key);
+        unit.is_requested = false;
+        match grant {
+            None => self.context.refusals.record_refusal(key, self.now),
+            // The revocation has overtaken the grant.
+            Some(grant) if grant.index < unit.revoked_index => {}
+            Some(grant) if is_current => {
+                unit.grant = Some(grant);
+                unit.abandoned_grant_index = None;
+                self.grant_count += 1;
+                self.consider_listing_fetch(key);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Starts the term of a new session, or ends all leases if `session` is `None`.
+    pub fn set_session(&mut self, session: Option<SessionId>, term_end: Instant) {
+        self.abandon_all_leases();
+        self.units.values_mut().for_each(|unit| unit.abandoned_grant_index = None);
+        self.leases_to_release.clear();
+        self.unacknowledged.clear();
+        self.session = session;
+        self.term_end = term_end;
+    }
+
+    /// Call it after the revocations of the same reply are applied.
+    pub fn extend_term(&mut self, session: SessionId, term_end: Instant) {
+        if self.session == Some(session) {
+            // The shard does not report a revocation that has timed out during the lapse.
+            if self.now >= self.term_end {
+                self.abandon_all_leases();
+            }
+            self.term_end = self.term_end.max(term_end);
+        }
+    }
+
+    /// Returns the revocations that are not being acknowledged yet, each with the invalidation that
+    /// must complete first.
+    pub fn apply_revocations(
+        &mut self,
+        session: SessionId,
+        revocations: &[Revocation],
+    ) -> Vec<(Revocation, Option<Invalidation>)> {
+        let mut acknowledgements = Vec::new();
+        for &revocation in revocations {
+            if self.session != Some(session) || !self.unacknowledged.insert(revocation) {
+                continue;
+            }
+            let Revocation { index, key } = revocation;
+            if let Some(unit) = self.units.get_mut(&key) {
+                unit.revoked_index = unit.revoked_index.max(index);
+                if unit.grant.is_some_and(|grant| grant.index < index) {
+                    self.abandon_lease(key);
+                    self.drop_items(key);
+                }
+                let unit = self.ensure_unit(key);
+                unit.abandoned_grant_index.take_if(|grant_index| *grant_index < index);
+            }
+            acknowledgements.push((revocation, self.find_invalidation(key)));
+        }
+        acknowledgements
+    }
+
+    /// Lets a later report of these revocations be acknowledged again.
+    pub fn end_acknowledgement(&mut self, revocations: &[Revocation]) {
+        for revocation in revocations {
+            self.unacknowledged.remove(revocation);
+        }
+    }
+
+    /// Stops using the lease of `key` and invalidates the kernel. A later sweep releases it.
+    pub fn abandon_lease(&mut self, key: LeaseKey) {
+        let Some(unit) = self.units.get_mut(&key) else { return };
+        let Some(grant) = unit.grant.take() else { return };
+        unit.abandoned_grant_index = Some(grant.index);
+        self.grant_count -= 1;
+        let records = std::mem::take(&mut unit.kernel);
+        self.start_invalidation(key, records);
+    }
+
+    pub fn abandon_all_leases(&mut self) {
+        self.generation += 1;
+        for key in self.units.keys().copied().collect::<Vec<_>>() {
+            self.abandon_lease(key);
+        }
+    }
+
+    pub fn list_invalidations(&self) -> Vec<Invalidation> {
+        self.invalidations.keys().filter_map(|key| self.find_invalidation(*key)).collect()
+    }
+
+    /// The unfinished invalidation of everything that the kernel held under earlier leases of `key`.
+    pub fn find_invalidation(&self, key: LeaseKey) -> Option<Invalidation> {
+        let (_, invalidation) = self.invalidations.get(&key)?;
+        invalidation.peek().is_none().then(|| invalidation.clone())
+    }
+
+    /// Returns the invalidation of `records` alone.
+    pub(super) fn start_invalidation(&mut self, key: LeaseKey, records: KernelRecords) -> Option<Invalidation> {
+        self.next_sweep = Instant::default();
+        let own_deadline = records.get_deadline();
+        let kernel = self.context.kernel.get().filter(|_| own_deadline > self.now)?;
+        let work = records.invalidate(kernel.clone(), get_key_directory(key));
+        let runtime = self.context.runtime.clone();
+        // After the deadline the kernel's timeouts have had the same effect.
+        let own = async move { drop(runtime.run_until(own_deadline, work).await) }.boxed().shared();
+        let (deadline, combined) = match self.find_invalidation(key) {
+            Some(previous) => (
+                own_deadline.max(self.invalidations[&key].0),
+                join(previous, own.clone()).map(drop).boxed().shared(),
+            ),
+            None => (own_deadline, own.clone()),
+        };
+        self.context.runtime.spawn(combined.clone());
+        self.invalidations.insert(key, (deadline, combined));
+        Some(own)
+    }
+}

@@ -1,0 +1,220 @@
+//! The lease cache of one shard (I7). It sends no message: it queues [`CacheRequest`]s.
+//!
+//! Every item carries the log index at which it was current. It answers a call only while its lease
+//! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
+
+mod inodes;
+mod leases;
+mod names;
+mod refusals;
+mod sweep;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use futures::future::Shared;
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
+use stripefold_protocol::{InodeId, SessionId, ShardId};
+
+use self::inodes::{CachedInode, OwnEntryChanges};
+pub(crate) use self::inodes::Xattrs;
+pub(crate) use self::leases::LeaseBatch;
+use self::names::Names;
+pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
+use self::refusals::Refusals;
+pub(crate) use self::sweep::EvictionCandidate;
+use crate::KernelCache;
+use crate::kernel::KernelRecords;
+
+/// Completes when the kernel no longer answers from a dropped lease.
+pub(crate) type Invalidation = Shared<BoxFuture<'static, ()>>;
+
+/// State that the caches of all shards share.
+pub(crate) struct CacheContext {
+    runtime: Runtime,
+    pub kernel: OnceLock<Arc<dyn KernelCache>>,
+    pub refusals: Refusals,
+    byte_count: Arc<AtomicUsize>,
+}
+
+impl CacheContext {
+    pub fn new(runtime: Runtime) -> Self {
+        Self {
+            runtime,
+            kernel: OnceLock::new(),
+            refusals: Refusals::default(),
+            byte_count: Arc::default(),
+        }
+    }
+
+    /// The estimated memory of all shards' caches.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count.load(Ordering::Relaxed)
+    }
+}
+
+/// Background work that the cache needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CacheRequest {
+    /// Send batches until [`ShardCache::take_lease_batch`] returns `None`.
+    SendLeaseBatches,
+    FetchListing(Partition),
+    RefreshDirectory(InodeId),
+}
+
+pub(crate) struct ShardCache {
+    context: Arc<CacheContext>,
+    /// The time of the current access.
+    now: Instant,
+    session: Option<SessionId>,
+    term_end: Instant,
+    /// Raised when all leases are dropped, which voids the grants in flight.
+    generation: u64,
+    units: FxHashMap<LeaseKey, Unit>,
+    inodes: FxHashMap<InodeId, CachedInode>,
+    /// Counts own mutations in flight that can take an inode out of its lease.
+    changing_inodes: FxHashMap<InodeId, u32>,
+    /// The log index of the newest own mutation.
+    own_index: u64,
+    /// `own_index` when items were last dropped. An older reply may predate an own mutation that
+    /// only a dropped item recorded, so it is not cached.
+    min_index: u64,
+    grant_count: usize,
+    keys_to_acquire: Vec<LeaseKey>,
+    leases_to_release: Vec<(LeaseKey, u64)>,
+    is_sending_leases: bool,
+    invalidations: FxHashMap<LeaseKey, (Instant, Invalidation)>,
+    unacknowledged: BTreeSet<Revocation>,
+    requests: Vec<CacheRequest>,
+    next_sweep: Instant,
+}
+
+/// One lease key: its lease, and the items that the lease covers or would cover.
+struct Unit {
+    grant: Option<Grant>,
+    /// A grant that is no longer used, but that the shard still records.
+    abandoned_grant_index: Option<u64>,
+    revoked_index: u64,
+    is_requested: bool,
+    last_used: Instant,
+    charge: Charge,
+    names: Names,
+    inodes: FxHashSet<InodeId>,
+    kernel: KernelRecords,
+    /// For an `Attributes` key, the directory's partitions if it is known to be split.
+    partitions: Option<Arc<[ShardId]>>,
+    own_entry_changes: OwnEntryChanges,
+}
+
+/// A unit's share of the cache's memory.
+struct Charge {
+    total: Arc<AtomicUsize>,
+    byte_count: usize,
+}
+
+/// The memory of a unit without items, with slack in its hash table.
+const UNIT_BYTES: usize = 2 * size_of::<Unit>();
+
+impl Charge {
+    fn adjust(&mut self, removed_bytes: usize, added_bytes: usize) {
+        if removed_bytes != added_bytes {
+            self.byte_count = self.byte_count + added_bytes - removed_bytes;
+            self.total.fetch_add(added_bytes.wrapping_sub(removed_bytes), Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.adjust(self.byte_count, 0);
+    }
+}
+
+impl ShardCache {
+    pub fn new(context: Arc<CacheContext>) -> Self {
+        Self {
+            context,
+            now: Instant::default(),
+            session: None,
+            term_end: Instant::default(),
+            generation: 0,
+            units: FxHashMap::default(),
+            inodes: FxHashMap::default(),
+            changing_inodes: FxHashMap::default(),
+            own_index: 0,
+            min_index: 0,
+            grant_count: 0,
+            keys_to_acquire: Vec::new(),
+            leases_to_release: Vec::new(),
+            is_sending_leases: false,
+            invalidations: FxHashMap::default(),
+            unacknowledged: BTreeSet::new(),
+            requests: Vec::new(),
+            next_sweep: Instant::default(),
+        }
+    }
+
+    /// Runs `action` at the current time, and returns the background work that it caused.
+    pub fn access<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> (T, Vec<CacheRequest>) {
+        self.now = self.context.runtime.now();
+        let result = action(self);
+        (result, std::mem::take(&mut self.requests))
+    }
+
+    fn ensure_unit(&mut self, key: LeaseKey) -> &mut Unit {
+        self.next_sweep = Instant::default();
+        let unit = self.units.entry(key).or_insert_with(|| {
+            let mut charge = Charge { total: self.context.byte_count.clone(), byte_count: 0 };
+            charge.adjust(0, UNIT_BYTES);
+            Unit {
+                grant: None,
+                abandoned_grant_index: None,
+                revoked_index: 0,
+                is_requested: false,
+                last_used: self.now,
+                charge,
+                names: Names::new(self.min_index),
+                inodes: FxHashSet::default(),
+                kernel: KernelRecords::default(),
+                partitions: None,
+                own_entry_changes: OwnEntryChanges::default(),
+            }
+        });
+        unit.last_used = self.now;
+        unit
+    }
+
+    /// The unit of `key` and the smallest valid item index, if its lease is valid.
+    fn find_leased_unit(&mut self, key: LeaseKey) -> Option<(&mut Unit, u64)> {
+        let unit = self.units.get_mut(&key).filter(|_| self.now < self.term_end)?;
+        let unchanged_since = unit.grant?.unchanged_since;
+        unit.last_used = self.now;
+        self.next_sweep = Instant::default();
+        Some((unit, unchanged_since))
+    }
+
+    /// The records of `key`, if the kernel may cache a further reply under it.
+    fn find_kernel_records(&mut self, key: LeaseKey) -> Option<&mut KernelRecords> {
+        self.context.kernel.get()?;
+        Some(&mut self.units.get_mut(&key)?.kernel).filter(|records| !records.is_full())
+    }
+
+    /// Keeps the lease, so the kernel needs no invalidation.
+    fn drop_items(&mut self, key: LeaseKey) {
+        let Some(unit) = self.units.get_mut(&key) else { return };
+        self.min_index = self.own_index;
+        unit.names.clear(self.own_index);
+        for inode in std::mem::take(&mut unit.inodes) {
+            self.inodes.remove(&inode);
+        }
+        unit.charge.adjust(unit.charge.byte_count, UNIT_BYTES);
+    }
+}
+
+fn get_key_directory(key: LeaseKey) -> InodeId {
+    let (LeaseKey::Contents(directory) | LeaseKey::Attributes(directory)) = key;
+    directory
+}

@@ -1,0 +1,256 @@
+//! Cached names, absent names and complete listings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{EntryChange, LeaseKey};
+use stripefold_protocol::{Entry, InodeId, Name, ShardId};
+
+use super::{CacheRequest, Charge, ShardCache};
+use crate::Validity;
+
+/// A longer partition is cached name by name.
+pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
+/// A listing costs about as much as one lookup per this many entries.
+const ENTRIES_PER_MISS: u64 = 16;
+/// How long a directory keeps its names out of the kernel after a rename to an unleased name.
+const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+
+/// The part of a directory in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Partition {
+    pub directory: InodeId,
+    pub shard: ShardId,
+    pub is_split: bool,
+}
+
+#[derive(Clone, Copy)]
+struct CachedName {
+    index: u64,
+    entry: Option<Entry>,
+}
+
+#[derive(Clone, Copy)]
+struct Listing {
+    /// A name without an item was absent at this log index.
+    index: u64,
+    is_split: bool,
+}
+
+/// The names of one partition.
+#[derive(Default)]
+pub(super) struct Names {
+    /// In readdir order.
+    items: BTreeMap<(u64, Name), CachedName>,
+    listing: Option<Listing>,
+    /// Older states are not cached, because the items that superseded them may be dropped.
+    min_index: u64,
+    /// The partition of the last miss, and the misses since the last listing fetch.
+    misses: Option<(Partition, u64)>,
+    last_entry_count: u64,
+    is_fetching: bool,
+    kernel_exclusion_end: Instant,
+}
+
+fn get_name_bytes(name: &Name) -> usize {
+    2 * size_of::<((u64, Name), CachedName)>() + name.as_bytes().len()
+}
+
+fn create_item_key(directory: InodeId, name: &Name) -> (u64, Name) {
+    (name.compute_hash(directory), name.clone())
+}
+
+impl Names {
+    pub fn new(min_index: u64) -> Self {
+        Self { min_index, ..Self::default() }
+    }
+
+    pub fn clear(&mut self, min_index: u64) {
+        if self.listing.take().is_some() {
+            self.last_entry_count = self.items.len() as u64;
+        }
+        self.items.clear();
+        self.min_index = self.min_index.max(min_index);
+    }
+
+    fn is_complete(&self, partition: Partition, unchanged_since: u64) -> bool {
+        self.listing.is_some_and(|listing| {
+            listing.index >= unchanged_since && listing.is_split == partition.is_split
+        })
+    }
+
+    fn insert(&mut self, key: (u64, Name), item: CachedName, charge: &mut Charge) {
+        if item.index < self.min_index {
+            return;
+        }
+        let byte_count = get_name_bytes(&key.1);
+        let existing = self.items.entry(key).or_insert_with(|| {
+            charge.adjust(0, byte_count);
+            item
+        });
+        if item.index >= existing.index {
+            *existing = item;
+        }
+    }
+}
+
+impl ShardCache {
+    /// Call it on the cache of the directory's home shard.
+    pub fn get_partitions(&self, directory: InodeId) -> Option<Arc<[ShardId]>> {
+        self.units.get(&LeaseKey::Attributes(directory))?.partitions.clone()
+    }
+
+    pub fn set_partitions(&mut self, directory: InodeId, partitions: &[ShardId]) {
+        if !partitions.is_empty() {
+            let unit = self.ensure_unit(LeaseKey::Attributes(directory));
+            unit.partitions.get_or_insert_with(|| partitions.into());
+        }
+    }
+
+    /// The valid state of `name`, which is `Some(None)` if the name is absent.
+    pub fn find_name(&mut self, partition: Partition, name: &Name) -> Option<Option<Entry>> {
+        let key = LeaseKey::Contents(partition.directory);
+        let (unit, unchanged_since) = self.find_leased_unit(key)?;
+        match unit.names.items.get(&create_item_key(partition.directory, name)) {
+            Some(item) => (item.index >= unchanged_since).then_some(item.entry),
+            None => unit.names.is_complete(partition, unchanged_since).then_some(None),
+        }
+    }
+
+    /// The last known target of `name`, whether or not it is valid.
+    pub fn guess_entry(&self, directory: InodeId, name: &Name) -> Option<Entry> {
+        let unit = self.units.get(&LeaseKey::Contents(directory))?;
+        unit.names.items.get(&create_item_key(directory, name))?.entry
+    }
+
+    /// All entries in readdir order, if the listing is valid.
+    pub fn find_listing(&mut self, partition: Partition) -> Option<Vec<(Name, Entry)>> {
+        let key = LeaseKey::Contents(partition.directory);
+        let (unit, unchanged_since) = self.find_leased_unit(key)?;
+        let names = &unit.names;
+        let is_usable = names.is_complete(partition, unchanged_since)
+            && names.items.len() as u64 <= 4 * MAX_LISTING_LENGTH;
+        is_usable.then(|| {
+            let items = names.items.iter();
+            items.filter_map(|((_, name), item)| Some((name.clone(), item.entry?))).collect()
+        })
+    }
+
+    /// Requests the lease and, when it is worth its cost, the listing.
+    pub fn record_miss(&mut self, partition: Partition) {
+        let key = LeaseKey::Contents(partition.directory);
+        self.request_lease(key);
+        let names = &mut self.ensure_unit(key).names;
+        names.misses = Some((partition, names.misses.map_or(0, |(_, count)| count) + 1));
+        self.consider_listing_fetch(key);
+    }
+
+    /// Misses pay for each fetch in advance, so a lease that keeps being revoked, or a partition
+    /// that is too long, costs a constant factor at most.
+    pub(super) fn consider_listing_fetch(&mut self, key: LeaseKey) {
+        let Some((unit, unchanged_since)) = self.find_leased_unit(key) else { return };
+        let names = &mut unit.names;
+        let Some((partition, miss_count)) = names.misses else { return };
+        let required_miss_count = match names.last_entry_count {
+            count @ ..=MAX_LISTING_LENGTH => count / ENTRIES_PER_MISS,
+            count => count,
+        };
+        if names.is_complete(partition, unchanged_since) {
+            names.misses = None;
+        } else if !names.is_fetching && miss_count > required_miss_count {
+            names.is_fetching = true;
+            self.requests.push(CacheRequest::FetchListing(partition));
+        }
+    }
+
+    pub fn end_listing_fetch(&mut self, directory: InodeId, entry_count: Option<u64>) {
+        let names = &mut self.ensure_unit(LeaseKey::Contents(directory)).names;
+        names.is_fetching = false;
+        names.misses = None;
+        names.last_entry_count = entry_count.unwrap_or(names.last_entry_count);
+    }
+
+    pub fn insert_name(&mut self, directory: InodeId, name: &Name, entry: Option<Entry>, index: u64) {
+        let unit = self.ensure_unit(LeaseKey::Contents(directory));
+        let item = CachedName { index, entry };
+        unit.names.insert(create_item_key(directory, name), item, &mut unit.charge);
+    }
+
+    pub fn apply_entry_change(&mut self, change: &EntryChange) {
+        self.own_index = self.own_index.max(change.index);
+        self.insert_name(change.directory, &change.name, change.entry, change.index);
+    }
+
+    /// Caches a whole partition, none of whose pages was read before `index`.
+    pub fn insert_listing<'a>(
+        &mut self,
+        partition: Partition,
+        entries: impl Iterator<Item = (&'a Name, Entry)>,
+        index: u64,
+    ) {
+        let unit = self.ensure_unit(LeaseKey::Contents(partition.directory));
+        if index < unit.names.min_index {
+            return;
+        }
+        unit.names.min_index = index;
+        unit.names.listing = Some(Listing { index, is_split: partition.is_split });
+        for ((_, name), _) in unit.names.items.extract_if(.., |_, item| item.index < index) {
+            unit.charge.adjust(get_name_bytes(&name), 0);
+        }
+        for (name, entry) in entries {
+            let item = CachedName { index, entry: Some(entry) };
+            unit.names.insert(create_item_key(partition.directory, name), item, &mut unit.charge);
+        }
+    }
+
+    /// Lets the kernel cache that `name` has the target `entry`, if the cache agrees.
+    pub fn allow_kernel_name(
+        &mut self,
+        partition: Partition,
+        name: &Name,
+        entry: Option<Entry>,
+    ) -> Validity {
+        let key = LeaseKey::Contents(partition.directory);
+        let is_excluded = entry.is_some()
+            && self.units.get(&key).is_some_and(|unit| self.now < unit.names.kernel_exclusion_end);
+        if is_excluded || self.find_name(partition, name) != Some(entry) {
+            return Validity::default();
+        }
+        let deadline = self.term_end;
+        let records = self.find_kernel_records(key);
+        records.map(|records| records.record_name(name, deadline)).unwrap_or_default()
+    }
+
+    /// The time until which the kernel may hold `name`, if that is in the future.
+    pub fn get_kernel_name_deadline(&self, directory: InodeId, name: &Name) -> Option<Instant> {
+        let key = LeaseKey::Contents(directory);
+        let recorded = self.units.get(&key).map(|unit| unit.kernel.get_name_deadline(name));
+        let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
+        recorded.max(invalidating).filter(|deadline| *deadline > self.now)
+    }
+
+    /// Records that a rename gives `name` the kernel timeout of another name. Returns `None` if no
+    /// lease covers `name`.
+    pub fn inherit_kernel_name(
+        &mut self,
+        partition: Partition,
+        name: &Name,
+        entry: Option<Entry>,
+        deadline: Instant,
+    ) -> Option<Validity> {
+        if self.find_name(partition, name)? != entry {
+            return None;
+        }
+        let records = self.find_kernel_records(LeaseKey::Contents(partition.directory))?;
+        Some(records.record_name(name, deadline))
+    }
+
+    /// Gives the present names of `directory` no kernel timeout for a while, so that further renames
+    /// out of it need no invalidation.
+    pub fn exclude_names_from_kernel(&mut self, directory: InodeId) {
+        let end = self.now + KERNEL_EXCLUSION_DURATION;
+        self.ensure_unit(LeaseKey::Contents(directory)).names.kernel_exclusion_end = end;
+    }
+}

@@ -1,0 +1,94 @@
+//! Eviction, and the release of unused leases.
+//!
+//! Eviction drops items but keeps their lease until the kernel's timeouts have run out, so neither
+//! step needs an invalidation.
+
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{LeaseKey, MAX_LEASES_PER_SESSION};
+
+use super::{ShardCache, UNIT_BYTES};
+
+/// How long an unused lease and its items are kept.
+const LEASE_IDLE_TIMEOUT: Duration = Duration::from_secs(1800);
+/// How long an unused unit without a lease keeps its hints.
+const UNLEASED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above this count the least recently used leases are released.
+const LEASE_COUNT_TARGET: usize = MAX_LEASES_PER_SESSION / 4 * 3;
+
+pub(crate) struct EvictionCandidate {
+    pub key: LeaseKey,
+    pub last_used: Instant,
+    pub byte_count: usize,
+}
+
+impl ShardCache {
+    pub fn list_eviction_candidates(&self) -> Vec<EvictionCandidate> {
+        let candidates = self.units.iter().map(|(&key, unit)| EvictionCandidate {
+            key,
+            last_used: unit.last_used,
+            byte_count: unit.charge.byte_count,
+        });
+        candidates.collect()
+    }
+
+    /// Drops the items of `key` now, and its unit as soon as that is safe.
+    pub fn evict_unit(&mut self, key: LeaseKey) {
+        self.drop_items(key);
+        let is_invalidating = self.find_invalidation(key).is_some();
+        let Some(unit) = self.units.get_mut(&key) else { return };
+        if unit.is_requested || is_invalidating || unit.kernel.get_deadline() > self.now {
+            unit.last_used = Instant::default();
+            self.next_sweep = Instant::default();
+            return;
+        }
+        self.grant_count -= usize::from(unit.grant.is_some());
+        let grant_index = unit.grant.map(|grant| grant.index).or(unit.abandoned_grant_index);
+        self.units.remove(&key);
+        if let Some(grant_index) = grant_index {
+            self.leases_to_release.push((key, grant_index));
+            self.start_sending_leases();
+        }
+    }
+
+    /// Periodic clean-up. It does nothing while the cache is unused and nothing is due.
+    pub fn sweep(&mut self) {
+        let now = self.now;
+        if now < self.next_sweep {
+            return;
+        }
+        self.invalidations.retain(|_, (_, invalidation)| invalidation.peek().is_none());
+        let mut next_sweep =
+            if self.invalidations.is_empty() { now + LEASE_IDLE_TIMEOUT } else { now };
+        let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());
+        for (&key, unit) in &mut self.units {
+            unit.kernel.remove_expired(now);
+            let idle_timeout =
+                if unit.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
+            let expiry_time = unit.last_used + idle_timeout;
+            let has_useless_items = unit.grant.is_none()
+                && !unit.is_requested
+                && matches!(key, LeaseKey::Contents(_))
+                && unit.charge.byte_count > UNIT_BYTES;
+            if unit.last_used == Instant::default() || expiry_time <= now {
+                unused_keys.push(key);
+            } else if has_useless_items {
+                unleased_keys.push(key);
+            }
+            let kernel_deadline = Some(unit.kernel.get_deadline()).filter(|time| *time > now);
+            next_sweep = next_sweep.min(kernel_deadline.unwrap_or(expiry_time));
+        }
+        self.next_sweep = next_sweep;
+        unleased_keys.into_iter().for_each(|key| self.drop_items(key));
+        unused_keys.into_iter().for_each(|key| self.evict_unit(key));
+
+        if self.grant_count > LEASE_COUNT_TARGET {
+            let leased_units = self.units.iter().filter(|(_, unit)| unit.grant.is_some());
+            let mut keys: Vec<_> = leased_units.map(|(key, unit)| (unit.last_used, *key)).collect();
+            keys.sort_unstable();
+            keys.truncate(self.grant_count - LEASE_COUNT_TARGET);
+            keys.into_iter().for_each(|(_, key)| self.evict_unit(key));
+        }
+    }
+}

@@ -12,6 +12,8 @@ use stripefold_protocol::{InodeId, Name};
 /// The limit of names and inodes that the kernel may hold under one lease. It bounds the work of
 /// one invalidation.
 const MAX_RECORDS_PER_LEASE: usize = 65_536;
+/// A kernel timeout is rounded to timer ticks and starts only when the requesting thread runs.
+const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
 
 /// Invalidation of what the kernel has cached from replies.
 ///
@@ -63,6 +65,10 @@ pub(crate) struct KernelRecords {
     replies: Option<(ReplyGuard, oneshot::Receiver<()>)>,
 }
 
+fn extend_record(record: &mut Instant, deadline: Instant) {
+    *record = (deadline + KERNEL_TIMEOUT_SLACK).max(*record);
+}
+
 impl KernelRecords {
     pub fn is_full(&self) -> bool {
         self.names.len() + self.inodes.len() >= MAX_RECORDS_PER_LEASE
@@ -77,19 +83,17 @@ impl KernelRecords {
     }
 
     pub fn record_name(&mut self, name: &Name, deadline: Instant) -> Validity {
-        let recorded = self.names.entry(name.clone()).or_default();
-        *recorded = deadline.max(*recorded);
+        extend_record(self.names.entry(name.clone()).or_default(), deadline);
         self.create_validity(deadline)
     }
 
     pub fn record_inode(&mut self, inode: InodeId, deadline: Instant) -> Validity {
-        let recorded = self.inodes.entry(inode).or_default();
-        *recorded = deadline.max(*recorded);
+        extend_record(self.inodes.entry(inode).or_default(), deadline);
         self.create_validity(deadline)
     }
 
     fn create_validity(&mut self, deadline: Instant) -> Validity {
-        self.deadline = self.deadline.max(deadline);
+        extend_record(&mut self.deadline, deadline);
         let (guard, _) = self.replies.get_or_insert_with(|| {
             let (sender, receiver) = oneshot::channel();
             (Arc::new(sender), receiver)

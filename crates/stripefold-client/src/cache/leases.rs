@@ -38,6 +38,10 @@ impl ShardCache {
         self.units.get(&key).is_some_and(|unit| unit.is_requested)
     }
 
+    pub fn has_lease(&self, key: LeaseKey) -> bool {
+        self.units.get(&key).is_some_and(|unit| unit.grant.is_some())
+    }
+
     pub fn has_leases(&self) -> bool {
         self.grant_count > 0 || self.is_sending_leases || !self.invalidations.is_empty()
     }
@@ -69,15 +73,17 @@ impl ShardCache {
     /// Ends the request for `key` that was sent in `generation`.
     pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
         let is_current = generation == Some(self.generation);
+        let now = self.now;
         let unit = self.ensure_unit(key);
         unit.is_requested = false;
         match grant {
-            None => self.context.refusals.record_refusal(key, self.now),
+            None => self.context.refusals.record_refusal(key, now),
             // The revocation has overtaken the grant.
             Some(grant) if grant.index < unit.revoked_index => {}
             Some(grant) if is_current => {
                 unit.grant = Some(grant);
                 unit.abandoned_grant_index = None;
+                unit.names.change_time = now;
                 self.grant_count += 1;
                 self.consider_listing_fetch(key);
             }

@@ -8,7 +8,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
-use super::{CacheRequest, Charge, ShardCache};
+use super::{CacheRequest, Charge, ShardCache, Unit};
 use crate::Validity;
 
 /// A longer partition is cached name by name.
@@ -17,6 +17,10 @@ pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 const ENTRIES_PER_MISS: u64 = 16;
 /// How long a directory keeps its names out of the kernel after a rename to an unleased name.
 const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+
+/// The kernel timeout of a name is at most this, or the time since its directory last changed. An
+/// entry invalidation can be blocked, and the revocation then waits for that timeout.
+const MIN_NAME_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The part of a directory in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +56,8 @@ pub(super) struct Names {
     last_entry_count: u64,
     is_fetching: bool,
     kernel_exclusion_end: Instant,
+    /// The time of the grant or of the last own change.
+    pub change_time: Instant,
 }
 
 fn get_name_bytes(name: &Name) -> usize {
@@ -180,14 +186,15 @@ impl ShardCache {
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
+        self.ensure_unit(LeaseKey::Contents(change.directory)).names.change_time = self.now;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 
     /// Caches a whole partition, none of whose pages was read before `index`.
-    pub fn insert_listing<'a>(
+    pub fn insert_listing(
         &mut self,
         partition: Partition,
-        entries: impl Iterator<Item = (&'a Name, Entry)>,
+        entries: &[(Name, Entry)],
         index: u64,
     ) {
         let unit = self.ensure_unit(LeaseKey::Contents(partition.directory));
@@ -200,7 +207,7 @@ impl ShardCache {
             unit.charge.adjust(get_name_bytes(&name), 0);
         }
         for (name, entry) in entries {
-            let item = CachedName { index, entry: Some(entry) };
+            let item = CachedName { index, entry: Some(*entry) };
             unit.names.insert(create_item_key(partition.directory, name), item, &mut unit.charge);
         }
     }
@@ -213,12 +220,13 @@ impl ShardCache {
         entry: Option<Entry>,
     ) -> Validity {
         let key = LeaseKey::Contents(partition.directory);
-        let is_excluded = entry.is_some()
-            && self.units.get(&key).is_some_and(|unit| self.now < unit.names.kernel_exclusion_end);
+        let Some(Unit { names, .. }) = self.units.get(&key) else { return Validity::default() };
+        let is_excluded = entry.is_some() && self.now < names.kernel_exclusion_end;
+        let timeout = (self.now - names.change_time).max(MIN_NAME_TIMEOUT);
         if is_excluded || self.find_name(partition, name) != Some(entry) {
             return Validity::default();
         }
-        let deadline = self.term_end;
+        let deadline = self.term_end.min(self.now + timeout);
         let records = self.find_kernel_records(key);
         records.map(|records| records.record_name(name, deadline)).unwrap_or_default()
     }

@@ -1,88 +1,208 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
-use std::sync::Arc;
+mod effects;
+mod leases;
+mod maintenance;
+mod mutation;
+mod reads;
+mod renewal;
+mod session;
 
-use stripefold_protocol::metadata::{Effects, ExtentPage, Operation};
-use stripefold_protocol::{Inode, InodeId, Result, ShardId, StripeId};
+use std::pin::pin;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Shared, select};
+use parking_lot::Mutex;
+use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::{ShardId, Timestamp};
 use stripefold_rpc::ClusterClient;
+use tokio::sync::Notify;
 
-/// Shared as `Arc<Metadata>`. Every call retries for at most `request_timeout`.
-pub(crate) struct Metadata;
+use self::renewal::Renewals;
+use self::session::SessionSlot;
+pub(crate) use self::session::{Session, StripeReservation};
+use crate::KernelCache;
+use crate::cache::{CacheContext, CacheRequest, ShardCache};
+use crate::page_cache::PageCacheVersions;
+
+/// Shared as `Arc<Metadata>`. Every call retries for a bounded time.
+pub(crate) struct Metadata {
+    cluster: ClusterClient,
+    /// Indexed by the two bytes of a shard id, and filled on first use without a shared lock.
+    shards: LazyTable<LazyTable<Shard>>,
+    cache_context: Arc<CacheContext>,
+    cache_id: AtomicU64,
+    /// The largest `ctime` seen, in nanoseconds.
+    observed_time: AtomicI64,
+    renewals: Renewals,
+    eviction_lock: Mutex<()>,
+    pub page_cache: PageCacheVersions,
+    stop_sender: Mutex<Option<oneshot::Sender<()>>>,
+    stopped: Shared<oneshot::Receiver<()>>,
+}
+
+struct Shard {
+    id: ShardId,
+    cache: Mutex<ShardCache>,
+    /// Signals that a batch of lease requests has been answered.
+    leases_answered: Notify,
+    session: SessionSlot,
+    /// The largest log index seen. A reply to a later request must not be older (I8).
+    seen_index: AtomicU64,
+}
+
+struct LazyTable<T>([OnceLock<Box<T>>; 256]);
+
+impl<T> LazyTable<T> {
+    fn new() -> Self {
+        Self([const { OnceLock::new() }; 256])
+    }
+
+    fn get_or_create(&self, index: u8, create: impl FnOnce() -> T) -> &T {
+        self.0[usize::from(index)].get_or_init(|| Box::new(create()))
+    }
+
+    fn iterate(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().filter_map(|slot| slot.get().map(Box::as_ref))
+    }
+}
 
 impl Metadata {
+    /// The background tasks run until [`Self::stop`].
+    pub fn start(cluster: ClusterClient) -> Arc<Self> {
+        let runtime = cluster.get_runtime().clone();
+        let (stop_sender, stopped) = oneshot::channel();
+        let metadata = Arc::new(Self {
+            cluster,
+            shards: LazyTable::new(),
+            cache_id: AtomicU64::new(runtime.generate_u64()),
+            cache_context: Arc::new(CacheContext::new(runtime)),
+            observed_time: AtomicI64::new(0),
+            renewals: Renewals::default(),
+            eviction_lock: Mutex::new(()),
+            page_cache: PageCacheVersions::default(),
+            stop_sender: Mutex::new(Some(stop_sender)),
+            stopped: stopped.shared(),
+        });
+        metadata.spawn_background(metadata.clone().run_maintenance());
+        metadata
+    }
+
+    /// Ends the background tasks. No session is opened or renewed afterwards.
+    pub fn stop(&self) {
+        self.stop_sender.lock().take();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stop_sender.lock().is_none()
+    }
+
+    /// Runs `task` until it ends or the client stops.
+    pub fn spawn_background(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let stopped = self.stopped.clone();
+        self.get_runtime().spawn(async move { drop(select(stopped, pin!(task)).await) });
+    }
+
     pub fn get_cluster(&self) -> &ClusterClient {
-        todo!()
+        &self.cluster
     }
 
-    /// The live session of `shard`, opened on demand. It is not closed as idle while it is held.
-    pub async fn get_session(self: &Arc<Self>, shard: ShardId) -> Result<Arc<Session>> {
-        todo!()
+    pub fn get_runtime(&self) -> &Runtime {
+        self.cluster.get_runtime()
     }
 
-    /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
-    /// cache. After its first poll it continues even if the future is dropped.
-    pub async fn mutate(self: &Arc<Self>, shard: ShardId, operation: Operation) -> Result<Effects> {
-        todo!()
+    pub fn set_kernel_cache(&self, kernel: Arc<dyn KernelCache>) {
+        self.cache_context.kernel.get_or_init(|| kernel);
     }
 
-    /// Like `mutate`, but fails with `SessionExpired` if `session` has ended without applying the
-    /// operation, and with `Unavailable` if the outcome is unknown. `reservations` are dropped once
-    /// the outcome is known or given up.
-    pub async fn mutate_in_session(
+    pub fn get_kernel_cache(&self) -> Option<&Arc<dyn KernelCache>> {
+        self.cache_context.kernel.get()
+    }
+
+    pub fn get_cache_bytes(&self) -> usize {
+        self.cache_context.get_byte_count()
+    }
+
+    /// The deadline of a call that starts now.
+    pub fn create_deadline(&self) -> Instant {
+        self.get_runtime().now() + self.cluster.get_settings().request_timeout
+    }
+
+    fn get_shard(&self, id: ShardId) -> &Shard {
+        let [high, low] = id.0.to_be_bytes();
+        self.shards.get_or_create(high, LazyTable::new).get_or_create(low, || Shard {
+            id,
+            cache: Mutex::new(ShardCache::new(self.cache_context.clone())),
+            leases_answered: Notify::new(),
+            session: SessionSlot::default(),
+            seen_index: AtomicU64::new(0),
+        })
+    }
+
+    fn iterate_shards(&self) -> impl Iterator<Item = &Shard> {
+        self.shards.iterate().flat_map(LazyTable::iterate)
+    }
+
+    /// Runs `action` on the cache of `shard`, then starts the background work that it asked for.
+    pub fn access_cache<T>(
         self: &Arc<Self>,
-        session: &Arc<Session>,
-        operation: Operation,
-        reservations: Vec<StripeReservation>,
-    ) -> Result<Effects> {
-        todo!()
+        shard: ShardId,
+        action: impl FnOnce(&mut ShardCache) -> T,
+    ) -> T {
+        let (result, requests) = self.get_shard(shard).cache.lock().access(action);
+        for request in requests {
+            let metadata = self.clone();
+            self.spawn_background(async move {
+                match request {
+                    CacheRequest::SendLeaseBatches => metadata.send_lease_batches(shard).await,
+                    CacheRequest::FetchListing(partition) => metadata.fetch_listing(partition).await,
+                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_inode(id).await),
+                }
+            });
+        }
+        result
     }
 
-    /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
-    /// if the inode no longer exists.
-    pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
-        todo!()
-    }
-
-    /// Like `get_inode`, but always asks the shard.
-    pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
-        todo!()
-    }
-
-    /// Extents that overlap `start..end`, from the cache under a lease or else from the shard. The
-    /// page can hold further extents and can end early. `should_refetch` bypasses the cache.
-    pub async fn get_extents(
+    /// Like [`Self::access_cache`], for an action that adds items.
+    fn fill_cache<T>(
         self: &Arc<Self>,
-        inode: InodeId,
-        start: u64,
-        end: u64,
-        should_refetch: bool,
-    ) -> Result<Arc<ExtentPage>> {
-        todo!()
+        shard: ShardId,
+        action: impl FnOnce(&mut ShardCache) -> T,
+    ) -> T {
+        let result = self.access_cache(shard, action);
+        self.enforce_cache_size();
+        result
+    }
+
+    fn observe_time(&self, time: Timestamp) {
+        let time = i64::try_from(time.0).unwrap_or_default();
+        if time > self.observed_time.load(Ordering::Relaxed) {
+            self.observed_time.fetch_max(time, Ordering::Relaxed);
+        }
+    }
+
+    fn observe_index(&self, shard: ShardId, index: u64) {
+        self.get_shard(shard).seen_index.fetch_max(index, Ordering::Relaxed);
     }
 }
 
-pub(crate) struct Session;
+/// Exponential backoff between the attempts of one call.
+pub(crate) struct Backoff(Duration);
 
-impl Session {
-    pub fn reserve_stripe(self: &Arc<Self>) -> StripeReservation {
-        todo!()
+impl Backoff {
+    const MIN_DELAY: Duration = Duration::from_millis(1);
+    const MAX_DELAY: Duration = Duration::from_millis(200);
+
+    pub fn new() -> Self {
+        Self(Self::MIN_DELAY)
     }
 
-    /// True once the shard has reported the end of the session.
-    pub fn is_expired(&self) -> bool {
-        todo!()
-    }
-}
-
-/// A stripe id that can be committed. Dropping it lets the stripe watermark pass it.
-pub(crate) struct StripeReservation;
-
-impl StripeReservation {
-    pub fn get_id(&self) -> StripeId {
-        todo!()
-    }
-
-    pub fn get_session(&self) -> &Arc<Session> {
-        todo!()
+    pub async fn wait(&mut self, runtime: &Runtime) {
+        runtime.sleep(runtime.add_jitter(self.0)).await;
+        self.0 = (self.0 * 2).min(Self::MAX_DELAY);
     }
 }

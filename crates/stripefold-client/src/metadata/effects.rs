@@ -1,0 +1,136 @@
+//! Keeps the cache current across own mutations, which do not revoke its leases.
+
+use std::sync::Arc;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{Effects, EntryChange, FileChange, LeaseKey, Operation};
+use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, ShardId};
+
+use super::Metadata;
+
+/// A commit in flight, and the lease that covered its inode before.
+pub(super) struct InodeChange {
+    inode: InodeId,
+    key: Option<LeaseKey>,
+}
+
+impl Metadata {
+    pub(super) fn begin_inode_change(self: &Arc<Self>, operation: &Operation) -> Option<InodeChange> {
+        let &Operation::Commit { inode, ref changes, .. } = operation else { return None };
+        // Only a change of data can make an inode volatile.
+        (!changes.is_empty()).then(|| InodeChange {
+            inode,
+            key: self.access_cache(inode.get_shard(), |cache| cache.begin_inode_change(inode)),
+        })
+    }
+
+    pub(super) async fn end_inode_change(self: &Arc<Self>, change: InodeChange, effects: Option<&Effects>) {
+        let InodeChange { inode, key } = change;
+        let is_volatile = effects.is_some_and(|effects| {
+            effects.inodes.iter().any(|changed| changed.id == inode && changed.is_volatile)
+        });
+        let invalidation = self.access_cache(inode.get_shard(), |cache| {
+            cache.end_inode_change(inode);
+            cache.withdraw_kernel_inode(inode, key.filter(|_| is_volatile)?)
+        });
+        if let Some(invalidation) = invalidation {
+            invalidation.await;
+        }
+    }
+
+    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects, request_time: Instant) {
+        for inode in &effects.inodes {
+            self.observe_time(inode.ctime);
+            self.observe_index(inode.id.get_shard(), inode.version);
+            self.access_cache(inode.id.get_shard(), |cache| {
+                cache.apply_inode_change(inode, request_time);
+            });
+        }
+        // The changes of one shard become visible together, so that a rename is atomic.
+        for changes in effects.entries.chunk_by(|first, second| first.shard == second.shard) {
+            self.access_cache(changes[0].shard, |cache| {
+                changes.iter().for_each(|change| cache.apply_entry_change(change));
+            });
+        }
+        for change in &effects.entries {
+            self.observe_time(change.time);
+            if !effects.inodes.iter().any(|inode| inode.id == change.directory) {
+                let link_change = compute_link_change(effects, change);
+                self.access_cache(change.directory.get_shard(), |cache| {
+                    cache.apply_split_directory_change(change.directory, change.time, link_change);
+                });
+            }
+        }
+        // The kernel puts an append at its own idea of the file's end, which can be wrong.
+        if let Operation::Commit { inode, changes, .. } = operation
+            && self.get_kernel_cache().is_some()
+            && !changes.iter().any(|change| matches!(change, FileChange::Append { .. }))
+            && let Some(inode) = effects.inodes.iter().rfind(|changed| changed.id == *inode)
+        {
+            self.page_cache.record_commit(inode, effects.previous_data_version);
+        }
+        self.enforce_cache_size();
+    }
+
+    /// A refusal does not wait for revocations, so it can prove a leased name to be stale.
+    pub(super) fn apply_refusal(self: &Arc<Self>, shard: ShardId, operation: &Operation, error: &Error) {
+        use Errno::{Exists, NotFound};
+        match (operation, error) {
+            (_, Error::DirectorySplit { directory, partitions }) => {
+                self.record_split(*directory, partitions);
+            }
+            (
+                Operation::Create { directory, name, .. } | Operation::Link { directory, name, .. },
+                Error::Posix(Exists),
+            ) => self.abandon_contradicted_lease(shard, *directory, name, true),
+            (Operation::Rename(rename), Error::Posix(Exists)) => {
+                let (directory, name) = (rename.target_directory, &rename.target_name);
+                self.abandon_contradicted_lease(rename.target_shard, directory, name, true);
+            }
+            (
+                Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name },
+                Error::Posix(NotFound),
+            ) => self.abandon_contradicted_lease(shard, *directory, name, false),
+            (Operation::Rename(rename), Error::Posix(NotFound)) => {
+                let (directory, name) = (rename.source_directory, &rename.source_name);
+                self.abandon_contradicted_lease(shard, directory, name, false);
+            }
+            _ => {}
+        }
+    }
+
+    fn abandon_contradicted_lease(self: &Arc<Self>, shard: ShardId, directory: InodeId, name: &Name, is_present: bool) {
+        self.access_cache(shard, |cache| {
+            if cache.guess_entry(directory, name).is_some() != is_present {
+                cache.abandon_lease(LeaseKey::Contents(directory));
+            }
+        });
+    }
+
+    /// The kernel does not learn the result of a cancelled call, so it must drop what that changed.
+    pub(super) fn invalidate_unreported_effects(self: &Arc<Self>, effects: &Effects) {
+        if self.get_kernel_cache().is_none() {
+            return;
+        }
+        let inode_leases = (effects.inodes.iter())
+            .filter_map(|inode| Some((inode.id.get_shard(), inode.get_lease_key()?)));
+        let entry_leases =
+            effects.entries.iter().map(|change| (change.shard, LeaseKey::Contents(change.directory)));
+        for (shard, key) in inode_leases.chain(entry_leases) {
+            self.access_cache(shard, |cache| cache.abandon_lease(key));
+        }
+        effects.inodes.iter().for_each(|inode| self.page_cache.discard_version(inode.id));
+    }
+}
+
+/// By how much `change` alters the link count of its directory.
+fn compute_link_change(effects: &Effects, change: &EntryChange) -> i32 {
+    let is_directory = |entry: Option<Entry>| entry.is_some_and(|entry| entry.kind == FileKind::Directory);
+    // In a rename, what leaves one name arrives at the other.
+    let has_moved_directory = effects.entries.iter().any(|other| {
+        (other.directory, &other.name) != (change.directory, &change.name) && is_directory(other.entry)
+    });
+    let has_removed_directory = (effects.entries.len() == 1 || change.entry.is_some())
+        && effects.inodes.iter().any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0);
+    i32::from(is_directory(change.entry)) - i32::from(has_moved_directory || has_removed_directory)
+}

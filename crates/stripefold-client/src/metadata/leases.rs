@@ -1,0 +1,103 @@
+//! The messages that acquire and release leases and acknowledge revocations.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use stripefold_protocol::metadata::{
+    AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
+    Revocation, SessionHandle,
+};
+use stripefold_protocol::{CacheId, Error, Result, ShardId};
+
+use super::Metadata;
+use crate::cache::{LeaseBatch, ShardCache};
+
+impl Metadata {
+    /// One batch is in flight per shard, so batches grow with the load.
+    pub(super) async fn send_lease_batches(self: &Arc<Self>, shard: ShardId) {
+        while let Some(batch) = self.access_cache(shard, ShardCache::take_lease_batch) {
+            let LeaseBatch { keys_to_acquire: keys, leases_to_release: leases, session } = batch;
+            if let Some(id) = session.filter(|_| !leases.is_empty()) {
+                let request = ReleaseLeases { session: SessionHandle { shard, id }, leases };
+                // A lease that stays recorded costs only a needless revocation.
+                drop(self.cluster.call_leader(shard, &request, self.create_deadline()).await);
+            }
+            if keys.is_empty() {
+                continue;
+            }
+            let (grants, generation) = self.acquire_leases(shard, &keys).await.unwrap_or_default();
+            let granted_count = grants.iter().flatten().count();
+            metrics::counter!("stripefold_client_granted_leases_total").increment(granted_count as u64);
+            let mut grants = grants.into_iter();
+            self.access_cache(shard, |cache| {
+                for key in keys {
+                    cache.install_grant(key, grants.next().flatten(), generation);
+                }
+            });
+            self.get_shard(shard).leases_answered.notify_waiters();
+        }
+    }
+
+    /// Returns the grants and the cache generation in which they were requested.
+    async fn acquire_leases(
+        self: &Arc<Self>,
+        shard: ShardId,
+        keys: &[LeaseKey],
+    ) -> Result<(Vec<Option<Grant>>, Option<u64>)> {
+        let (session, deadline) = (self.get_session(shard).await?, self.create_deadline());
+        self.verify_session(&session, deadline).await?;
+        let session = session.get_handle();
+        // A new cache id is stored before the generation is raised, so it is read afterwards.
+        let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
+        let cache = CacheId(self.cache_id.load(Ordering::SeqCst));
+        let request = AcquireLeases { session, cache, keys: keys.to_vec() };
+        let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
+        let result = self.cluster.call_leader(shard, &request, deadline).await;
+        if result == Err(Error::SessionExpired) {
+            self.record_session_expiry(session);
+        }
+        let grants = result?.into_iter().map(|grant| grant.filter(|grant| grant.index >= seen_index));
+        Ok((grants.collect(), generation))
+    }
+
+    /// Returns once none of `keys` is being requested from `shard`.
+    pub(super) async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
+        loop {
+            let answered = self.get_shard(shard).leases_answered.notified();
+            if !self.access_cache(shard, |cache| keys.iter().any(|key| cache.is_lease_requested(*key))) {
+                return;
+            }
+            answered.await;
+        }
+    }
+
+    /// Drops the revoked leases at once, and acknowledges each when the kernel has dropped it too.
+    pub(super) fn apply_revocations(self: &Arc<Self>, session: SessionHandle, revocations: &[Revocation]) {
+        if revocations.is_empty() {
+            return;
+        }
+        let pending =
+            self.access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
+        metrics::counter!("stripefold_client_revoked_leases_total").increment(pending.len() as u64);
+        let invalidations = pending.into_iter().map(|(revocation, invalidation)| async move {
+            OptionFuture::from(invalidation).await;
+            revocation
+        });
+        let mut batches = FuturesUnordered::from_iter(invalidations).ready_chunks(MAX_BATCH_LENGTH);
+        let metadata = self.clone();
+        self.spawn_background(async move {
+            while let Some(revocations) = batches.next().await {
+                let request = AcknowledgeRevocations { session, revocations };
+                let deadline = metadata.create_deadline();
+                // The next renewal reports an unacknowledged revocation again.
+                drop(metadata.cluster.call_leader(session.shard, &request, deadline).await);
+                metadata.access_cache(session.shard, |cache| {
+                    cache.end_acknowledgement(&request.revocations);
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,59 @@
+//! Eviction and periodic work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_protocol::metadata::Operation;
+
+use super::Metadata;
+use crate::cache::{EvictionCandidate, ShardCache};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Metadata {
+    pub(super) async fn run_maintenance(self: Arc<Self>) {
+        let cache_bytes = metrics::gauge!("stripefold_client_metadata_cache_bytes");
+        loop {
+            let previous_time = self.get_runtime().now();
+            self.get_runtime().sleep(MAINTENANCE_INTERVAL).await;
+            self.cache_context.refusals.remove_expired(previous_time);
+            for shard in self.iterate_shards() {
+                self.access_cache(shard.id, ShardCache::sweep);
+                self.close_idle_session(shard.id);
+                let session = shard.session.get_session();
+                if let Some(session) = session.filter(|session| session.take_watermark_demand(previous_time)) {
+                    let metadata = self.clone();
+                    self.spawn_background(async move {
+                        let operation = Operation::AdvanceWatermarks;
+                        // After a failure the session demands it again.
+                        drop(metadata.mutate_in_session(&session, operation, Vec::new()).await);
+                    });
+                }
+            }
+            self.enforce_cache_size();
+            cache_bytes.set(self.get_cache_bytes() as f64);
+        }
+    }
+
+    /// Evicts the least recently used lease units until a quarter of the cache is free.
+    pub(super) fn enforce_cache_size(self: &Arc<Self>) {
+        let capacity = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
+        if self.get_cache_bytes() <= capacity {
+            return;
+        }
+        let Some(_evicting) = self.eviction_lock.try_lock() else { return };
+        let mut candidates = Vec::new();
+        for shard in self.iterate_shards() {
+            let units = self.access_cache(shard.id, |cache| cache.list_eviction_candidates());
+            candidates.extend(units.into_iter().map(|unit| (shard.id, unit)));
+        }
+        // A scan of one huge directory must not displace everything else.
+        candidates.sort_by_key(|(_, unit)| (unit.byte_count <= capacity / 8, unit.last_used));
+        for (shard, EvictionCandidate { key, .. }) in candidates {
+            if self.get_cache_bytes() <= capacity / 4 * 3 {
+                break;
+            }
+            self.access_cache(shard, |cache| cache.evict_unit(key));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Exactly-once mutations (I6).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rustc_hash::FxHashSet;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
+use stripefold_protocol::{CacheId, Error, ExtentData, Result, ShardId, Timestamp};
+
+use super::{Backoff, Metadata, Session, StripeReservation};
+use crate::continuation::Continuation;
+
+impl Metadata {
+    /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
+    /// cache. After its first poll it continues even if the future is dropped.
+    pub async fn mutate(self: &Arc<Self>, shard: ShardId, operation: Operation) -> Result<Effects> {
+        let (metadata, deadline) = (self.clone(), self.create_mutation_deadline());
+        self.run_uninterrupted(async move {
+            loop {
+                let session = metadata.get_session(shard).await?;
+                match metadata.run_mutation(&session, &operation, deadline).await {
+                    Err(Error::SessionExpired) if metadata.get_runtime().now() < deadline => {}
+                    result => return result,
+                }
+            }
+        })
+        .await
+    }
+
+    /// Like `mutate`, but fails with `SessionExpired` if `session` has ended without applying the
+    /// operation, and with `Unavailable` if the outcome is unknown. `reservations` are dropped once
+    /// the outcome is known or given up.
+    pub async fn mutate_in_session(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        operation: Operation,
+        mut reservations: Vec<StripeReservation>,
+    ) -> Result<Effects> {
+        let (metadata, session) = (self.clone(), session.clone());
+        let deadline = self.create_mutation_deadline();
+        self.run_uninterrupted(async move {
+            let effects = metadata.run_mutation(&session, &operation, deadline).await?;
+            mark_committed(&operation, &mut reservations);
+            Ok(effects)
+        })
+        .await
+    }
+
+    /// A mutation can wait a whole lease term for a dead holder.
+    fn create_mutation_deadline(&self) -> Instant {
+        let lease_term = self.cluster.get_settings().get_effective_lease_term();
+        self.create_deadline().max(self.get_runtime().now() + 2 * lease_term)
+    }
+
+    fn run_uninterrupted(
+        self: &Arc<Self>,
+        mutation: impl Future<Output = Result<Effects>> + Send + 'static,
+    ) -> Continuation<Result<Effects>> {
+        let metadata = self.clone();
+        Continuation::new(self.get_runtime(), mutation, move |result| {
+            if let Ok(effects) = result {
+                metadata.invalidate_unreported_effects(&effects);
+            }
+        })
+    }
+
+    async fn run_mutation(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        operation: &Operation,
+        deadline: Instant,
+    ) -> Result<Effects> {
+        let mut backoff = Backoff::new();
+        loop {
+            self.verify_session(session, deadline).await?;
+            match self.send_mutation(session, operation, deadline).await {
+                Err(Error::Conflict)
+                    if !matches!(operation, Operation::Compact { .. })
+                        && self.get_runtime().now() < deadline =>
+                {
+                    backoff.wait(self.get_runtime()).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sends `operation` under one sequence number.
+    async fn send_mutation(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        operation: &Operation,
+        deadline: Instant,
+    ) -> Result<Effects> {
+        let (handle, request_time) = (session.get_handle(), self.get_runtime().now());
+        // A full window is retried like a conflict.
+        let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
+        let request = Mutate {
+            session: handle,
+            cache: CacheId(self.cache_id.load(Ordering::SeqCst)),
+            sequence: numbers.sequence,
+            completed_below: numbers.completed_below,
+            stripe_watermark: numbers.stripe_watermark,
+            observed_time: Timestamp(self.observed_time.load(Ordering::Relaxed).into()),
+            operation: operation.clone(),
+        };
+        let inode_change = self.begin_inode_change(operation);
+        let result = self.cluster.call_leader(handle.shard, &request, deadline).await;
+        let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
+        session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
+        let result = match result {
+            Ok(effects) => {
+                self.apply_effects(operation, &effects, request_time);
+                Ok(effects)
+            }
+            Err(error) if is_unknown(&error) => {
+                if error == Error::SessionExpired {
+                    self.record_session_expiry(handle);
+                }
+                Err(self.give_up_mutation(handle.shard, operation, &error))
+            }
+            Err(error) => {
+                self.apply_refusal(handle.shard, operation, &error);
+                Err(error)
+            }
+        };
+        if let Some(change) = inode_change {
+            self.end_inode_change(change, result.as_ref().ok()).await;
+        }
+        result
+    }
+
+    fn give_up_mutation(self: &Arc<Self>, shard: ShardId, operation: &Operation, error: &Error) -> Error {
+        let is_cache_affected = !matches!(
+            operation,
+            Operation::SetLock { .. } | Operation::SetPinned { .. } | Operation::AdvanceWatermarks
+        );
+        if is_cache_affected {
+            tracing::warn!(%shard, %error, "gave up a mutation whose outcome is unknown");
+            // The mutation can still take effect, and would not revoke the leases of this cache id.
+            self.cache_id.store(self.get_runtime().generate_u64(), Ordering::SeqCst);
+            for shard in self.iterate_shards() {
+                self.access_cache(shard.id, |cache| cache.abandon_all_leases());
+            }
+        }
+        Error::Unavailable(format!("the outcome of a mutation in shard {shard} is unknown: {error}"))
+    }
+}
+
+fn mark_committed(operation: &Operation, reservations: &mut [StripeReservation]) {
+    let (Operation::Commit { changes, .. } | Operation::Compact { changes, .. }) = operation else {
+        return;
+    };
+    let get_stripe_id = |change: &FileChange| match change {
+        FileChange::Write { data: ExtentData::Stripe { stripe, .. }, .. }
+        | FileChange::Append { data: ExtentData::Stripe { stripe, .. } } => Some(stripe.id),
+        _ => None,
+    };
+    let stripe_ids: FxHashSet<_> = changes.iter().filter_map(get_stripe_id).collect();
+    for reservation in reservations {
+        reservation.is_committed = stripe_ids.contains(&reservation.get_id());
+    }
+}

@@ -1,0 +1,299 @@
+//! Reads that are answered from the cache under a lease, and otherwise by the shard.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    DirectoryPage, DirectoryPosition, ExtentPage, GetExtents, GetInodes, GetXattrs, LeaseKey,
+    Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
+};
+use stripefold_protocol::{
+    Entry, Errno, Error, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
+};
+
+use super::{Backoff, Metadata};
+use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
+
+/// How long a listing waits for the leases that make its prefetched attributes usable.
+const PREFETCH_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Metadata {
+    /// Returns the reply and the time at which its request was sent.
+    async fn query_shard<R, T>(self: &Arc<Self>, shard: ShardId, request: &R) -> Result<(Versioned<T>, Instant)>
+    where
+        R: Request<Response = Versioned<T>>,
+    {
+        let (deadline, mut backoff) = (self.create_deadline(), Backoff::new());
+        let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
+        loop {
+            let request_time = self.get_runtime().now();
+            let result = self.cluster.call_leader(shard, request, deadline).await;
+            if let Err(Error::DirectorySplit { directory, partitions }) = &result {
+                self.record_split(*directory, partitions);
+            }
+            let reply = result?;
+            if reply.index >= seen_index {
+                self.observe_index(shard, reply.index);
+                return Ok((reply, request_time));
+            }
+            backoff.wait(self.get_runtime()).await;
+            if self.get_runtime().now() >= deadline {
+                return Err(Error::Unavailable(format!(
+                    "shard {shard} is at log index {}, but was at {seen_index} before",
+                    reply.index
+                )));
+            }
+        }
+    }
+
+    pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {
+        self.access_cache(directory.get_shard(), |cache| cache.set_partitions(directory, partitions));
+    }
+
+    /// `None` unless `directory` is known to be split.
+    pub fn get_partitions(self: &Arc<Self>, directory: InodeId) -> Option<Arc<[ShardId]>> {
+        self.access_cache(directory.get_shard(), |cache| cache.get_partitions(directory))
+    }
+
+    /// The partition that is believed to hold `name`. A request to it corrects a wrong belief.
+    pub fn locate_name(self: &Arc<Self>, directory: InodeId, name: &Name) -> Partition {
+        let partitions = self.get_partitions(directory);
+        let shard = get_entry_shard(directory, partitions.as_deref().unwrap_or_default(), name);
+        Partition { directory, shard, is_split: partitions.is_some() }
+    }
+
+    /// Repeats `attempt` while it uses an outdated partition list. A rename can meet two splits.
+    pub async fn follow_splits<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut retries = None;
+        loop {
+            let result = attempt().await;
+            if !matches!(result, Err(Error::DirectorySplit { .. })) {
+                return result;
+            }
+            match &mut retries {
+                None => retries = Some((self.create_deadline(), Backoff::new())),
+                Some((deadline, _)) if self.get_runtime().now() >= *deadline => return result,
+                Some((_, backoff)) => backoff.wait(self.get_runtime()).await,
+            }
+        }
+    }
+
+    fn insert_inode(&self, cache: &mut ShardCache, inode: Inode, index: u64, request_time: Instant) -> Arc<Inode> {
+        self.observe_time(inode.ctime);
+        cache.insert_inode(inode, index, request_time)
+    }
+
+    /// Returns the entry, and its inode if the same reply contains it.
+    pub async fn fetch_name(
+        self: &Arc<Self>,
+        partition: Partition,
+        name: &Name,
+    ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
+        let Partition { directory, shard, .. } = partition;
+        self.access_cache(shard, |cache| cache.record_miss(partition));
+        let request = Lookup { shard, directory, name: name.clone() };
+        let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
+        Ok(self.fill_cache(shard, |cache| {
+            cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
+            let found = value?;
+            let inode = found.inode.map(|inode| {
+                cache.request_inode_leases(&inode);
+                self.insert_inode(cache, inode, index, request_time)
+            });
+            Some((found.entry, inode))
+        }))
+    }
+
+    pub fn find_inode(self: &Arc<Self>, inode: InodeId) -> Option<Arc<Inode>> {
+        self.access_cache(inode.get_shard(), |cache| cache.find_inode(inode))
+    }
+
+    /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
+    /// if the inode no longer exists.
+    pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
+        match self.find_inode(inode) {
+            Some(inode) => Ok(inode),
+            None => Box::pin(self.fetch_inode(inode)).await,
+        }
+    }
+
+    /// Like `get_inode`, but always asks the shard.
+    pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
+        let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode]).await?;
+        inodes.pop().ok_or(Errno::Stale.into())
+    }
+
+    /// Returns those of `inodes` that exist, and the keys of their leases, which it requests.
+    async fn fetch_inodes(
+        self: &Arc<Self>,
+        shard: ShardId,
+        inodes: Vec<InodeId>,
+    ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
+        let (reply, request_time) = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
+        let mut keys = Vec::new();
+        let inodes = self.fill_cache(shard, |cache| {
+            let inodes = reply.value.into_iter().flatten().map(|inode| {
+                keys.extend(cache.request_inode_leases(&inode).into_iter().flatten());
+                self.insert_inode(cache, inode, reply.index, request_time)
+            });
+            inodes.collect()
+        });
+        Ok((inodes, keys))
+    }
+
+    /// Fetches and leases those of `inodes` that are not cached, with one request per shard.
+    pub async fn prefetch_inodes(self: &Arc<Self>, inodes: Vec<InodeId>) {
+        let mut missing_inodes = BTreeMap::<_, Vec<_>>::new();
+        for inode in inodes.into_iter().filter(|inode| self.find_inode(*inode).is_none()) {
+            missing_inodes.entry(inode.get_shard()).or_default().push(inode);
+        }
+        let mut fetches = Vec::new();
+        for (&shard, inodes) in &missing_inodes {
+            for batch in inodes.chunks(MAX_PAGE_LENGTH) {
+                fetches.push(async move {
+                    if let Ok((_, keys)) = self.fetch_inodes(shard, batch.to_vec()).await {
+                        self.wait_for_lease_answers(shard, &keys).await;
+                    }
+                });
+            }
+        }
+        // A failure leaves the inode to a later call.
+        drop(self.get_runtime().run_with_timeout(PREFETCH_TIMEOUT, join_all(fetches)).await);
+    }
+
+    /// Extents that overlap `start..end`, from the cache under a lease or else from the shard. The
+    /// page can hold further extents and can end early. `should_refetch` bypasses the cache.
+    pub async fn get_extents(
+        self: &Arc<Self>,
+        inode: InodeId,
+        start: u64,
+        end: u64,
+        should_refetch: bool,
+    ) -> Result<Arc<ExtentPage>> {
+        let shard = inode.get_shard();
+        if !should_refetch
+            && let Some(page) = self.access_cache(shard, |cache| cache.find_extent_page(inode, start))
+        {
+            return Ok(page);
+        }
+        let (reply, request_time) = self.query_shard(shard, &GetExtents { inode, start, end }).await?;
+        let page = Arc::new(reply.value);
+        self.fill_cache(shard, |cache| {
+            self.insert_inode(cache, page.inode.clone(), reply.index, request_time);
+            cache.insert_extent_page(start, &page);
+        });
+        Ok(page)
+    }
+
+    pub async fn get_xattrs(self: &Arc<Self>, id: InodeId) -> Result<Xattrs> {
+        let (inode, shard) = (self.get_inode(id).await?, id.get_shard());
+        if !inode.has_xattrs {
+            return Ok(Xattrs::default());
+        }
+        if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(&inode)) {
+            return Ok(xattrs);
+        }
+        let (reply, _) = self.query_shard(shard, &GetXattrs { inode: id }).await?;
+        let xattrs = Xattrs::from(reply.value);
+        self.fill_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
+        Ok(xattrs)
+    }
+
+    /// Reads one page. If `should_cache` is set, it caches the entries and their inodes.
+    async fn fetch_page(
+        self: &Arc<Self>,
+        partition: Partition,
+        start: DirectoryPosition,
+        should_cache: bool,
+    ) -> Result<Versioned<DirectoryPage>> {
+        let Partition { directory, shard, is_split } = partition;
+        let request = ReadDirectory { shard, directory, is_split, start, should_include_inodes: should_cache };
+        let (mut reply, request_time) = self.query_shard(shard, &request).await?;
+        if should_cache {
+            // Short batches keep the cache available to other threads.
+            for batch in reply.value.entries.chunks_mut(64) {
+                self.fill_cache(shard, |cache| {
+                    for (name, found) in batch {
+                        cache.insert_name(directory, name, Some(found.entry), reply.index);
+                        if let Some(inode) = found.inode.take() {
+                            self.insert_inode(cache, inode, reply.index, request_time);
+                        }
+                    }
+                });
+            }
+        }
+        Ok(reply)
+    }
+
+    /// Returns entries of `partition` from `start`.
+    pub async fn read_partition(
+        self: &Arc<Self>,
+        partition: Partition,
+        start: DirectoryPosition,
+        is_partition_start: bool,
+    ) -> Result<PartitionPage> {
+        let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
+        let (listing, may_be_leased) = self.access_cache(shard, |cache| {
+            cache.request_lease(key);
+            (cache.find_listing(partition), cache.has_lease(key) || cache.is_lease_requested(key))
+        });
+        if let Some(mut entries) = listing {
+            let get_order = |name: &Name| (name.compute_hash(partition.directory), name.clone());
+            let skipped_count = entries.partition_point(|(name, _)| match &start {
+                DirectoryPosition::AtHash(hash) => get_order(name).0 < *hash,
+                DirectoryPosition::After(last_name) => get_order(name) <= get_order(last_name),
+            });
+            entries.drain(..skipped_count);
+            return Ok(PartitionPage { entries, is_last: true, is_leased: true });
+        }
+        let Versioned { index, value: page } = self.fetch_page(partition, start, may_be_leased).await?;
+        let entries: Vec<_> = page.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
+        if may_be_leased && is_partition_start {
+            self.fill_cache(shard, |cache| match page.is_last {
+                true => cache.insert_listing(partition, &entries, index),
+                false if page.entry_count <= MAX_LISTING_LENGTH => cache.record_miss(partition),
+                false => {}
+            });
+        }
+        let keys = [key];
+        let answer = self.wait_for_lease_answers(shard, &keys);
+        drop(self.get_runtime().run_with_timeout(PREFETCH_TIMEOUT, answer).await);
+        let is_leased = self.access_cache(shard, |cache| cache.has_lease(key));
+        Ok(PartitionPage { entries, is_last: page.is_last, is_leased })
+    }
+
+    /// Caches all entries of `partition`, unless there are too many.
+    pub(super) async fn fetch_listing(self: &Arc<Self>, partition: Partition) {
+        let mut entries: Vec<(Name, Entry)> = Vec::new();
+        let (mut first_index, mut entry_count) = (None, None);
+        loop {
+            let last_name = entries.last().map(|(name, _)| name.clone());
+            let start = last_name.map_or(DirectoryPosition::AtHash(0), DirectoryPosition::After);
+            let Ok(reply) = self.fetch_page(partition, start, true).await else { break };
+            let (index, page) = (*first_index.get_or_insert(reply.index), reply.value);
+            entries.extend(page.entries.into_iter().map(|(name, found)| (name, found.entry)));
+            entry_count = Some(page.entry_count.max(entries.len() as u64));
+            if page.is_last {
+                self.fill_cache(partition.shard, |cache| cache.insert_listing(partition, &entries, index));
+            }
+            if page.is_last || entry_count > Some(MAX_LISTING_LENGTH) {
+                break;
+            }
+        }
+        self.access_cache(partition.shard, |cache| cache.end_listing_fetch(partition.directory, entry_count));
+    }
+}
+
+pub(crate) struct PartitionPage {
+    pub entries: Vec<(Name, Entry)>,
+    /// The partition has no further entries.
+    pub is_last: bool,
+    pub is_leased: bool,
+}

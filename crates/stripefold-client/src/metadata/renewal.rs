@@ -1,0 +1,187 @@
+//! One `KeepAlive` and one `PollRevocations` per metadata node, for all shards that it leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    GetInodes, KeepAlive, LONG_POLL_DURATION, PollRevocations, Revocation, SessionHandle,
+};
+use stripefold_protocol::{Error, NodeId, Request, Result};
+use tokio::sync::Notify;
+
+use super::{Backoff, Metadata, Session};
+
+/// A term survives a renewal that times out, the search for the new leader and a further renewal.
+const RENEWALS_PER_TERM: u32 = 4;
+/// Limits the rate of retries at a node that leads a shard but refuses its session.
+const REASSIGNMENT_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
+
+/// The sessions whose shards one node is believed to lead.
+#[derive(Default)]
+struct NodeSessions {
+    /// The revocation cursor of each session.
+    cursors: Mutex<BTreeMap<SessionHandle, u64>>,
+    renewal_due: Notify,
+    poll_outdated: Notify,
+}
+
+type SessionResults = Vec<Result<Vec<Revocation>>>;
+
+impl Metadata {
+    pub(super) fn start_renewing(self: &Arc<Self>, session: SessionHandle) {
+        match self.cluster.get_leader_hint(session.shard.into()) {
+            Some(node) => self.assign_session(node, session),
+            None => self.reassign_session(session),
+        }
+    }
+
+    fn assign_session(self: &Arc<Self>, node: NodeId, session: SessionHandle) {
+        let mut nodes = self.renewals.0.lock();
+        let sessions = nodes.entry(node).or_insert_with(|| {
+            let (metadata, sessions) = (self.clone(), Arc::<NodeSessions>::default());
+            let result = sessions.clone();
+            self.spawn_background(async move {
+                join(metadata.renew_sessions(node, &sessions), metadata.poll_revocations(node, &sessions)).await;
+            });
+            result
+        });
+        sessions.cursors.lock().insert(session, 0);
+        sessions.renewal_due.notify_one();
+        sessions.poll_outdated.notify_one();
+    }
+
+    /// Assigns `session` to the leader of its shard, once there is one.
+    fn reassign_session(self: &Arc<Self>, session: SessionHandle) {
+        let metadata = self.clone();
+        self.spawn_background(async move {
+            let runtime = metadata.get_runtime();
+            while metadata.find_session(session).is_some() {
+                runtime.sleep(runtime.add_jitter(REASSIGNMENT_DELAY)).await;
+                match metadata.find_leader(session, metadata.create_deadline()).await {
+                    Ok(node) => return metadata.assign_session(node, session),
+                    Err(_) => runtime.sleep(Backoff::MAX_DELAY).await,
+                }
+            }
+        });
+    }
+
+    /// The errors of a `KeepAlive` are per session, so an empty read does the search for it.
+    async fn find_leader(&self, session: SessionHandle, deadline: Instant) -> Result<NodeId> {
+        let request = GetInodes { shard: session.shard, inodes: Vec::new() };
+        self.cluster.call_leader(session.shard, &request, deadline).await?;
+        self.cluster.get_leader_hint(session.shard.into()).ok_or(Error::NotLeader { leader: None })
+    }
+
+    /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
+    /// outcome unknown, so a session that may have expired is tested before it is used.
+    pub(super) async fn verify_session(self: &Arc<Self>, session: &Session, deadline: Instant) -> Result<()> {
+        let (handle, mut backoff) = (session.get_handle(), Backoff::new());
+        while !session.is_expired() && session.get_term_end() <= self.get_runtime().now() {
+            self.find_leader(handle, deadline).await?;
+            let (request, request_time) = (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
+            let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;
+            match results.pop().unwrap_or(Err(Error::Busy)) {
+                Ok(revocations) => {
+                    self.apply_renewal(handle, &revocations, request_time);
+                    break;
+                }
+                Err(Error::SessionExpired) => self.record_session_expiry(handle),
+                Err(error) if error.is_transient() => backoff.wait(self.get_runtime()).await,
+                Err(error) => return Err(error),
+            }
+        }
+        if session.is_expired() { Err(Error::SessionExpired) } else { Ok(()) }
+    }
+
+    fn apply_renewal(self: &Arc<Self>, handle: SessionHandle, revocations: &[Revocation], request_time: Instant) {
+        self.apply_revocations(handle, revocations);
+        if let Some(session) = self.find_session(handle) {
+            let term_end = session.record_renewal(request_time);
+            self.access_cache(handle.shard, |cache| cache.extend_term(handle.id, term_end));
+        }
+    }
+
+    async fn renew_sessions(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
+        loop {
+            let mut lease_term = None;
+            let mut request = KeepAlive { sessions: Vec::new() };
+            sessions.cursors.lock().retain(|handle, _| {
+                let Some(session) = self.find_session(*handle) else { return false };
+                lease_term = Some(session.get_terms().lease_term);
+                request.sessions.push(*handle);
+                true
+            });
+            let Some(lease_term) = lease_term else {
+                sessions.renewal_due.notified().await;
+                continue;
+            };
+            let (request_time, interval) = (self.get_runtime().now(), lease_term / RENEWALS_PER_TERM);
+            let results = self.call_node(node, &request, request.sessions.len(), interval).await;
+            for (handle, result) in request.sessions.into_iter().zip(results) {
+                match result {
+                    Ok(revocations) => self.apply_renewal(handle, &revocations, request_time),
+                    Err(error) => self.handle_session_error(sessions, handle, &error),
+                }
+            }
+            let due = sessions.renewal_due.notified();
+            drop(self.get_runtime().run_until(request_time + interval, due).await);
+        }
+    }
+
+    async fn poll_revocations(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
+        loop {
+            let cursors = Vec::from_iter(sessions.cursors.lock().clone());
+            let request = PollRevocations { cursors };
+            let poll = self.call_node(node, &request, request.cursors.len(), 2 * LONG_POLL_DURATION);
+            let results = tokio::select! {
+                biased;
+                () = sessions.poll_outdated.notified() => continue,
+                results = poll, if !request.cursors.is_empty() => results,
+            };
+            for ((handle, _), result) in request.cursors.iter().zip(results) {
+                match result {
+                    Ok(revocations) => {
+                        self.apply_revocations(*handle, &revocations);
+                        if let Some(cursor) = sessions.cursors.lock().get_mut(handle) {
+                            let indexes = revocations.iter().map(|revocation| revocation.index);
+                            *cursor = indexes.fold(*cursor, u64::max);
+                        }
+                    }
+                    Err(error) => self.handle_session_error(sessions, *handle, &error),
+                }
+            }
+        }
+    }
+
+    /// Returns one result per session.
+    async fn call_node<R: Request<Response = SessionResults>>(
+        &self,
+        node: NodeId,
+        request: &R,
+        session_count: usize,
+        timeout: Duration,
+    ) -> SessionResults {
+        let address = self.cluster.get_map().nodes.get(&node).map(|node| node.address.clone());
+        let result = match address {
+            Some(address) => self.cluster.get_rpc().call(&address, request, timeout).await,
+            None => Err(Error::WrongNode),
+        };
+        result.unwrap_or_else(|error| vec![Err(error); session_count])
+    }
+
+    fn handle_session_error(self: &Arc<Self>, sessions: &NodeSessions, handle: SessionHandle, error: &Error) {
+        if *error == Error::SessionExpired {
+            self.record_session_expiry(handle);
+        }
+        if sessions.cursors.lock().remove(&handle).is_some() {
+            self.reassign_session(handle);
+        }
+    }
+}

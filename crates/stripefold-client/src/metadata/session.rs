@@ -1,0 +1,266 @@
+//! One lazily opened session per shard, with its sequence numbers and stripe ids.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
+};
+use stripefold_protocol::{Error, Result, ShardId, StripeId};
+
+use super::Metadata;
+
+/// The share of the lease term that the client uses. The rest covers clock drift and the delay
+/// with which the kernel starts a timeout.
+const USABLE_TERM_SHARE: f64 = 0.9;
+
+#[derive(Default)]
+pub(super) struct SessionSlot {
+    current: Mutex<Option<Arc<Session>>>,
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl SessionSlot {
+    pub fn get_session(&self) -> Option<Arc<Session>> {
+        self.current.lock().clone()
+    }
+}
+
+pub(crate) struct Session {
+    terms: SessionTerms,
+    is_expired: AtomicBool,
+    state: Mutex<SessionState>,
+}
+
+#[derive(Default)]
+struct SessionState {
+    mutations: Sequences,
+    stripes: Sequences,
+    /// One more than the largest stripe sequence that was dropped without a commit.
+    abandoned_stripe_end: u64,
+    logged_stripe_watermark: u64,
+    /// Set from giving up a mutation until the next attempt to log `completed_below`.
+    has_unfenced_mutation: bool,
+    term_end: Instant,
+    last_mutation_time: Instant,
+}
+
+/// Consecutive numbers, and those of them that are still in use.
+#[derive(Default)]
+struct Sequences {
+    next: u64,
+    pending: BTreeSet<u64>,
+}
+
+impl Sequences {
+    fn allocate(&mut self) -> u64 {
+        self.pending.insert(self.next);
+        self.next += 1;
+        self.next - 1
+    }
+
+    fn get_watermark(&self) -> u64 {
+        self.pending.first().copied().unwrap_or(self.next)
+    }
+}
+
+/// The numbers that one mutation carries.
+#[derive(Clone, Copy)]
+pub(super) struct MutationNumbers {
+    pub sequence: u64,
+    pub completed_below: u64,
+    pub stripe_watermark: u64,
+}
+
+impl Session {
+    pub fn get_handle(&self) -> SessionHandle {
+        self.terms.session
+    }
+
+    pub fn get_terms(&self) -> &SessionTerms {
+        &self.terms
+    }
+
+    pub fn reserve_stripe(self: &Arc<Self>) -> StripeReservation {
+        let SessionHandle { shard, id } = self.get_handle();
+        let sequence = self.state.lock().stripes.allocate();
+        let id = StripeId { shard, session: id, sequence };
+        StripeReservation { session: self.clone(), id, is_committed: false }
+    }
+
+    /// True once the shard has reported the end of the session.
+    pub fn is_expired(&self) -> bool {
+        self.is_expired.load(Ordering::Acquire)
+    }
+
+    pub(super) fn get_term_end(&self) -> Instant {
+        self.state.lock().term_end
+    }
+
+    /// Records a successful request that was sent at `request_time`. Returns the term that it gives.
+    pub(super) fn record_renewal(&self, request_time: Instant) -> Instant {
+        let term_end = request_time + self.terms.lease_term.mul_f64(USABLE_TERM_SHARE);
+        let mut state = self.state.lock();
+        state.term_end = state.term_end.max(term_end);
+        term_end
+    }
+
+    /// Returns `None` while the sequence window is full.
+    pub(super) fn begin_mutation(&self, now: Instant) -> Option<MutationNumbers> {
+        let mut state = self.state.lock();
+        let completed_below = state.mutations.get_watermark();
+        state.last_mutation_time = now;
+        (state.mutations.next - completed_below < MAX_SEQUENCE_WINDOW).then(|| MutationNumbers {
+            sequence: state.mutations.allocate(),
+            completed_below,
+            stripe_watermark: state.stripes.get_watermark(),
+        })
+    }
+
+    pub(super) fn end_mutation(&self, numbers: MutationNumbers, is_answered: bool) {
+        let mut state = self.state.lock();
+        state.mutations.pending.remove(&numbers.sequence);
+        if is_answered {
+            state.logged_stripe_watermark =
+                state.logged_stripe_watermark.max(numbers.stripe_watermark);
+        } else {
+            state.has_unfenced_mutation = true;
+        }
+    }
+
+    /// True if a mutation without an effect would let the shard sweep abandoned stripes or refuse a
+    /// mutation that was given up, and none was sent since `idle_since`.
+    pub(super) fn take_watermark_demand(&self, idle_since: Instant) -> bool {
+        let mut state = self.state.lock();
+        let useful_watermark = state.abandoned_stripe_end.min(state.stripes.get_watermark());
+        state.last_mutation_time <= idle_since
+            && state.mutations.pending.is_empty()
+            && (std::mem::take(&mut state.has_unfenced_mutation)
+                || state.logged_stripe_watermark < useful_watermark)
+    }
+}
+
+/// A stripe id that can be committed. Dropping it lets the stripe watermark pass it.
+pub(crate) struct StripeReservation {
+    session: Arc<Session>,
+    id: StripeId,
+    pub(super) is_committed: bool,
+}
+
+impl StripeReservation {
+    pub fn get_id(&self) -> StripeId {
+        self.id
+    }
+
+    pub fn get_session(&self) -> &Arc<Session> {
+        &self.session
+    }
+}
+
+impl Drop for StripeReservation {
+    fn drop(&mut self) {
+        let mut state = self.session.state.lock();
+        state.stripes.pending.remove(&self.id.sequence);
+        if !self.is_committed {
+            state.abandoned_stripe_end = state.abandoned_stripe_end.max(self.id.sequence + 1);
+        }
+    }
+}
+
+impl Metadata {
+    /// The live session of `shard`, opened on demand. It is not closed as idle while it is held.
+    pub async fn get_session(self: &Arc<Self>, shard: ShardId) -> Result<Arc<Session>> {
+        let slot = &self.get_shard(shard).session;
+        if let Some(session) = slot.get_session() {
+            return Ok(session);
+        }
+        let deadline = self.create_deadline();
+        let _opening = self.get_runtime().run_until(deadline, slot.opening.lock()).await?;
+        if let Some(session) = slot.get_session() {
+            return Ok(session);
+        }
+        if self.is_stopped() {
+            return Err(Error::Unavailable("the client is shut down".into()));
+        }
+        let request_time = self.get_runtime().now();
+        let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
+        let state = SessionState { last_mutation_time: request_time, ..SessionState::default() };
+        let session =
+            Arc::new(Session { terms, is_expired: false.into(), state: Mutex::new(state) });
+        let term_end = session.record_renewal(request_time);
+        self.access_cache(shard, |cache| {
+            cache.set_session(Some(terms.session.id), term_end);
+            *slot.current.lock() = Some(session.clone());
+        });
+        self.start_renewing(terms.session);
+        Ok(session)
+    }
+
+    pub(super) fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
+        let session = self.get_shard(handle.shard).session.get_session();
+        session.filter(|session| session.get_handle() == handle)
+    }
+
+    /// Stops using the session of `shard` if `should_end` accepts it.
+    fn end_session(
+        self: &Arc<Self>,
+        shard: ShardId,
+        should_end: impl FnOnce(&Arc<Session>, bool) -> bool,
+    ) -> Option<SessionHandle> {
+        self.access_cache(shard, |cache| {
+            let mut current = self.get_shard(shard).session.current.lock();
+            let session = current.take_if(|session| should_end(session, cache.has_leases()))?;
+            session.is_expired.store(true, Ordering::Release);
+            cache.set_session(None, Instant::default());
+            Some(session.get_handle())
+        })
+    }
+
+    pub(super) fn record_session_expiry(self: &Arc<Self>, handle: SessionHandle) {
+        if self.end_session(handle.shard, |session, _| session.get_handle() == handle).is_some() {
+            tracing::warn!(shard = %handle.shard, session = %handle.id, "session expired");
+            metrics::counter!("stripefold_client_expired_sessions_total").increment(1);
+        }
+    }
+
+    /// Closes the session of `shard` if nothing holds it and it has been unused for its timeout.
+    pub(super) fn close_idle_session(self: &Arc<Self>, shard: ShardId) {
+        let now = self.get_runtime().now();
+        let is_idle = |session: &Arc<Session>, has_leases: bool| {
+            let idle_time = now - session.state.lock().last_mutation_time;
+            !has_leases
+                && Arc::strong_count(session) == 1
+                && idle_time > session.terms.session_timeout
+        };
+        if let Some(session) = self.end_session(shard, is_idle) {
+            let (metadata, deadline) = (self.clone(), self.create_deadline());
+            self.spawn_background(async move { metadata.close_session(session, deadline).await });
+        }
+    }
+
+    /// Stops the client and closes its sessions, so that no other client waits for its leases.
+    pub async fn close_sessions(self: &Arc<Self>) {
+        /// A session that cannot be closed in this time is left to expire.
+        const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+        self.stop();
+        let closures = self.iterate_shards().map(|shard| async {
+            let session = self.end_session(shard.id, |_, _| true)?;
+            join_all(self.access_cache(shard.id, |cache| cache.list_invalidations())).await;
+            self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT).await;
+            Some(())
+        });
+        join_all(closures.collect::<Vec<_>>()).await;
+    }
+
+    async fn close_session(&self, session: SessionHandle, deadline: Instant) {
+        let request = CloseSession { session };
+        if let Err(error) = self.cluster.call_leader(session.shard, &request, deadline).await {
+            tracing::debug!(shard = %session.shard, %error, "cannot close the session");
+        }
+    }
+}

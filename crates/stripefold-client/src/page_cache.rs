@@ -1,0 +1,82 @@
+//! Which version of each file the kernel's page cache and size belong to.
+
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quick_cache::UnitWeighter;
+use rustc_hash::FxBuildHasher;
+use stripefold_protocol::{Inode, InodeId};
+
+use crate::striped::{LOCK_COUNT, Striped};
+
+/// The kernel drops the pages of a file that is evicted from the table at its next open.
+const MAX_FILE_COUNT: usize = 1 << 18;
+
+#[derive(Clone, Copy, Default)]
+struct KernelFile {
+    /// The size in the last reply.
+    size: Option<u64>,
+    /// The `data_version` at the last open.
+    data_version: Option<u64>,
+    /// The kernel drops old pages only after the reply to that open, so this is set by a later call.
+    is_confirmed: bool,
+}
+
+type Table = Cache<InodeId, KernelFile, UnitWeighter, FxBuildHasher>;
+
+pub(crate) struct PageCacheVersions(Striped<Table>);
+
+impl Default for PageCacheVersions {
+    fn default() -> Self {
+        let capacity = MAX_FILE_COUNT / LOCK_COUNT;
+        Self(Striped::new(|| {
+            let lifecycle = DefaultLifecycle::default();
+            Cache::with(capacity, capacity as u64, UnitWeighter, FxBuildHasher, lifecycle)
+        }))
+    }
+}
+
+impl PageCacheVersions {
+    fn update_file<T>(&self, id: InodeId, update: impl FnOnce(&mut KernelFile) -> T) -> T {
+        let mut table = self.0.lock(id.0);
+        if let Some(mut file) = table.get_mut(&id) {
+            return update(&mut file);
+        }
+        let mut file = KernelFile::default();
+        let result = update(&mut file);
+        table.insert(id, file);
+        result
+    }
+
+    pub fn record_size(&self, inode: &Inode) {
+        self.update_file(inode.id, |file| file.size = Some(inode.size));
+    }
+
+    /// Returns whether the kernel's pages and whether its size are those of `inode`.
+    pub fn record_open(&self, inode: &Inode) -> (bool, bool) {
+        self.update_file(inode.id, |file| {
+            if file.data_version.replace(inode.data_version) != Some(inode.data_version) {
+                file.is_confirmed = false;
+            }
+            (file.is_confirmed, file.size == Some(inode.size))
+        })
+    }
+
+    /// The kernel has completed an open at `data_version`.
+    pub fn confirm_open(&self, id: InodeId, data_version: u64) {
+        self.update_file(id, |file| file.is_confirmed |= file.data_version == Some(data_version));
+    }
+
+    /// The kernel's pages contain the writes of an own commit already.
+    pub fn record_commit(&self, inode: &Inode, previous_data_version: u64) {
+        self.update_file(inode.id, |file| {
+            if file.data_version == Some(previous_data_version) {
+                file.data_version = Some(inode.data_version);
+                file.size = Some(inode.size);
+            }
+        });
+    }
+
+    /// The kernel's pages may contain writes that were lost.
+    pub fn discard_version(&self, id: InodeId) {
+        self.0.lock(id.0).remove(&id);
+    }
+}

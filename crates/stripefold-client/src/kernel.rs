@@ -101,12 +101,6 @@ impl KernelRecords {
         Validity { deadline, guards: vec![guard.clone()] }
     }
 
-    /// Moves the unexpired record of `inode` into records of its own.
-    pub fn split_off_inode(&mut self, inode: InodeId, now: Instant) -> Option<Self> {
-        let deadline = self.inodes.remove(&inode).filter(|deadline| *deadline > now)?;
-        Some(Self { inodes: [(inode, deadline)].into_iter().collect(), deadline, ..Self::default() })
-    }
-
     pub fn remove_expired(&mut self, now: Instant) {
         if self.deadline <= now {
             *self = Self::default();

@@ -1,10 +1,13 @@
 //! File system client library: an inode-based API that works with or without a mount.
-#![allow(dead_code, unused_variables)]
 
+mod cache;
 mod client;
+mod continuation;
 mod data;
 mod kernel;
 mod metadata;
+mod page_cache;
+mod striped;
 mod types;
 
 pub use client::Client;

@@ -1,7 +1,7 @@
 //! Which version of each file the kernel's page cache and size belong to.
 
-use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::UnitWeighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use stripefold_protocol::{Inode, InodeId};
 
@@ -29,7 +29,7 @@ impl Default for PageCacheVersions {
         let capacity = MAX_FILE_COUNT / LOCK_COUNT;
         Self(Striped::new(|| {
             let lifecycle = DefaultLifecycle::default();
-            Cache::with(capacity, capacity as u64, UnitWeighter, FxBuildHasher, lifecycle)
+            Cache::with(capacity as u64, UnitWeighter, FxBuildHasher, lifecycle)
         }))
     }
 }

@@ -43,6 +43,11 @@ pub fn get_partition_index(name_hash: u64, partition_count: usize) -> usize {
     ((name_hash >> 47) as usize * partition_count) >> 16
 }
 
+/// The smallest name hash of a partition.
+pub fn get_partition_start(partition_index: usize, partition_count: usize) -> u64 {
+    ((partition_index << 16).div_ceil(partition_count) as u64) << 47
+}
+
 /// The shard that holds `name`. `partitions` is empty for a directory that is not split.
 pub fn get_entry_shard(directory: InodeId, partitions: &[ShardId], name: &Name) -> ShardId {
     match partitions.len() {

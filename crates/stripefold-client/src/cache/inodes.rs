@@ -9,7 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId, Timestamp};
 
-use super::{CacheRequest, Invalidation, ShardCache};
+use super::{CacheRequest, ShardCache};
 use crate::Validity;
 
 /// How long the times and link count of a directory are used without a `Contents` lease.
@@ -101,7 +101,7 @@ enum Coverage {
 
 impl ShardCache {
     fn find_coverage(&mut self, id: InodeId) -> Option<Coverage> {
-        let cached = self.inodes.get(&id).filter(|_| !self.changing_inodes.contains_key(&id))?;
+        let cached = self.inodes.get(&id)?;
         // The end of an unlinked inode revokes no lease.
         let key = cached.inode.get_lease_key().filter(|_| cached.inode.link_count > 0)?;
         let (index, request_time) = (cached.index, cached.request_time);
@@ -129,17 +129,30 @@ impl ShardCache {
         Some(cached.inode.clone())
     }
 
+    /// A directory whose mode and owner are valid.
+    pub fn find_directory_owner(&mut self, id: InodeId) -> Option<Arc<Inode>> {
+        let (_, unchanged_since) = self.find_leased_unit(LeaseKey::Attributes(id))?;
+        let cached = self.inodes.get(&id).filter(|cached| cached.index >= unchanged_since)?;
+        Some(cached.inode.clone())
+    }
+
     /// Requests the leases that cover `inode`, and returns their keys.
     pub fn request_inode_leases(&mut self, inode: &Inode) -> [Option<LeaseKey>; 2] {
         let has_leased_times = inode.kind == FileKind::Directory && inode.partitions.is_empty();
-        let keys = [inode.get_lease_key(), has_leased_times.then_some(LeaseKey::Contents(inode.id))]
-            .map(|key| key.filter(|_| inode.link_count > 0));
+        let keys =
+            [inode.get_lease_key(), has_leased_times.then_some(LeaseKey::Contents(inode.id))]
+                .map(|key| key.filter(|_| inode.link_count > 0));
         keys.into_iter().flatten().for_each(|key| self.request_lease(key));
         keys
     }
 
     /// Caches a state that was current at `index`. Returns it, or a newer cached state.
-    pub fn insert_inode(&mut self, mut inode: Inode, index: u64, request_time: Instant) -> Arc<Inode> {
+    pub fn insert_inode(
+        &mut self,
+        mut inode: Inode,
+        index: u64,
+        request_time: Instant,
+    ) -> Arc<Inode> {
         let (id, key) = (inode.id, get_unit_key(&inode));
         if !inode.partitions.is_empty() {
             self.set_partitions(id, &inode.partitions);
@@ -189,32 +202,9 @@ impl ShardCache {
         self.ensure_unit(key).charge.adjust(previous_byte_count, byte_count);
     }
 
-    /// Bypasses the cache for `id` until the matching [`Self::end_inode_change`]. The mutation can
-    /// take the inode out of its lease, and another client's next change then revokes nothing.
-    /// Returns the key under which the inode is cached.
-    pub fn begin_inode_change(&mut self, id: InodeId) -> Option<LeaseKey> {
-        *self.changing_inodes.entry(id).or_default() += 1;
-        self.inodes.get(&id)?.inode.get_lease_key()
-    }
-
-    pub fn end_inode_change(&mut self, id: InodeId) {
-        if let Some(count) = self.changing_inodes.get_mut(&id) {
-            *count -= 1;
-            if *count == 0 {
-                self.changing_inodes.remove(&id);
-            }
-        }
-    }
-
     pub fn apply_inode_change(&mut self, inode: &Inode, request_time: Instant) {
         self.own_index = self.own_index.max(inode.version);
         self.insert_inode(inode.clone(), inode.version, request_time);
-    }
-
-    /// Invalidates the attributes that the kernel holds under `key`, which no longer covers `id`.
-    pub fn withdraw_kernel_inode(&mut self, id: InodeId, key: LeaseKey) -> Option<Invalidation> {
-        let records = self.units.get_mut(&key)?.kernel.split_off_inode(id, self.now)?;
-        self.start_invalidation(key, records)
     }
 
     /// Shows an own change to an entry of a split directory in its inode at once.

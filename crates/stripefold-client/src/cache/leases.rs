@@ -1,7 +1,7 @@
 //! The life cycle of leases: request, grant, renewal, revocation and release.
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 use stripefold_platform::Instant;
 use stripefold_protocol::SessionId;
 use stripefold_protocol::metadata::{
@@ -173,24 +173,23 @@ impl ShardCache {
         invalidation.peek().is_none().then(|| invalidation.clone())
     }
 
-    /// Returns the invalidation of `records` alone.
-    pub(super) fn start_invalidation(&mut self, key: LeaseKey, records: KernelRecords) -> Option<Invalidation> {
+    fn start_invalidation(&mut self, key: LeaseKey, records: KernelRecords) {
         self.next_sweep = Instant::default();
         let own_deadline = records.get_deadline();
-        let kernel = self.context.kernel.get().filter(|_| own_deadline > self.now)?;
-        let work = records.invalidate(kernel.clone(), get_key_directory(key));
-        let runtime = self.context.runtime.clone();
-        // After the deadline the kernel's timeouts have had the same effect.
-        let own = async move { drop(runtime.run_until(own_deadline, work).await) }.boxed().shared();
-        let (deadline, combined) = match self.find_invalidation(key) {
-            Some(previous) => (
-                own_deadline.max(self.invalidations[&key].0),
-                join(previous, own.clone()).map(drop).boxed().shared(),
-            ),
-            None => (own_deadline, own.clone()),
+        let Some(kernel) = self.context.kernel.get().filter(|_| own_deadline > self.now) else {
+            return;
         };
-        self.context.runtime.spawn(combined.clone());
-        self.invalidations.insert(key, (deadline, combined));
-        Some(own)
+        let work = records.invalidate(kernel.clone(), get_key_directory(key));
+        let previous = OptionFuture::from(self.find_invalidation(key));
+        let runtime = self.context.runtime.clone();
+        let invalidation = async move {
+            // After the deadline the kernel's timeouts have had the same effect.
+            let _timeout = join(previous, runtime.run_until(own_deadline, work)).await;
+        };
+        let invalidation = invalidation.boxed().shared();
+        self.context.runtime.spawn(invalidation.clone());
+        let previous_deadline = self.invalidations.get(&key).map(|(deadline, _)| *deadline);
+        let deadline = own_deadline.max(previous_deadline.unwrap_or_default());
+        self.invalidations.insert(key, (deadline, invalidation));
     }
 }

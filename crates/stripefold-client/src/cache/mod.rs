@@ -19,8 +19,8 @@ use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, SessionId, ShardId};
 
-use self::inodes::{CachedInode, OwnEntryChanges};
 pub(crate) use self::inodes::Xattrs;
+use self::inodes::{CachedInode, OwnEntryChanges};
 pub(crate) use self::leases::LeaseBatch;
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
@@ -75,8 +75,6 @@ pub(crate) struct ShardCache {
     generation: u64,
     units: FxHashMap<LeaseKey, Unit>,
     inodes: FxHashMap<InodeId, CachedInode>,
-    /// Counts own mutations in flight that can take an inode out of its lease.
-    changing_inodes: FxHashMap<InodeId, u32>,
     /// The log index of the newest own mutation.
     own_index: u64,
     /// `own_index` when items were last dropped. An older reply may predate an own mutation that
@@ -143,7 +141,6 @@ impl ShardCache {
             generation: 0,
             units: FxHashMap::default(),
             inodes: FxHashMap::default(),
-            changing_inodes: FxHashMap::default(),
             own_index: 0,
             min_index: 0,
             grant_count: 0,

@@ -178,7 +178,13 @@ impl ShardCache {
         names.last_entry_count = entry_count.unwrap_or(names.last_entry_count);
     }
 
-    pub fn insert_name(&mut self, directory: InodeId, name: &Name, entry: Option<Entry>, index: u64) {
+    pub fn insert_name(
+        &mut self,
+        directory: InodeId,
+        name: &Name,
+        entry: Option<Entry>,
+        index: u64,
+    ) {
         let unit = self.ensure_unit(LeaseKey::Contents(directory));
         let item = CachedName { index, entry };
         unit.names.insert(create_item_key(directory, name), item, &mut unit.charge);
@@ -191,12 +197,7 @@ impl ShardCache {
     }
 
     /// Caches a whole partition, none of whose pages was read before `index`.
-    pub fn insert_listing(
-        &mut self,
-        partition: Partition,
-        entries: &[(Name, Entry)],
-        index: u64,
-    ) {
+    pub fn insert_listing(&mut self, partition: Partition, entries: &[(Name, Entry)], index: u64) {
         let unit = self.ensure_unit(LeaseKey::Contents(partition.directory));
         if index < unit.names.min_index {
             return;
@@ -239,7 +240,7 @@ impl ShardCache {
         recorded.max(invalidating).filter(|deadline| *deadline > self.now)
     }
 
-    /// Records that a rename gives `name` the kernel timeout of another name. Returns `None` if no
+    /// Records that a rename gives `name` the kernel timeout of another name. Returns false if no
     /// lease covers `name`.
     pub fn inherit_kernel_name(
         &mut self,
@@ -247,12 +248,10 @@ impl ShardCache {
         name: &Name,
         entry: Option<Entry>,
         deadline: Instant,
-    ) -> Option<Validity> {
-        if self.find_name(partition, name)? != entry {
-            return None;
-        }
-        let records = self.find_kernel_records(LeaseKey::Contents(partition.directory))?;
-        Some(records.record_name(name, deadline))
+    ) -> bool {
+        let is_covered = self.find_name(partition, name) == Some(entry);
+        let records = self.find_kernel_records(LeaseKey::Contents(partition.directory));
+        records.filter(|_| is_covered).map(|records| records.record_name(name, deadline)).is_some()
     }
 
     /// Gives the present names of `directory` no kernel timeout for a while, so that further renames

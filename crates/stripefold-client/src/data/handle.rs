@@ -47,6 +47,11 @@ impl OpenFile {
         self.file.state.lock().failure_count > 0
     }
 
+    /// The inode with the uncommitted changes, and whether there are any.
+    pub fn get_overlaid_inode(&self) -> (Arc<Inode>, bool) {
+        self.file.get_overlaid_inode()
+    }
+
     /// Short only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         self.file.read(offset..offset.saturating_add(length as u64)).await
@@ -76,7 +81,7 @@ impl OpenFile {
         &self,
         size: Option<u64>,
         attributes: AttributeChanges,
-    ) -> Result<Arc<Inode>> {
+    ) -> Result<()> {
         let size = size.map(|size| compute_end(0, size)).transpose()?;
         let commit = {
             let mut state = self.file.state.lock();
@@ -90,7 +95,7 @@ impl OpenFile {
         if let Some(commit) = commit {
             commit.await?;
         }
-        Ok(self.file.get_overlaid_inode().0)
+        Ok(())
     }
 
     /// Reserves no space: every write goes to a new stripe.

@@ -84,6 +84,11 @@ impl Files {
         OpenFile::new(file)
     }
 
+    /// A further handle of `inode`, if it is open or has uncommitted changes.
+    pub fn reopen(&self, inode: InodeId) -> Option<OpenFile> {
+        self.find_file(inode).map(OpenFile::new)
+    }
+
     /// Applies uncommitted changes to the committed state `inode`, and returns whether there are
     /// any. Later reads see at least `inode`.
     pub fn overlay(&self, inode: Arc<Inode>) -> (Arc<Inode>, bool) {

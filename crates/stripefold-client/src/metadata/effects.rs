@@ -8,37 +8,13 @@ use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, ShardId}
 
 use super::Metadata;
 
-/// A commit in flight, and the lease that covered its inode before.
-pub(super) struct InodeChange {
-    inode: InodeId,
-    key: Option<LeaseKey>,
-}
-
 impl Metadata {
-    pub(super) fn begin_inode_change(self: &Arc<Self>, operation: &Operation) -> Option<InodeChange> {
-        let &Operation::Commit { inode, ref changes, .. } = operation else { return None };
-        // Only a change of data can make an inode volatile.
-        (!changes.is_empty()).then(|| InodeChange {
-            inode,
-            key: self.access_cache(inode.get_shard(), |cache| cache.begin_inode_change(inode)),
-        })
-    }
-
-    pub(super) async fn end_inode_change(self: &Arc<Self>, change: InodeChange, effects: Option<&Effects>) {
-        let InodeChange { inode, key } = change;
-        let is_volatile = effects.is_some_and(|effects| {
-            effects.inodes.iter().any(|changed| changed.id == inode && changed.is_volatile)
-        });
-        let invalidation = self.access_cache(inode.get_shard(), |cache| {
-            cache.end_inode_change(inode);
-            cache.withdraw_kernel_inode(inode, key.filter(|_| is_volatile)?)
-        });
-        if let Some(invalidation) = invalidation {
-            invalidation.await;
-        }
-    }
-
-    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects, request_time: Instant) {
+    pub(super) fn apply_effects(
+        self: &Arc<Self>,
+        operation: &Operation,
+        effects: &Effects,
+        request_time: Instant,
+    ) {
         for inode in &effects.inodes {
             self.observe_time(inode.ctime);
             self.observe_index(inode.id.get_shard(), inode.version);
@@ -73,7 +49,12 @@ impl Metadata {
     }
 
     /// A refusal does not wait for revocations, so it can prove a leased name to be stale.
-    pub(super) fn apply_refusal(self: &Arc<Self>, shard: ShardId, operation: &Operation, error: &Error) {
+    pub(super) fn apply_refusal(
+        self: &Arc<Self>,
+        shard: ShardId,
+        operation: &Operation,
+        error: &Error,
+    ) {
         use Errno::{Exists, NotFound};
         match (operation, error) {
             (_, Error::DirectorySplit { directory, partitions }) => {
@@ -88,7 +69,8 @@ impl Metadata {
                 self.abandon_contradicted_lease(rename.target_shard, directory, name, true);
             }
             (
-                Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name },
+                Operation::Unlink { directory, name }
+                | Operation::RemoveDirectory { directory, name },
                 Error::Posix(NotFound),
             ) => self.abandon_contradicted_lease(shard, *directory, name, false),
             (Operation::Rename(rename), Error::Posix(NotFound)) => {
@@ -99,7 +81,13 @@ impl Metadata {
         }
     }
 
-    fn abandon_contradicted_lease(self: &Arc<Self>, shard: ShardId, directory: InodeId, name: &Name, is_present: bool) {
+    fn abandon_contradicted_lease(
+        self: &Arc<Self>,
+        shard: ShardId,
+        directory: InodeId,
+        name: &Name,
+        is_present: bool,
+    ) {
         self.access_cache(shard, |cache| {
             if cache.guess_entry(directory, name).is_some() != is_present {
                 cache.abandon_lease(LeaseKey::Contents(directory));
@@ -114,8 +102,10 @@ impl Metadata {
         }
         let inode_leases = (effects.inodes.iter())
             .filter_map(|inode| Some((inode.id.get_shard(), inode.get_lease_key()?)));
-        let entry_leases =
-            effects.entries.iter().map(|change| (change.shard, LeaseKey::Contents(change.directory)));
+        let entry_leases = effects
+            .entries
+            .iter()
+            .map(|change| (change.shard, LeaseKey::Contents(change.directory)));
         for (shard, key) in inode_leases.chain(entry_leases) {
             self.access_cache(shard, |cache| cache.abandon_lease(key));
         }
@@ -125,12 +115,17 @@ impl Metadata {
 
 /// By how much `change` alters the link count of its directory.
 fn compute_link_change(effects: &Effects, change: &EntryChange) -> i32 {
-    let is_directory = |entry: Option<Entry>| entry.is_some_and(|entry| entry.kind == FileKind::Directory);
+    let is_directory =
+        |entry: Option<Entry>| entry.is_some_and(|entry| entry.kind == FileKind::Directory);
     // In a rename, what leaves one name arrives at the other.
     let has_moved_directory = effects.entries.iter().any(|other| {
-        (other.directory, &other.name) != (change.directory, &change.name) && is_directory(other.entry)
+        (other.directory, &other.name) != (change.directory, &change.name)
+            && is_directory(other.entry)
     });
     let has_removed_directory = (effects.entries.len() == 1 || change.entry.is_some())
-        && effects.inodes.iter().any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0);
+        && effects
+            .inodes
+            .iter()
+            .any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0);
     i32::from(is_directory(change.entry)) - i32::from(has_moved_directory || has_removed_directory)
 }

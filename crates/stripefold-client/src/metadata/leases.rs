@@ -30,7 +30,8 @@ impl Metadata {
             }
             let (grants, generation) = self.acquire_leases(shard, &keys).await.unwrap_or_default();
             let granted_count = grants.iter().flatten().count();
-            metrics::counter!("stripefold_client_granted_leases_total").increment(granted_count as u64);
+            metrics::counter!("stripefold_client_granted_leases_total")
+                .increment(granted_count as u64);
             let mut grants = grants.into_iter();
             self.access_cache(shard, |cache| {
                 for key in keys {
@@ -59,15 +60,18 @@ impl Metadata {
         if result == Err(Error::SessionExpired) {
             self.record_session_expiry(session);
         }
-        let grants = result?.into_iter().map(|grant| grant.filter(|grant| grant.index >= seen_index));
+        let grants =
+            result?.into_iter().map(|grant| grant.filter(|grant| grant.index >= seen_index));
         Ok((grants.collect(), generation))
     }
 
     /// Returns once none of `keys` is being requested from `shard`.
-    pub(super) async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
+    pub async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
         loop {
             let answered = self.get_shard(shard).leases_answered.notified();
-            if !self.access_cache(shard, |cache| keys.iter().any(|key| cache.is_lease_requested(*key))) {
+            if !self
+                .access_cache(shard, |cache| keys.iter().any(|key| cache.is_lease_requested(*key)))
+            {
                 return;
             }
             answered.await;
@@ -75,12 +79,16 @@ impl Metadata {
     }
 
     /// Drops the revoked leases at once, and acknowledges each when the kernel has dropped it too.
-    pub(super) fn apply_revocations(self: &Arc<Self>, session: SessionHandle, revocations: &[Revocation]) {
+    pub(super) fn apply_revocations(
+        self: &Arc<Self>,
+        session: SessionHandle,
+        revocations: &[Revocation],
+    ) {
         if revocations.is_empty() {
             return;
         }
-        let pending =
-            self.access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
+        let pending = self
+            .access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
         metrics::counter!("stripefold_client_revoked_leases_total").increment(pending.len() as u64);
         let invalidations = pending.into_iter().map(|(revocation, invalidation)| async move {
             OptionFuture::from(invalidation).await;

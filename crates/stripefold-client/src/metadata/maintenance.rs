@@ -21,7 +21,9 @@ impl Metadata {
                 self.access_cache(shard.id, ShardCache::sweep);
                 self.close_idle_session(shard.id);
                 let session = shard.session.get_session();
-                if let Some(session) = session.filter(|session| session.take_watermark_demand(previous_time)) {
+                if let Some(session) =
+                    session.filter(|session| session.take_watermark_demand(previous_time))
+                {
                     let metadata = self.clone();
                     self.spawn_background(async move {
                         let operation = Operation::AdvanceWatermarks;

@@ -22,6 +22,7 @@ use stripefold_protocol::{ShardId, Timestamp};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Notify;
 
+pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
 pub(crate) use self::session::{Session, StripeReservation};
@@ -159,7 +160,9 @@ impl Metadata {
             self.spawn_background(async move {
                 match request {
                     CacheRequest::SendLeaseBatches => metadata.send_lease_batches(shard).await,
-                    CacheRequest::FetchListing(partition) => metadata.fetch_listing(partition).await,
+                    CacheRequest::FetchListing(partition) => {
+                        metadata.fetch_listing(partition).await
+                    }
                     CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_inode(id).await),
                 }
             });

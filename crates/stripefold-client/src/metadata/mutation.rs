@@ -105,11 +105,10 @@ impl Metadata {
             observed_time: Timestamp(self.observed_time.load(Ordering::Relaxed).into()),
             operation: operation.clone(),
         };
-        let inode_change = self.begin_inode_change(operation);
         let result = self.cluster.call_leader(handle.shard, &request, deadline).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
-        let result = match result {
+        match result {
             Ok(effects) => {
                 self.apply_effects(operation, &effects, request_time);
                 Ok(effects)
@@ -124,14 +123,15 @@ impl Metadata {
                 self.apply_refusal(handle.shard, operation, &error);
                 Err(error)
             }
-        };
-        if let Some(change) = inode_change {
-            self.end_inode_change(change, result.as_ref().ok()).await;
         }
-        result
     }
 
-    fn give_up_mutation(self: &Arc<Self>, shard: ShardId, operation: &Operation, error: &Error) -> Error {
+    fn give_up_mutation(
+        self: &Arc<Self>,
+        shard: ShardId,
+        operation: &Operation,
+        error: &Error,
+    ) -> Error {
         let is_cache_affected = !matches!(
             operation,
             Operation::SetLock { .. } | Operation::SetPinned { .. } | Operation::AdvanceWatermarks
@@ -144,7 +144,9 @@ impl Metadata {
                 self.access_cache(shard.id, |cache| cache.abandon_all_leases());
             }
         }
-        Error::Unavailable(format!("the outcome of a mutation in shard {shard} is unknown: {error}"))
+        Error::Unavailable(format!(
+            "the outcome of a mutation in shard {shard} is unknown: {error}"
+        ))
     }
 }
 

@@ -23,7 +23,11 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Metadata {
     /// Returns the reply and the time at which its request was sent.
-    async fn query_shard<R, T>(self: &Arc<Self>, shard: ShardId, request: &R) -> Result<(Versioned<T>, Instant)>
+    async fn query_shard<R, T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: &R,
+    ) -> Result<(Versioned<T>, Instant)>
     where
         R: Request<Response = Versioned<T>>,
     {
@@ -51,7 +55,9 @@ impl Metadata {
     }
 
     pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {
-        self.access_cache(directory.get_shard(), |cache| cache.set_partitions(directory, partitions));
+        self.access_cache(directory.get_shard(), |cache| {
+            cache.set_partitions(directory, partitions)
+        });
     }
 
     /// `None` unless `directory` is known to be split.
@@ -85,7 +91,13 @@ impl Metadata {
         }
     }
 
-    fn insert_inode(&self, cache: &mut ShardCache, inode: Inode, index: u64, request_time: Instant) -> Arc<Inode> {
+    fn insert_inode(
+        &self,
+        cache: &mut ShardCache,
+        inode: Inode,
+        index: u64,
+        request_time: Instant,
+    ) -> Arc<Inode> {
         self.observe_time(inode.ctime);
         cache.insert_inode(inode, index, request_time)
     }
@@ -124,10 +136,26 @@ impl Metadata {
         }
     }
 
+    /// Like `get_inode` for a directory, but its times and link count can be outdated.
+    pub async fn get_directory_owner(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
+        match self
+            .access_cache(directory.get_shard(), |cache| cache.find_directory_owner(directory))
+        {
+            Some(inode) => Ok(inode),
+            None => self.fetch_inode(directory).await,
+        }
+    }
+
     /// Like `get_inode`, but always asks the shard.
     pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
         let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode]).await?;
         inodes.pop().ok_or(Errno::Stale.into())
+    }
+
+    /// Succeeds if the shard of `inode` answers. It takes no lease, so it opens no session.
+    pub async fn check_inode(self: &Arc<Self>, inode: InodeId) -> Result<()> {
+        let request = GetInodes { shard: inode.get_shard(), inodes: vec![inode] };
+        self.query_shard(request.shard, &request).await.map(drop)
     }
 
     /// Returns those of `inodes` that exist, and the keys of their leases, which it requests.
@@ -179,11 +207,13 @@ impl Metadata {
     ) -> Result<Arc<ExtentPage>> {
         let shard = inode.get_shard();
         if !should_refetch
-            && let Some(page) = self.access_cache(shard, |cache| cache.find_extent_page(inode, start))
+            && let Some(page) =
+                self.access_cache(shard, |cache| cache.find_extent_page(inode, start))
         {
             return Ok(page);
         }
-        let (reply, request_time) = self.query_shard(shard, &GetExtents { inode, start, end }).await?;
+        let (reply, request_time) =
+            self.query_shard(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
         self.fill_cache(shard, |cache| {
             self.insert_inode(cache, page.inode.clone(), reply.index, request_time);
@@ -214,7 +244,13 @@ impl Metadata {
         should_cache: bool,
     ) -> Result<Versioned<DirectoryPage>> {
         let Partition { directory, shard, is_split } = partition;
-        let request = ReadDirectory { shard, directory, is_split, start, should_include_inodes: should_cache };
+        let request = ReadDirectory {
+            shard,
+            directory,
+            is_split,
+            start,
+            should_include_inodes: should_cache,
+        };
         let (mut reply, request_time) = self.query_shard(shard, &request).await?;
         if should_cache {
             // Short batches keep the cache available to other threads.
@@ -253,8 +289,10 @@ impl Metadata {
             entries.drain(..skipped_count);
             return Ok(PartitionPage { entries, is_last: true, is_leased: true });
         }
-        let Versioned { index, value: page } = self.fetch_page(partition, start, may_be_leased).await?;
-        let entries: Vec<_> = page.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
+        let Versioned { index, value: page } =
+            self.fetch_page(partition, start, may_be_leased).await?;
+        let entries: Vec<_> =
+            page.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
         if may_be_leased && is_partition_start {
             self.fill_cache(shard, |cache| match page.is_last {
                 true => cache.insert_listing(partition, &entries, index),
@@ -281,13 +319,17 @@ impl Metadata {
             entries.extend(page.entries.into_iter().map(|(name, found)| (name, found.entry)));
             entry_count = Some(page.entry_count.max(entries.len() as u64));
             if page.is_last {
-                self.fill_cache(partition.shard, |cache| cache.insert_listing(partition, &entries, index));
+                self.fill_cache(partition.shard, |cache| {
+                    cache.insert_listing(partition, &entries, index)
+                });
             }
             if page.is_last || entry_count > Some(MAX_LISTING_LENGTH) {
                 break;
             }
         }
-        self.access_cache(partition.shard, |cache| cache.end_listing_fetch(partition.directory, entry_count));
+        self.access_cache(partition.shard, |cache| {
+            cache.end_listing_fetch(partition.directory, entry_count)
+        });
     }
 }
 

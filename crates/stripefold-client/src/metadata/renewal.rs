@@ -48,7 +48,11 @@ impl Metadata {
             let (metadata, sessions) = (self.clone(), Arc::<NodeSessions>::default());
             let result = sessions.clone();
             self.spawn_background(async move {
-                join(metadata.renew_sessions(node, &sessions), metadata.poll_revocations(node, &sessions)).await;
+                join(
+                    metadata.renew_sessions(node, &sessions),
+                    metadata.poll_revocations(node, &sessions),
+                )
+                .await;
             });
             result
         });
@@ -81,11 +85,16 @@ impl Metadata {
 
     /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
     /// outcome unknown, so a session that may have expired is tested before it is used.
-    pub(super) async fn verify_session(self: &Arc<Self>, session: &Session, deadline: Instant) -> Result<()> {
+    pub(super) async fn verify_session(
+        self: &Arc<Self>,
+        session: &Session,
+        deadline: Instant,
+    ) -> Result<()> {
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
         while !session.is_expired() && session.get_term_end() <= self.get_runtime().now() {
             self.find_leader(handle, deadline).await?;
-            let (request, request_time) = (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
+            let (request, request_time) =
+                (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
             let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;
             match results.pop().unwrap_or(Err(Error::Busy)) {
                 Ok(revocations) => {
@@ -100,7 +109,12 @@ impl Metadata {
         if session.is_expired() { Err(Error::SessionExpired) } else { Ok(()) }
     }
 
-    fn apply_renewal(self: &Arc<Self>, handle: SessionHandle, revocations: &[Revocation], request_time: Instant) {
+    fn apply_renewal(
+        self: &Arc<Self>,
+        handle: SessionHandle,
+        revocations: &[Revocation],
+        request_time: Instant,
+    ) {
         self.apply_revocations(handle, revocations);
         if let Some(session) = self.find_session(handle) {
             let term_end = session.record_renewal(request_time);
@@ -122,7 +136,8 @@ impl Metadata {
                 sessions.renewal_due.notified().await;
                 continue;
             };
-            let (request_time, interval) = (self.get_runtime().now(), lease_term / RENEWALS_PER_TERM);
+            let (request_time, interval) =
+                (self.get_runtime().now(), lease_term / RENEWALS_PER_TERM);
             let results = self.call_node(node, &request, request.sessions.len(), interval).await;
             for (handle, result) in request.sessions.into_iter().zip(results) {
                 match result {
@@ -139,7 +154,8 @@ impl Metadata {
         loop {
             let cursors = Vec::from_iter(sessions.cursors.lock().clone());
             let request = PollRevocations { cursors };
-            let poll = self.call_node(node, &request, request.cursors.len(), 2 * LONG_POLL_DURATION);
+            let poll =
+                self.call_node(node, &request, request.cursors.len(), 2 * LONG_POLL_DURATION);
             let results = tokio::select! {
                 biased;
                 () = sessions.poll_outdated.notified() => continue,
@@ -176,7 +192,12 @@ impl Metadata {
         result.unwrap_or_else(|error| vec![Err(error); session_count])
     }
 
-    fn handle_session_error(self: &Arc<Self>, sessions: &NodeSessions, handle: SessionHandle, error: &Error) {
+    fn handle_session_error(
+        self: &Arc<Self>,
+        sessions: &NodeSessions,
+        handle: SessionHandle,
+        error: &Error,
+    ) {
         if *error == Error::SessionExpired {
             self.record_session_expiry(handle);
         }

@@ -201,6 +201,13 @@ impl Metadata {
         Ok(session)
     }
 
+    /// The shards' setting overrides the client's.
+    pub fn get_garbage_retention(&self) -> Duration {
+        let sessions = self.iterate_shards().filter_map(|shard| shard.session.get_session());
+        let retention = sessions.map(|session| session.terms.garbage_retention).min();
+        retention.unwrap_or(self.cluster.get_settings().garbage_retention)
+    }
+
     pub(super) fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
         let session = self.get_shard(handle.shard).session.get_session();
         session.filter(|session| session.get_handle() == handle)

@@ -1,0 +1,210 @@
+//! Handles of regular files.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{AttributeChanges, LockClass};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
+
+use super::Client;
+use super::locks::InodeLocks;
+use crate::continuation::Continuation;
+use crate::data::OpenFile;
+use crate::striped::Striped;
+use crate::{AllocateMode, FileHandle, OpenOptions, OpenReply, SeekTarget};
+
+pub(super) struct OpenHandle {
+    pub file: OpenFile,
+    pub inode: Arc<OpenInode>,
+    is_writable: bool,
+    /// The `data_version` of an open whose reply told the kernel to drop its pages.
+    unconfirmed_version: Mutex<Option<u64>>,
+}
+
+/// What the handles of one inode share.
+pub(super) struct OpenInode {
+    pub id: InodeId,
+    open_time: Instant,
+    pub has_xattrs: AtomicBool,
+    pub locks: Arc<tokio::sync::Mutex<InodeLocks>>,
+}
+
+/// Each open inode with its number of handles.
+#[derive(Default)]
+pub(super) struct OpenInodes(Striped<FxHashMap<InodeId, (usize, Arc<OpenInode>)>>);
+
+impl OpenInodes {
+    pub fn find(&self, id: InodeId) -> Option<Arc<OpenInode>> {
+        self.0.lock(id.0).get(&id).map(|(_, inode)| inode.clone())
+    }
+
+    /// The inodes that have been open since `time`.
+    pub fn list_open_since(&self, time: Instant) -> Vec<InodeId> {
+        let mut ids = Vec::new();
+        for inodes in self.0.lock_each() {
+            let old_inodes = inodes.values().filter(|(_, inode)| inode.open_time <= time);
+            ids.extend(old_inodes.map(|(_, inode)| inode.id));
+        }
+        ids
+    }
+
+    fn add_handle(&self, inode: &Inode, now: Instant) -> Arc<OpenInode> {
+        let mut inodes = self.0.lock(inode.id.0);
+        let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
+            let (has_xattrs, locks) = Default::default();
+            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, locks }))
+        });
+        *handle_count += 1;
+        open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
+        open.clone()
+    }
+
+    fn remove_handle(&self, id: InodeId) {
+        if let Entry::Occupied(mut entry) = self.0.lock(id.0).entry(id) {
+            entry.get_mut().0 -= 1;
+            if entry.get().0 == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+impl Client {
+    pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
+        let inode = self.0.metadata.get_inode(inode).await?;
+        match inode.kind {
+            FileKind::Regular => {}
+            FileKind::Directory => return Err(Errno::IsDirectory.into()),
+            _ => return Err(Errno::InvalidArgument.into()),
+        }
+        let file = self.0.files.open(inode);
+        if options.should_truncate {
+            file.set_attributes(Some(0), AttributeChanges::default()).await?;
+        }
+        Ok(self.add_handle(file, options))
+    }
+
+    pub(super) fn add_handle(&self, file: OpenFile, options: OpenOptions) -> OpenReply {
+        let (inode, is_dirty) = file.get_overlaid_inode();
+        let (page_cache, has_kernel) =
+            (&self.0.metadata.page_cache, self.0.metadata.get_kernel_cache().is_some());
+        if file.has_lost_writes() {
+            page_cache.discard_version(inode.id);
+        }
+        let (is_page_cache_current, is_size_current) =
+            if has_kernel { page_cache.record_open(&inode) } else { (false, true) };
+        let needs_confirmation = has_kernel && !is_page_cache_current;
+        let id = self.0.file_handles.insert(OpenHandle {
+            file,
+            inode: self.0.open_inodes.add_handle(&inode, self.get_runtime().now()),
+            is_writable: options.is_writable,
+            unconfirmed_version: Mutex::new(needs_confirmation.then_some(inode.data_version)),
+        });
+        // The kernel has applied its own writes and truncations to its size.
+        let is_size_current = is_size_current || is_dirty || options.should_truncate;
+        OpenReply { handle: FileHandle(id), is_page_cache_current, is_size_current }
+    }
+
+    /// A call on a handle proves that the kernel has completed its open.
+    pub(super) fn get_handle(&self, handle: FileHandle) -> Result<Arc<OpenHandle>> {
+        let handle = self.0.file_handles.get(handle.0)?;
+        if let Some(data_version) = handle.unconfirmed_version.lock().take() {
+            self.0.metadata.page_cache.confirm_open(handle.inode.id, data_version);
+        }
+        Ok(handle)
+    }
+
+    fn get_writable_handle(&self, handle: FileHandle) -> Result<Arc<OpenHandle>> {
+        let handle = self.get_handle(handle)?;
+        if handle.is_writable { Ok(handle) } else { Err(Errno::BadFileHandle.into()) }
+    }
+
+    /// Short only at the end of the file.
+    pub async fn read(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Bytes> {
+        self.get_handle(handle)?.file.read(offset, length).await
+    }
+
+    pub async fn write(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
+        self.get_writable_handle(handle)?.file.write(offset, data).await
+    }
+
+    /// Writes at the end of the file as the shard finds it (`O_APPEND`).
+    pub async fn append(&self, handle: FileHandle, data: &[u8]) -> Result<()> {
+        self.get_writable_handle(handle)?.file.append(data).await
+    }
+
+    pub async fn allocate(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: AllocateMode,
+    ) -> Result<()> {
+        self.get_writable_handle(handle)?.file.allocate(offset, length, mode).await
+    }
+
+    pub async fn seek(&self, handle: FileHandle, offset: u64, target: SeekTarget) -> Result<u64> {
+        self.get_handle(handle)?.file.seek(offset, target).await
+    }
+
+    pub async fn fsync(&self, handle: FileHandle) -> Result<()> {
+        self.get_handle(handle)?.file.sync().await
+    }
+
+    /// The `close` of one descriptor: commits, then releases the POSIX locks of `lock_owner`.
+    pub async fn flush(&self, handle: FileHandle, lock_owner: u64) -> Result<()> {
+        let handle = self.get_handle(handle)?;
+        if !handle.has_locks() {
+            return handle.flush_writes().await;
+        }
+        let client = self.clone();
+        let flush = async move {
+            let result = handle.flush_writes().await;
+            let owner = (LockClass::Range, lock_owner);
+            let release = client.release_locks(&handle, move |held| held.get_owner() == owner);
+            result.and(release.await)
+        };
+        Continuation::new(self.get_runtime(), flush, drop).await
+    }
+
+    /// Commits, releases the remaining locks that were taken through `handle`, and frees it.
+    pub async fn release(&self, id: FileHandle) -> Result<()> {
+        let handle = self.0.file_handles.remove(id.0)?;
+        if !handle.is_writable && !handle.has_locks() {
+            self.free_handle(&handle);
+            return Ok(());
+        }
+        let client = self.clone();
+        let release = async move {
+            let result = handle.flush_writes().await;
+            let result =
+                result.and(client.release_locks(&handle, move |held| held.handle == id).await);
+            client.free_handle(&handle);
+            result
+        };
+        Continuation::new(self.get_runtime(), release, drop).await
+    }
+
+    fn free_handle(&self, handle: &OpenHandle) {
+        if handle.file.has_lost_writes() {
+            self.0.metadata.page_cache.discard_version(handle.inode.id);
+        }
+        self.0.open_inodes.remove_handle(handle.inode.id);
+    }
+}
+
+impl OpenHandle {
+    async fn flush_writes(&self) -> Result<()> {
+        if self.is_writable { self.file.flush().await } else { Ok(()) }
+    }
+
+    /// True if the inode has locks or a lock call in progress.
+    pub fn has_locks(&self) -> bool {
+        !self.inode.locks.try_lock().is_ok_and(|locks| locks.is_empty())
+    }
+}

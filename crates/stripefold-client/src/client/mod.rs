@@ -1,0 +1,121 @@
+//! The public API.
+
+mod attributes;
+mod directories;
+mod files;
+mod locks;
+mod names;
+mod pins;
+mod statistics;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustc_hash::FxHashMap;
+use stripefold_platform::{Network, Runtime};
+use stripefold_protocol::{ClusterConfig, Errno, InodeId, Result};
+use stripefold_rpc::ClusterClient;
+
+use self::directories::DirectoryStream;
+use self::files::{OpenHandle, OpenInodes};
+use self::statistics::RecentStatistics;
+use crate::KernelCache;
+use crate::data::Files;
+use crate::metadata::Metadata;
+use crate::striped::Striped;
+
+/// A file system client. The caller checks permissions. Every future can be dropped at any time; a
+/// mutation that has started then continues in the background.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    metadata: Arc<Metadata>,
+    files: Files,
+    file_handles: HandleTable<OpenHandle>,
+    directory_handles: HandleTable<tokio::sync::Mutex<DirectoryStream>>,
+    open_inodes: Arc<OpenInodes>,
+    statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
+}
+
+impl Drop for ClientState {
+    fn drop(&mut self) {
+        self.metadata.stop();
+    }
+}
+
+impl Client {
+    /// Fails if the root directory cannot be read within `request_timeout`.
+    pub async fn connect(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: ClusterConfig,
+    ) -> Result<Self> {
+        let metadata = Metadata::start(ClusterClient::new(runtime, network, config));
+        let open_inodes = Arc::<OpenInodes>::default();
+        metadata.spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
+        let client = Self(Arc::new(ClientState {
+            files: Files::new(metadata.clone()),
+            metadata,
+            file_handles: HandleTable::default(),
+            directory_handles: HandleTable::default(),
+            open_inodes,
+            statistics: tokio::sync::Mutex::default(),
+        }));
+        client.0.metadata.check_inode(InodeId::ROOT).await?;
+        Ok(client)
+    }
+
+    pub fn get_cluster(&self) -> &ClusterClient {
+        self.0.metadata.get_cluster()
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        self.0.metadata.get_runtime()
+    }
+
+    /// Until this is called, every [`crate::Validity`] has a timeout of zero. Only the first call
+    /// has an effect.
+    pub fn set_kernel_cache(&self, kernel: Arc<dyn KernelCache>) {
+        self.0.metadata.set_kernel_cache(kernel);
+    }
+
+    /// The estimated memory of the cache that `metadata_cache_size` limits.
+    pub fn get_cache_bytes(&self) -> usize {
+        self.0.metadata.get_cache_bytes()
+    }
+
+    /// Commits all files and closes the sessions.
+    pub async fn shut_down(&self) -> Result<()> {
+        let result = self.0.files.flush_all().await;
+        self.0.metadata.close_sessions().await;
+        result
+    }
+}
+
+struct HandleTable<T> {
+    last_id: AtomicU64,
+    values: Striped<FxHashMap<u64, Arc<T>>>,
+}
+
+impl<T> Default for HandleTable<T> {
+    fn default() -> Self {
+        Self { last_id: AtomicU64::new(0), values: Striped::default() }
+    }
+}
+
+impl<T> HandleTable<T> {
+    fn insert(&self, value: T) -> u64 {
+        let id = self.last_id.fetch_add(1, Ordering::Relaxed) + 1;
+        self.values.lock(id).insert(id, Arc::new(value));
+        id
+    }
+
+    fn get(&self, id: u64) -> Result<Arc<T>> {
+        self.values.lock(id).get(&id).cloned().ok_or(Errno::BadFileHandle.into())
+    }
+
+    fn remove(&self, id: u64) -> Result<Arc<T>> {
+        self.values.lock(id).remove(&id).ok_or(Errno::BadFileHandle.into())
+    }
+}

@@ -1,0 +1,288 @@
+//! Lookups and the operations that change names.
+
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use stripefold_protocol::metadata::{Effects, LeaseKey, NewInode, Operation, Rename, RenameMode};
+use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
+
+use super::Client;
+use super::attributes::take_changed_inode;
+use crate::cache::Partition;
+use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
+
+const SETGID_BIT: u16 = 0o2000;
+/// How often a lookup repeats when the inode vanishes between the reads of entry and inode.
+const MAX_LOOKUP_ATTEMPTS: usize = 3;
+
+impl Client {
+    pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+        match self.find_cached_name(directory, name) {
+            Some(reply) => Ok(reply),
+            None => {
+                let attempt = || self.fetch_name(directory, name);
+                Box::pin(self.0.metadata.follow_splits(attempt)).await
+            }
+        }
+    }
+
+    /// The result of `lookup`, if the name is present and no message is needed.
+    pub fn lookup_cached(&self, directory: InodeId, name: &Name) -> Option<EntryReply> {
+        match self.find_cached_name(directory, name)? {
+            LookupReply::Found(reply) => Some(reply),
+            LookupReply::Absent(_) => None,
+        }
+    }
+
+    fn find_cached_name(&self, directory: InodeId, name: &Name) -> Option<LookupReply> {
+        let metadata = &self.0.metadata;
+        let partition = metadata.locate_name(directory, name);
+        let inode = match metadata
+            .access_cache(partition.shard, |cache| cache.find_name(partition, name))?
+        {
+            Some(entry) => Some(metadata.find_inode(entry.inode)?),
+            None => None,
+        };
+        Some(self.create_lookup_reply(partition, name, inode))
+    }
+
+    async fn fetch_name(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+        let metadata = &self.0.metadata;
+        let partition = metadata.locate_name(directory, name);
+        let mut cached =
+            metadata.access_cache(partition.shard, |cache| cache.find_name(partition, name));
+        for _ in 0..MAX_LOOKUP_ATTEMPTS {
+            let found = match cached.take() {
+                Some(entry) => entry.map(|entry| (entry, None)),
+                None => metadata.fetch_name(partition, name).await?,
+            };
+            let inode = match found {
+                None => None,
+                Some((_, Some(inode))) => Some(inode),
+                Some((entry, None)) => match metadata.get_inode(entry.inode).await {
+                    Err(Error::Posix(Errno::Stale)) => continue,
+                    result => Some(result?),
+                },
+            };
+            return Ok(self.create_lookup_reply(partition, name, inode));
+        }
+        Err(Errno::Stale.into())
+    }
+
+    fn create_lookup_reply(
+        &self,
+        partition: Partition,
+        name: &Name,
+        inode: Option<Arc<Inode>>,
+    ) -> LookupReply {
+        match inode {
+            Some(inode) => LookupReply::Found(self.create_entry_reply(partition, name, inode)),
+            None => LookupReply::Absent(self.allow_kernel_name(partition, name, None)),
+        }
+    }
+
+    fn create_entry_reply(
+        &self,
+        partition: Partition,
+        name: &Name,
+        inode: Arc<Inode>,
+    ) -> EntryReply {
+        let entry = Entry { inode: inode.id, kind: inode.kind };
+        let validity = self.allow_kernel_name(partition, name, Some(entry));
+        EntryReply { attributes: self.create_attribute_reply(inode), validity }
+    }
+
+    fn allow_kernel_name(
+        &self,
+        partition: Partition,
+        name: &Name,
+        entry: Option<Entry>,
+    ) -> Validity {
+        let metadata = &self.0.metadata;
+        let allow = |_| {
+            metadata.access_cache(partition.shard, |cache| {
+                cache.allow_kernel_name(partition, name, entry)
+            })
+        };
+        metadata.get_kernel_cache().map(allow).unwrap_or_default()
+    }
+
+    /// Sends an operation to the shard that holds `name`.
+    async fn mutate_name(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        create_operation: impl Fn() -> Operation,
+    ) -> Result<Effects> {
+        let metadata = &self.0.metadata;
+        let attempt =
+            || metadata.mutate(metadata.locate_name(directory, name).shard, create_operation());
+        metadata.follow_splits(attempt).await
+    }
+
+    /// mkdir, symlink and mknod. Applies setgid inheritance.
+    pub async fn make_node(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+    ) -> Result<EntryReply> {
+        let inode = self.create_inode(directory, name, inode).await?;
+        if inode.kind == FileKind::Directory {
+            let (id, shard) = (inode.id, inode.id.get_shard());
+            self.0.metadata.access_cache(shard, |cache| {
+                cache.insert_listing(
+                    Partition { directory: id, shard, is_split: false },
+                    &[],
+                    inode.version,
+                );
+                cache.request_inode_leases(&inode);
+            });
+        }
+        Ok(self.create_entry_reply(self.0.metadata.locate_name(directory, name), name, inode))
+    }
+
+    /// Creates and opens a regular file. Fails with `Exists` if the name is present. Without
+    /// `O_EXCL` the caller then looks the name up again, checks permissions and opens it.
+    pub async fn create(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+    ) -> Result<(EntryReply, OpenReply)> {
+        if inode.kind != FileKind::Regular {
+            return Err(Errno::InvalidArgument.into());
+        }
+        let inode = self.create_inode(directory, name, inode).await?;
+        let partition = self.0.metadata.locate_name(directory, name);
+        let entry = self.create_entry_reply(partition, name, inode.clone());
+        let options = OpenOptions { is_writable: true, should_truncate: false };
+        Ok((entry, self.add_handle(self.0.files.open(inode), options)))
+    }
+
+    async fn create_inode(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        mut inode: NewInode,
+    ) -> Result<Arc<Inode>> {
+        let parent = match self.0.metadata.get_directory_owner(directory).await {
+            Err(Error::Posix(Errno::Stale)) => return Err(Errno::NotFound.into()),
+            result => result?,
+        };
+        if parent.mode & SETGID_BIT != 0 {
+            inode.gid = parent.gid;
+            if inode.kind == FileKind::Directory {
+                inode.mode |= SETGID_BIT;
+            }
+        }
+        let create_operation =
+            || Operation::Create { directory, name: name.clone(), inode: inode.clone() };
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        let entry = find_new_entry(&effects, directory, name).ok_or_else(|| {
+            Error::Corrupt(format!("the result of creating {name:?} lacks its entry"))
+        })?;
+        take_changed_inode(effects, entry.inode)
+    }
+
+    pub async fn link(
+        &self,
+        inode: InodeId,
+        directory: InodeId,
+        name: &Name,
+    ) -> Result<EntryReply> {
+        self.0.files.commit(inode).await?;
+        let target = Entry { inode, kind: self.0.metadata.get_inode(inode).await?.kind };
+        let create_operation = || Operation::Link { directory, name: name.clone(), target };
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        let partition = self.0.metadata.locate_name(directory, name);
+        Ok(self.create_entry_reply(partition, name, take_changed_inode(effects, inode)?))
+    }
+
+    pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
+        let create_operation = || Operation::Unlink { directory, name: name.clone() };
+        self.mutate_name(directory, name, create_operation).await.map(drop)
+    }
+
+    pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
+        let create_operation = || Operation::RemoveDirectory { directory, name: name.clone() };
+        self.mutate_name(directory, name, create_operation).await.map(drop)
+    }
+
+    pub async fn rename(
+        &self,
+        source_directory: InodeId,
+        source_name: &Name,
+        target_directory: InodeId,
+        target_name: &Name,
+        mode: RenameMode,
+    ) -> Result<()> {
+        let metadata = &self.0.metadata;
+        let (source, target) = ((source_directory, source_name), (target_directory, target_name));
+        let source_shard = metadata.locate_name(source_directory, source_name).shard;
+        // A file that is renamed before it is closed appears under its new name with its data.
+        let guess = metadata
+            .access_cache(source_shard, |cache| cache.guess_entry(source_directory, source_name));
+        OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
+            .await
+            .transpose()?;
+        let create_operation = || {
+            Operation::Rename(Rename {
+                source_directory,
+                source_name: source_name.clone(),
+                target_directory,
+                target_name: target_name.clone(),
+                target_shard: metadata.locate_name(target_directory, target_name).shard,
+                mode,
+            })
+        };
+        let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
+        self.move_kernel_name(source, target, &effects).await;
+        if mode == RenameMode::Exchange {
+            self.move_kernel_name(target, source, &effects).await;
+        }
+        Ok(())
+    }
+
+    /// The kernel moves a renamed entry together with its timeout. Either the lease of the new name
+    /// takes that timeout over, or it has to end before the reply.
+    async fn move_kernel_name(
+        &self,
+        source: (InodeId, &Name),
+        target: (InodeId, &Name),
+        effects: &Effects,
+    ) {
+        let metadata = &self.0.metadata;
+        let Some(kernel) = metadata.get_kernel_cache() else { return };
+        let ((source_directory, source_name), (target_directory, target_name)) = (source, target);
+        // A name can have moved to another partition since the kernel received it.
+        let source_shard = metadata.locate_name(source_directory, source_name).shard;
+        let deadlines = [source_shard, source_directory.get_shard()].map(|shard| {
+            metadata.access_cache(shard, |cache| {
+                cache.get_kernel_name_deadline(source_directory, source_name)
+            })
+        });
+        let Some(deadline) = deadlines.into_iter().flatten().max() else { return };
+
+        let partition = metadata.locate_name(target_directory, target_name);
+        let entry = find_new_entry(effects, target_directory, target_name);
+        let keys = [LeaseKey::Contents(target_directory)];
+        let answer = metadata.wait_for_lease_answers(partition.shard, &keys);
+        drop(self.get_runtime().run_until(deadline, answer).await);
+        if !metadata.access_cache(partition.shard, |cache| {
+            cache.inherit_kernel_name(partition, target_name, entry, deadline)
+        }) {
+            metadata.access_cache(source_shard, |cache| {
+                cache.exclude_names_from_kernel(source_directory)
+            });
+            let invalidation =
+                kernel.invalidate_entries(source_directory, vec![source_name.clone()]);
+            drop(self.get_runtime().run_until(deadline, invalidation).await);
+        }
+    }
+}
+
+fn find_new_entry(effects: &Effects, directory: InodeId, name: &Name) -> Option<Entry> {
+    let mut changes = effects.entries.iter();
+    changes.rfind(|change| change.directory == directory && change.name == *name)?.entry
+}

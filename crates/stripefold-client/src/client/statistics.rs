@@ -1,0 +1,65 @@
+//! `statfs`.
+
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use stripefold_platform::Instant;
+use stripefold_protocol::controller::GetClusterStatus;
+use stripefold_protocol::metadata::GetShardStatistics;
+use stripefold_protocol::{RaftGroupId, Result, ShardId};
+
+use super::Client;
+use crate::FileSystemStatistics;
+
+const STATISTICS_LIFETIME: Duration = Duration::from_secs(1);
+/// After this time a refresh gives way to the previous result.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The inode count of a cluster with more shards is extrapolated from this many.
+const MAX_SAMPLED_SHARD_COUNT: u16 = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct RecentStatistics {
+    statistics: FileSystemStatistics,
+    expiry_time: Instant,
+}
+
+impl Client {
+    /// Up to a second old, or older while the controller is unavailable.
+    pub async fn get_statistics(&self) -> Result<FileSystemStatistics> {
+        let (runtime, deadline) = (self.get_runtime(), self.0.metadata.create_deadline());
+        let mut recent = runtime.run_until(deadline, self.0.statistics.lock()).await?;
+        let statistics = match *recent {
+            Some(recent) if runtime.now() < recent.expiry_time => return Ok(recent.statistics),
+            Some(recent) => self
+                .fetch_statistics(runtime.now() + REFRESH_TIMEOUT)
+                .await
+                .unwrap_or(recent.statistics),
+            None => self.fetch_statistics(deadline).await?,
+        };
+        *recent =
+            Some(RecentStatistics { statistics, expiry_time: runtime.now() + STATISTICS_LIFETIME });
+        Ok(statistics)
+    }
+
+    async fn fetch_statistics(&self, deadline: Instant) -> Result<FileSystemStatistics> {
+        let cluster = self.get_cluster();
+        let map = cluster.get_map();
+        let sampled_count = map.shard_count.clamp(1, MAX_SAMPLED_SHARD_COUNT);
+        let shard_calls = (0..sampled_count).map(ShardId).map(|shard| async move {
+            cluster.call_leader(shard, &GetShardStatistics { shard }, deadline).await
+        });
+        let status_call = cluster.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline);
+        let (status, shards) = try_join(status_call, try_join_all(shard_calls)).await?;
+        let code =
+            map.placement_groups.iter().rfind(|group| group.is_writable).map(|group| group.code);
+        let to_user_bytes = |bytes: u64| {
+            code.map_or(0, |code| bytes / code.get_width() as u64 * u64::from(code.data_count))
+        };
+        let inode_count: u64 = shards.iter().map(|shard| shard.inode_count).sum();
+        Ok(FileSystemStatistics {
+            capacity_bytes: to_user_bytes(status.usage.capacity_bytes),
+            available_bytes: to_user_bytes(status.usage.available_bytes),
+            inode_count: inode_count * u64::from(map.shard_count) / u64::from(sampled_count),
+        })
+    }
+}

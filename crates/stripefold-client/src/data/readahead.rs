@@ -18,6 +18,8 @@ use super::stripe_reader::{Piece, read_piece};
 
 const MAX_STREAM_COUNT: usize = 4;
 const MAX_WINDOW_LENGTH: u64 = 8 << 20;
+/// A reader of a file's first bytes does not fetch a whole fragment.
+const INITIAL_PREFETCH_LENGTH: u64 = 256 << 10;
 const WINDOW_GROWTH_FACTOR: u64 = 4;
 /// Limits the requests of a stream over a fragmented file.
 const MIN_ENTRY_WEIGHT: usize = 16 << 10;
@@ -63,12 +65,16 @@ impl File {
         let stream = state.streams.record_read(range);
         let size = view.get_inode().size;
         let start = stream.prefetch_end.max(range.start);
-        let end = stream.read_end.saturating_add(stream.window_length).min(view.get_range().end);
+        let end = stream.read_end.saturating_add(stream.window_length).min(view.get_range().end).min(size);
         // A read that reaches the end of the file is faster without a task.
         if stream.window_length == 0 || range.end >= size || start >= end {
             return;
         }
-        for extent in view.iterate(start..end).filter_map(|extent| extent.intersect(start, size)) {
+        let limit = match stream.window_length {
+            ..INITIAL_PREFETCH_LENGTH => end.next_multiple_of(INITIAL_PREFETCH_LENGTH),
+            _ => size,
+        };
+        for extent in view.iterate(start..end).filter_map(|extent| extent.intersect(start, limit)) {
             let ExtentData::Stripe { stripe, offset, length } = extent.data else { continue };
             for piece in Piece::split_range(stripe, offset, length).unwrap_or_default() {
                 let piece_offset = extent.offset + u64::from(piece.start - offset);

@@ -10,3 +10,6 @@ pub mod slots;
 
 /// Seeded from the runtime, so that a simulation repeats.
 pub type Random = rand_chacha::ChaCha8Rng;
+
+#[cfg(test)]
+mod tests;

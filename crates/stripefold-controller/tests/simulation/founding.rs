@@ -1,0 +1,138 @@
+//! Founding and restarts.
+
+use std::time::Duration;
+
+use stripefold_protocol::NodeKind;
+use stripefold_protocol::controller::{GetClusterMap, HeartbeatVerdict};
+use stripefold_sim_platform::{CrashKind, Simulation};
+
+use crate::harness::*;
+
+#[test]
+fn eight_storage_nodes_are_usable_within_two_seconds_without_data_movement() {
+    run_scenario(3, 8, async |cluster| {
+        assert!(cluster.world.now() < 2 * SECOND, "took {:?}", cluster.world.now());
+        cluster.check_and_raise_shards(0).await;
+        cluster.world.sleep(15 * SECOND).await;
+        let map = cluster.fetch_map().await;
+        assert_eq!((map.shard_count, map.placement_groups.len()), (6, 32));
+        assert!(map.placement_groups.iter().all(|group| group.epoch == 1));
+        let status = cluster.get_status().await.unwrap();
+        assert_eq!(status.warnings, [""; 0]);
+        assert!(compute_spread(&status, NodeKind::Metadata, |entry| entry.leader_count) <= 1);
+    });
+}
+
+#[test]
+fn founding_waits_for_every_metadata_address() {
+    Simulation::new(1).run(async |world| {
+        let cluster = Cluster::new(world, 3);
+        cluster.metadata[..2].iter().for_each(|machine| cluster.start_metadata(machine));
+        cluster.world.sleep(20 * SECOND).await;
+        assert_eq!(cluster.admin.get_map().version, 0);
+        cluster.start_metadata(&cluster.metadata[2]);
+        cluster.get_status().await.unwrap();
+    });
+}
+
+#[test]
+fn founding_survives_a_power_loss_at_any_disk_operation() {
+    for seed in list_seeds(120) {
+        Simulation::new(seed).run(async |world| {
+            let mut cluster = Cluster::new(world, 3);
+            let victim = cluster.metadata[seed as usize % 3].clone();
+            victim.get_disk().crash_after_operations(seed / 3 % 60, CrashKind::PowerLoss);
+            cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+            (0..6).for_each(|_| cluster.add_storage());
+            assert!(cluster.world.wait_until(60 * SECOND, || !victim.is_running()).await);
+            if cluster.world.generate_bool(0.3) {
+                victim.get_disk().wipe();
+            }
+            cluster.world.sleep(cluster.world.generate_duration(Duration::ZERO..=SECOND)).await;
+            cluster.start_metadata(&victim);
+            cluster.wait_until_settled(30 * SECOND).await;
+            cluster.check_and_raise_shards(0).await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_of_everything_in_any_order_moves_nothing() {
+    run_scenario(3, 8, async |cluster| {
+        cluster.check_and_raise_shards(0).await;
+        let old_map = cluster.fetch_map().await;
+        cluster.metadata.iter().for_each(|machine| machine.cut_power());
+        cluster.storage.iter().for_each(|node| node.machine.cut_power());
+        let mut indexes: Vec<usize> = (0..11).collect();
+        while !indexes.is_empty() {
+            cluster.world.sleep(cluster.world.generate_duration(Duration::ZERO..=SECOND)).await;
+            match indexes.swap_remove(cluster.world.generate_in_range(0..indexes.len())) {
+                index @ 0..3 => cluster.start_metadata(&cluster.metadata[index]),
+                index => cluster.start_storage(&cluster.storage[index - 3]),
+            }
+        }
+        cluster.wait_until_settled(4 * SECOND).await;
+        cluster.check_and_raise_shards(1).await;
+        let map = cluster.fetch_map().await;
+        assert_eq!(map.placement_groups, old_map.placement_groups);
+        assert_eq!(map.raft_groups, old_map.raft_groups);
+    });
+}
+
+#[test]
+fn a_lone_restarted_node_serves_its_cached_map() {
+    run_scenario(3, 6, async |cluster| {
+        cluster.world.sleep(3 * SECOND).await;
+        let map = cluster.fetch_map().await;
+        cluster.metadata.iter().for_each(|machine| machine.cut_power());
+        cluster.start_metadata(&cluster.metadata[1]);
+        cluster.world.sleep(10 * SECOND).await;
+        let request = GetClusterMap { known_version: 0, should_wait: false };
+        let address = get_address(&cluster.metadata[1]);
+        let update = cluster.admin.get_rpc().call(&address, &request, SECOND).await;
+        assert_eq!(update.unwrap().unwrap().changes, *map);
+    });
+}
+
+#[test]
+fn a_metadata_tier_on_empty_disks_refuses_storage_nodes_with_data() {
+    run_scenario(3, 6, async |cluster| {
+        cluster.storage.iter().for_each(|node| node.state.lock().fragment_count = 5);
+        for machine in &cluster.metadata {
+            machine.kill();
+            machine.get_disk().wipe();
+        }
+        cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+        cluster.start_storage(&cluster.storage[0]);
+        cluster.world.sleep(10 * SECOND).await;
+        for node in &cluster.storage {
+            assert_eq!(node.state.lock().verdict, Some(HeartbeatVerdict::Foreign));
+        }
+    });
+}
+
+#[test]
+fn two_empty_disks_do_not_found_a_second_cluster() {
+    run_scenario(3, 6, async |cluster| {
+        cluster.check_and_raise_shards(0).await;
+        let snapshots: Vec<_> = (cluster.metadata[..2].iter())
+            .map(|machine| {
+                machine.kill();
+                let snapshot = machine.get_disk().create_snapshot();
+                machine.get_disk().wipe();
+                snapshot
+            })
+            .collect();
+        cluster.metadata[..2].iter().for_each(|machine| cluster.start_metadata(machine));
+        cluster.world.sleep(20 * SECOND).await;
+        assert!(cluster.get_status().await.is_err());
+
+        for (machine, snapshot) in cluster.metadata.iter().zip(&snapshots) {
+            machine.kill();
+            machine.get_disk().restore_snapshot(snapshot);
+            cluster.start_metadata(machine);
+        }
+        cluster.wait_until_settled(10 * SECOND).await;
+        cluster.check_and_raise_shards(1).await;
+    });
+}

@@ -1,0 +1,301 @@
+//! A simulated cluster of metadata members and of storage nodes that only send heartbeats.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stripefold_controller::Member;
+use stripefold_platform::NodePlatform;
+use stripefold_protocol::controller::*;
+use stripefold_protocol::storage::ProbeStorage;
+use stripefold_protocol::*;
+use stripefold_raft::{GroupStore, StateMachine};
+use stripefold_rpc::{ClusterClient, Router, Server};
+use stripefold_sim_platform::{Machine, Simulation, World};
+
+pub const NODE_OUT_TIMEOUT: Duration = Duration::from_secs(12);
+pub const SECOND: Duration = Duration::from_secs(1);
+
+/// A shard that stores the highest number that it was sent.
+struct Register(u64);
+
+impl StateMachine for Register {
+    type Output = u64;
+
+    fn load(_: RaftGroupId, _: u64, store: &GroupStore) -> Result<Self> {
+        store.get(b"value")?.map_or(Ok(0), |value| decode(&value)).map(Self)
+    }
+
+    fn apply(&mut self, _: u64, command: &[u8], store: &mut GroupStore) -> Result<u64> {
+        self.0 = self.0.max(decode(command)?);
+        store.put(&b"value"[..], encode(&self.0));
+        Ok(self.0)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RaiseRegister(ShardId, u64);
+define_request!(100, RaiseRegister => u64, Role::ANY);
+
+/// What a storage node would keep on its disk, and what it reports.
+#[derive(Clone, Default)]
+pub struct StorageState {
+    pub id: NodeId,
+    pub log_counter: u64,
+    pub fragment_count: u64,
+    pub is_rebuild_stalled: bool,
+    pub verdict: Option<HeartbeatVerdict>,
+}
+
+pub struct StorageNode {
+    pub machine: Machine,
+    pub state: Arc<Mutex<StorageState>>,
+}
+
+impl StorageNode {
+    pub fn get_id(&self) -> NodeId {
+        self.state.lock().id
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub config: ClusterConfig,
+    pub metadata: Vec<Machine>,
+    pub storage: Vec<StorageNode>,
+    pub admin_machine: Machine,
+    pub admin: ClusterClient,
+}
+
+/// Runs `scenario` on a healthy cluster with several seeds.
+pub fn run_scenario(metadata_count: usize, storage_count: usize, scenario: impl AsyncFn(Cluster)) {
+    for seed in list_seeds(3) {
+        Simulation::new(seed).run(async |world| {
+            let mut cluster = Cluster::new(world, metadata_count);
+            cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+            (0..storage_count).for_each(|_| cluster.add_storage());
+            cluster.wait_until_settled(5 * SECOND).await;
+            scenario(cluster).await;
+        });
+    }
+}
+
+/// `STRIPEFOLD_SEED_COUNT` lengthens the search.
+pub fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
+    let count = std::env::var("STRIPEFOLD_SEED_COUNT").map(|text| text.parse().unwrap());
+    0..count.unwrap_or(default_count)
+}
+
+pub fn get_address(machine: &Machine) -> Address {
+    format!("{}:7000", machine.get_name()).into()
+}
+
+impl Cluster {
+    /// Starts no node.
+    pub fn new(world: World, metadata_count: usize) -> Self {
+        let metadata: Vec<_> = (0..metadata_count)
+            .map(|index| world.add_machine(&format!("metadata-{index}")))
+            .collect();
+        let config = ClusterConfig {
+            cluster_id: ClusterId(1),
+            metadata_addresses: metadata.iter().map(get_address).collect(),
+            settings: Settings { node_out_timeout: NODE_OUT_TIMEOUT, ..Settings::default() },
+        };
+        let admin_machine = world.add_machine("admin");
+        let platform = admin_machine.start(Role::Admin);
+        let admin = ClusterClient::new(platform.runtime, platform.network, config.clone());
+        Self { world, config, metadata, storage: Vec::new(), admin_machine, admin }
+    }
+
+    pub fn start_metadata(&self, machine: &Machine) {
+        let platform = machine.start(Role::Node);
+        let config = self.config.clone();
+        let node = NodeConfig {
+            name: machine.get_name().into(),
+            listen_address: get_address(machine),
+            advertised_address: get_address(machine),
+            failure_domain: machine.get_name().into(),
+        };
+        let add_routes = |member: &Member<Register>, router: &mut Router| {
+            let member = member.clone();
+            router.route(move |_, RaiseRegister(shard, value)| {
+                let group = member.get_shard(shard);
+                async move { group?.propose(encode(&value).into()).await }
+            });
+        };
+        platform.runtime.clone().spawn(async move {
+            let runtime = platform.runtime.clone();
+            if let Err(error) = Member::start(platform, config, node, add_routes).await {
+                runtime.exit_process(&error.to_string());
+            }
+        });
+    }
+
+    pub fn add_metadata(&mut self) {
+        let machine = self.world.add_machine(&format!("metadata-{}", self.metadata.len()));
+        self.start_metadata(&machine);
+        self.metadata.push(machine);
+    }
+
+    pub fn add_storage(&mut self) {
+        let machine = self.world.add_machine(&format!("storage-{}", self.storage.len()));
+        self.storage.push(StorageNode { machine, state: Arc::default() });
+        self.start_with_empty_disk(self.storage.last().unwrap());
+    }
+
+    pub fn start_with_empty_disk(&self, node: &StorageNode) {
+        let id = NodeId(self.world.get_runtime().generate_u64());
+        *node.state.lock() = StorageState { id, ..StorageState::default() };
+        self.start_storage(node);
+    }
+
+    pub fn start_storage(&self, node: &StorageNode) {
+        let platform = node.machine.start(Role::Node);
+        let task = run_storage(
+            platform.clone(),
+            self.config.clone(),
+            node.machine.clone(),
+            node.state.clone(),
+        );
+        platform.runtime.spawn(task);
+    }
+
+    async fn call_leader<R: Request>(&self, group: RaftGroupId, request: R) -> Result<R::Response> {
+        let deadline = self.admin.get_runtime().now() + 10 * SECOND;
+        self.admin.call_leader(group, &request, deadline).await
+    }
+
+    pub async fn administer(&self, request: Administer) -> Result<()> {
+        self.call_leader(RaftGroupId::CONTROLLER, request).await
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.call_leader(RaftGroupId::CONTROLLER, GetClusterStatus).await
+    }
+
+    /// The map of the version that the controller has now.
+    pub async fn fetch_map(&self) -> Arc<ClusterMap> {
+        self.admin.wait_for_map_version(self.get_status().await.unwrap().map_version).await
+    }
+
+    pub async fn find_id(&self, machine: &Machine) -> NodeId {
+        let map = self.fetch_map().await;
+        map.nodes.values().find(|node| node.name == machine.get_name() && node.is_up).unwrap().id
+    }
+
+    pub async fn find_controller_leader(&self) -> &Machine {
+        let map = self.fetch_map().await;
+        let name = &map.nodes[&self.admin.get_leader_hint(RaftGroupId::CONTROLLER).unwrap()].name;
+        self.metadata.iter().find(|machine| machine.get_name() == name).unwrap()
+    }
+
+    /// Checks that every shard holds `expected`, and raises it by one.
+    pub async fn check_and_raise_shards(&self, expected: u64) {
+        for shard in (0..self.admin.get_map().shard_count).map(ShardId) {
+            assert_eq!(self.call_leader(shard.into(), RaiseRegister(shard, 0)).await, Ok(expected));
+            self.call_leader(shard.into(), RaiseRegister(shard, expected + 1)).await.unwrap();
+        }
+    }
+
+    pub async fn wait_for_status(
+        &self,
+        timeout: Duration,
+        condition: impl Fn(&ClusterStatus) -> bool,
+    ) -> ClusterStatus {
+        let deadline = self.world.now() + timeout;
+        loop {
+            match self.get_status().await {
+                Ok(status) if condition(&status) => return status,
+                status => {
+                    assert!(self.world.now() < deadline, "timeout of {timeout:?}: {status:#?}")
+                }
+            }
+            self.world.sleep(SECOND / 10).await;
+        }
+    }
+
+    /// Waits for health `Ok` with no slot and no replica moving.
+    pub async fn wait_until_settled(&self, timeout: Duration) -> ClusterStatus {
+        self.wait_for_status(timeout, |status| {
+            status.health == Health::Ok
+                && status.incomplete_slot_count == 0
+                && status
+                    .warnings
+                    .iter()
+                    .all(|text| !text.contains("moving") && !text.contains("serve"))
+        })
+        .await
+    }
+}
+
+pub fn list_live_nodes(status: &ClusterStatus, kind: NodeKind) -> Vec<&NodeStatus> {
+    status.nodes.iter().filter(|entry| entry.node.kind == kind && entry.node.is_up).collect()
+}
+
+/// The difference between the highest and the lowest value of the live nodes.
+pub fn compute_spread(
+    status: &ClusterStatus,
+    kind: NodeKind,
+    value: fn(&NodeStatus) -> u32,
+) -> u32 {
+    let values = || list_live_nodes(status, kind).into_iter().map(value);
+    values().max().unwrap() - values().min().unwrap()
+}
+
+pub fn count_assignments(status: &ClusterStatus, id: NodeId) -> u32 {
+    status.nodes.iter().find(|entry| entry.node.id == id).map_or(0, |entry| entry.assignment_count)
+}
+
+async fn run_storage(
+    platform: NodePlatform,
+    config: ClusterConfig,
+    machine: Machine,
+    state: Arc<Mutex<StorageState>>,
+) {
+    let NodePlatform { runtime, network, .. } = platform;
+    let (id, address) = (state.lock().id, get_address(&machine));
+    let mut router = Router::new();
+    router.route(move |_, _: ProbeStorage| async move { Ok(id) });
+    let server =
+        Server::start(runtime.clone(), network.clone(), config.cluster_id, &address, router);
+    let _server = server.await.unwrap();
+    let cluster = ClusterClient::new(runtime.clone(), network, config);
+    let mut is_starting = true;
+    loop {
+        let StorageState { log_counter, fragment_count, is_rebuild_stalled, .. } = *state.lock();
+        let completed_slots = (cluster.get_map().placement_groups.iter())
+            .filter_map(|group| {
+                let slot =
+                    group.slots.iter().position(|slot| slot.holder == id && !slot.is_complete)?;
+                Some(SlotAssignment { group: group.id, slot: slot as u8, group_epoch: group.epoch })
+            })
+            .filter(|_| !is_rebuild_stalled && !is_starting)
+            .collect();
+        let heartbeat = StorageHeartbeat {
+            node: id,
+            name: machine.get_name().into(),
+            address: address.clone(),
+            failure_domain: machine.get_name().into(),
+            log_counter,
+            is_starting,
+            usage: StorageUsage {
+                capacity_bytes: 1 << 40,
+                available_bytes: 1 << 39,
+                stored_bytes: fragment_count * 1000,
+                fragment_count,
+                ..StorageUsage::default()
+            },
+            completed_slots,
+            damaged_slots: Vec::new(),
+        };
+        let deadline = runtime.now() + SECOND;
+        if let Ok(verdict) =
+            cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await
+        {
+            is_starting = false;
+            state.lock().verdict = Some(verdict);
+        }
+        runtime.sleep_until(deadline).await;
+    }
+}

@@ -1,0 +1,173 @@
+//! Replacement, addition and removal of metadata nodes and shards.
+
+use stripefold_protocol::controller::{Administer, ClusterStatus, Health};
+use stripefold_protocol::{Error, NodeKind};
+use stripefold_sim_platform::Machine;
+
+use crate::harness::*;
+
+fn is_balanced(status: &ClusterStatus) -> bool {
+    status.health == Health::Ok
+        && compute_spread(status, NodeKind::Metadata, |entry| entry.assignment_count) <= 1
+        // The controller's leader is not balanced.
+        && compute_spread(status, NodeKind::Metadata, |entry| entry.leader_count) <= 2
+        && list_live_nodes(status, NodeKind::Metadata).iter().all(|entry| entry.leader_count > 0)
+}
+
+/// Applies `damage` to a stopped node, which must return under a new identity with every write.
+fn check_identity_replacement<T>(prepare: impl Fn(&Machine) -> T, damage: impl Fn(&Machine, T)) {
+    run_scenario(3, 6, async |cluster| {
+        let victim = cluster.world.choose_item(&cluster.metadata);
+        let old_id = cluster.find_id(victim).await;
+        cluster.check_and_raise_shards(0).await;
+        let preparation = prepare(victim);
+        cluster.check_and_raise_shards(1).await;
+        cluster.world.sleep(3 * SECOND).await;
+        victim.kill();
+        damage(victim, preparation);
+        cluster.start_metadata(victim);
+
+        let is_replaced = |status: &ClusterStatus| {
+            status.health == Health::Ok && status.nodes.iter().all(|entry| entry.node.id != old_id)
+        };
+        cluster.wait_for_status(NODE_OUT_TIMEOUT / 2, is_replaced).await;
+        let has_no_old_files = || {
+            victim.get_disk().list_files().iter().all(|name| !name.contains(&old_id.to_string()))
+        };
+        assert!(cluster.world.wait_until(3 * SECOND, has_no_old_files).await);
+        cluster.metadata.iter().find(|other| other.get_name() != victim.get_name()).unwrap().kill();
+        cluster.check_and_raise_shards(2).await;
+    });
+}
+
+#[test]
+fn an_empty_disk_replaces_its_old_identity() {
+    check_identity_replacement(|_| (), |machine, ()| machine.get_disk().wipe());
+}
+
+#[test]
+fn a_rolled_back_disk_replaces_its_old_identity() {
+    check_identity_replacement(
+        |machine| machine.get_disk().create_snapshot(),
+        |machine, snapshot| machine.get_disk().restore_snapshot(&snapshot),
+    );
+}
+
+#[test]
+fn a_corrupt_store_replaces_its_old_identity() {
+    check_identity_replacement(|_| (), |machine, ()| machine.get_disk().corrupt_stores());
+}
+
+#[test]
+fn corrupt_identity_and_map_files_replace_the_old_identity() {
+    check_identity_replacement(
+        |_| (),
+        |machine, ()| {
+            machine.get_disk().flip_bit("metadata-identity", 6);
+            machine.get_disk().flip_bit("cluster-map", 6);
+        },
+    );
+}
+
+#[test]
+fn a_disk_of_a_replaced_identity_joins_again() {
+    run_scenario(3, 6, async |cluster| {
+        let victim = &cluster.metadata[0];
+        let snapshot = victim.get_disk().create_snapshot();
+        for should_restore in [false, true] {
+            let old_id = cluster.find_id(victim).await;
+            victim.kill();
+            victim.get_disk().wipe();
+            if should_restore {
+                victim.get_disk().restore_snapshot(&snapshot);
+            }
+            cluster.start_metadata(victim);
+            cluster
+                .wait_for_status(10 * SECOND, |status| count_assignments(status, old_id) == 0)
+                .await;
+            cluster.wait_until_settled(10 * SECOND).await;
+            cluster.check_and_raise_shards(should_restore.into()).await;
+            cluster.world.sleep(3 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_dead_replica_is_replaced_and_returns_to_its_share() {
+    run_scenario(4, 6, async |cluster| {
+        cluster.check_and_raise_shards(0).await;
+        let victim = cluster.find_controller_leader().await;
+        let id = cluster.find_id(victim).await;
+        victim.kill();
+        cluster.wait_for_status(5 * SECOND, |status| status.health == Health::Degraded).await;
+        let status = cluster.wait_until_settled(NODE_OUT_TIMEOUT + 10 * SECOND).await;
+        assert_eq!(count_assignments(&status, id), 0);
+        cluster.check_and_raise_shards(1).await;
+
+        cluster.start_metadata(victim);
+        let has_returned =
+            |status: &ClusterStatus| count_assignments(status, id) > 0 && is_balanced(status);
+        cluster.wait_for_status(30 * SECOND, has_returned).await;
+        cluster.check_and_raise_shards(2).await;
+    });
+}
+
+#[test]
+fn added_nodes_get_replicas_and_every_founder_can_be_removed() {
+    run_scenario(3, 6, async |mut cluster| {
+        cluster.check_and_raise_shards(0).await;
+        let founder_id = cluster.find_id(&cluster.metadata[0]).await;
+        for request in [Administer::DrainNode(founder_id), Administer::RemoveNode(founder_id)] {
+            assert!(matches!(cluster.administer(request).await, Err(Error::Invalid(_))));
+        }
+        (0..3).for_each(|_| cluster.add_metadata());
+        let has_five_replicas = |status: &ClusterStatus| {
+            let nodes = list_live_nodes(status, NodeKind::Metadata);
+            nodes.iter().map(|entry| entry.assignment_count).sum::<u32>() == 7 * 5
+                && is_balanced(status)
+        };
+        cluster.wait_for_status(30 * SECOND, has_five_replicas).await;
+
+        for founder in &cluster.metadata[..3] {
+            let id = cluster.find_id(founder).await;
+            cluster.administer(Administer::DrainNode(id)).await.unwrap();
+            cluster.wait_for_status(30 * SECOND, |status| count_assignments(status, id) == 0).await;
+            cluster.administer(Administer::RemoveNode(id)).await.unwrap();
+            assert!(cluster.world.wait_until(5 * SECOND, || !founder.is_running()).await);
+            assert!(founder.get_exit_reason().unwrap().contains("was removed"));
+        }
+        cluster.wait_for_status(30 * SECOND, is_balanced).await;
+        cluster.check_and_raise_shards(1).await;
+    });
+}
+
+#[test]
+fn added_shards_count_once_they_serve() {
+    run_scenario(3, 6, async |cluster| {
+        assert!(cluster.administer(Administer::SetShardCount(5)).await.is_err());
+        cluster.metadata[2].kill();
+        cluster.administer(Administer::SetShardCount(15)).await.unwrap();
+        assert!(
+            cluster
+                .world
+                .wait_until(5 * SECOND, || cluster.admin.get_map().shard_count == 15)
+                .await
+        );
+        cluster.check_and_raise_shards(0).await;
+        cluster.start_metadata(&cluster.metadata[2]);
+        cluster.wait_for_status(15 * SECOND, is_balanced).await;
+        cluster.metadata[0].kill();
+        cluster.check_and_raise_shards(1).await;
+    });
+}
+
+#[test]
+fn a_revoked_certificate_is_refused() {
+    run_scenario(3, 6, async |cluster| {
+        let request = Administer::RevokeCertificate(cluster.admin_machine.get_certificate_id());
+        // The reply can be lost with the connection.
+        cluster.administer(request).await.ok();
+        cluster.world.sleep(SECOND).await;
+        assert!(cluster.get_status().await.is_err());
+    });
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Error, NodeId, RaftGroupId, Result, encode};
+use stripefold_protocol::{Error, NodeId, Result, encode};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::{MutexGuard, watch};
@@ -27,7 +27,7 @@ const EDIT_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Controller {
     cluster: ClusterClient,
     leader: watch::Sender<Option<Arc<Leader>>>,
-    /// Another node that leads, according to the local replica.
+    /// According to the local replica. Hints from a node without one could form a cycle.
     known_leader: Arc<Mutex<Option<NodeId>>>,
 }
 
@@ -57,9 +57,7 @@ impl Controller {
     }
 
     fn describe_redirection(&self) -> Error {
-        let known_leader = *self.known_leader.lock();
-        let leader = known_leader.or_else(|| self.cluster.get_leader_hint(RaftGroupId::CONTROLLER));
-        Error::NotLeader { leader }
+        Error::NotLeader { leader: *self.known_leader.lock() }
     }
 
     /// Acts as the controller in each term in which the local replica leads.

@@ -104,7 +104,9 @@ pub fn admit_storage_node(
         let record = state.node_records.entry(id).or_default();
         let witnessed_counter = witnessed_counter.max(record.log_counter);
         record.log_counter = heartbeat.log_counter;
-        if heartbeat.log_counter < witnessed_counter {
+        // A node that found its own disk damaged reports 0.
+        let is_damaged = heartbeat.log_counter == 0 && heartbeat.usage.fragment_count > 0;
+        if heartbeat.log_counter < witnessed_counter || is_damaged {
             tracing::warn!(node = %id, heartbeat.log_counter, witnessed_counter, "disk was rolled back");
             mark_rolled_back(state, id);
         }

@@ -84,7 +84,7 @@ fn a_lone_restarted_node_serves_its_cached_map() {
     run_scenario(3, 6, async |cluster| {
         cluster.world.sleep(3 * SECOND).await;
         let map = cluster.fetch_map().await;
-        cluster.metadata.iter().for_each(|machine| machine.cut_power());
+        cluster.metadata.iter().for_each(|machine| machine.kill());
         cluster.start_metadata(&cluster.metadata[1]);
         cluster.world.sleep(10 * SECOND).await;
         let request = GetClusterMap { known_version: 0, should_wait: false };

@@ -208,7 +208,7 @@ impl Cluster {
             match self.get_status().await {
                 Ok(status) if condition(&status) => return status,
                 status => {
-                    assert!(self.world.now() < deadline, "timeout of {timeout:?}: {status:#?}")
+                    assert!(self.world.now() < deadline, "timeout of {timeout:?}: {status:?}")
                 }
             }
             self.world.sleep(SECOND / 10).await;

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use fuser::{FileAttr, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::future::try_join_all;
 use metrics::{Counter, counter};
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, FileHandle, LookupReply,
@@ -21,7 +20,7 @@ use crate::response::{Listing, OpenedFile};
 
 /// fuser does not report the size of the kernel's buffer, which is one page or that of `getdents`.
 pub const READDIR_ENTRY_COUNT: usize = 512;
-const READDIRPLUS_ENTRY_COUNT: usize = 64;
+const READDIRPLUS_ENTRY_COUNT: usize = 128;
 const MAX_CREATE_ATTEMPTS: usize = 8;
 const SETID_FILTER_WORDS: usize = 1024;
 
@@ -229,31 +228,19 @@ impl Adapter {
         Ok(Listing { dot_entries, entries })
     }
 
+    /// Entries that no lease covers go without attributes, which the kernel could not cache.
     pub async fn list_entries_with_attributes(
         &self,
         directory: InodeId,
         handle: DirectoryHandle,
-        mut cookie: u64,
-    ) -> Result<Listing<(u64, Name, EntryReply)>> {
-        loop {
-            let Listing { dot_entries, entries } =
-                self.list_entries(directory, handle, cookie, READDIRPLUS_ENTRY_COUNT).await?;
-            let last_cookie = entries.last().map(|entry| entry.cookie);
-            let lookups = entries.iter().map(|entry| self.client.lookup(directory, &entry.name));
-            let replies = try_join_all(lookups).await?;
-            let entries: Vec<_> = std::iter::zip(entries, replies)
-                .filter_map(|(entry, reply)| match reply {
-                    LookupReply::Found(found) => Some((entry.cookie, entry.name, found)),
-                    LookupReply::Absent(_) => None,
-                })
-                .collect();
-            match last_cookie {
-                // All were removed meanwhile, and an empty reply would end the listing.
-                Some(last_cookie) if entries.is_empty() && dot_entries.is_empty() => {
-                    cookie = last_cookie;
-                }
-                _ => return Ok(Listing { dot_entries, entries }),
-            }
-        }
+        cookie: u64,
+    ) -> Result<Listing<(DirectoryEntry, Option<EntryReply>)>> {
+        let Listing { dot_entries, entries } =
+            self.list_entries(directory, handle, cookie, READDIRPLUS_ENTRY_COUNT).await?;
+        let add_attributes = |entry: DirectoryEntry| {
+            let reply = self.client.lookup_cached(directory, &entry.name);
+            (entry, reply)
+        };
+        Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
     }
 }

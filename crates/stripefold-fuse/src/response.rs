@@ -16,10 +16,10 @@ use stripefold_client::{
     Validity,
 };
 use stripefold_protocol::metadata::{FileLock, LockMode};
-use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH, Name};
+use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH};
 
 use crate::adapter::Adapter;
-use crate::convert::{build_empty_attributes, to_file_type};
+use crate::convert::{build_empty_attributes, build_rejected_attributes, to_file_type};
 use crate::dispatch::Call;
 use crate::invalidation::Cached;
 
@@ -195,27 +195,33 @@ impl Response<ReplyDirectory> for Listing<DirectoryEntry> {
     }
 }
 
-impl Response<ReplyDirectoryPlus> for Listing<(u64, Name, EntryReply)> {
+impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply>)> {
     fn send(&self, mut reply: ReplyDirectoryPlus, call: &Call) {
         for (cookie, name, inode) in &self.dot_entries {
             let attributes = build_empty_attributes(INodeNo(inode.0));
             let _ = reply.add(*cookie, name, &Duration::ZERO, &attributes, GENERATION);
         }
-        for (cookie, name, entry) in &self.entries {
-            let [attribute_timeout, entry_timeout] = call.get_timeouts(entry);
+        for (DirectoryEntry { name, entry, cookie }, found) in &self.entries {
+            let (attributes, [attribute_timeout, entry_timeout]) = match found {
+                Some(found) => (
+                    call.adapter.export_attributes(&found.attributes.inode),
+                    call.get_timeouts(found),
+                ),
+                None => (build_rejected_attributes(*entry), [Duration::ZERO; 2]),
+            };
             let is_full = reply.add_with_ttls(
                 *cookie,
                 OsStr::from_bytes(name.as_bytes()),
                 &attribute_timeout,
                 &entry_timeout,
-                &call.adapter.export_attributes(&entry.attributes.inode),
+                &attributes,
                 GENERATION,
             );
             if is_full {
                 break;
             }
         }
-        if !self.entries.is_empty() {
+        if self.entries.iter().any(|(_, found)| found.is_some()) {
             call.adapter.invalidator.record_reply(call.caller, Cached::Listing(call.inode));
         }
         reply.ok();

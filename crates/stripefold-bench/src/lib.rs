@@ -1,1 +1,20 @@
-//! Verified workloads and history checking for mounted directories.
+//! Seeded, verified workloads for mounted directories and for the client library.
+
+mod arguments;
+mod build;
+mod content;
+mod file_system;
+mod library;
+mod mounted;
+mod report;
+mod runner;
+mod worker;
+mod workloads;
+
+pub use arguments::{BuildArguments, MergeArguments, RunArguments, Workload};
+pub use build::run_build;
+pub use file_system::{FileSystem, OpenMode};
+pub use library::connect_clients;
+pub use mounted::MountedDirectory;
+pub use report::{PhaseReport, Report, merge_reports};
+pub use runner::run_workloads;

@@ -14,6 +14,7 @@ pub mod local;
 pub mod status;
 
 mod admin;
+mod bench;
 mod daemon;
 mod init;
 mod interrupt;
@@ -44,6 +45,9 @@ pub enum Command {
     Status(status::StatusArguments),
     /// Change, check or inspect a cluster
     Admin(admin::AdminArguments),
+    /// Measure this or any other file system with verified workloads
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
 }
 
 impl Command {
@@ -57,6 +61,7 @@ impl Command {
             Self::Mount(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Admin(arguments) => arguments.run(),
+Self::Bench(command) => command.run(),
         }
     }
 }

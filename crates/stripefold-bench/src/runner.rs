@@ -1,0 +1,188 @@
+//! Runs the stages of a benchmark on all workers of one generator.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::report::{Measurements, PhaseReport, Report};
+use crate::worker::{Pacer, Worker};
+use crate::workloads::{KeyDomain, Plan, Stage};
+use crate::{FileSystem, RunArguments, Workload};
+
+/// Lets all workers start before the measurement does.
+const START_DELAY: Duration = Duration::from_millis(50);
+
+/// Prints each phase's results as it ends. Fails after the first phase with an error or a wrong answer.
+pub async fn run_workloads<F: FileSystem>(
+    arguments: RunArguments,
+    clients: Vec<F>,
+) -> Result<Report> {
+    arguments.validate()?;
+    ensure!(!clients.is_empty(), "a benchmark needs at least one mount or client");
+    let mut generator = Generator::new(Arc::new(Plan::new(arguments)), clients);
+    let result = generator.run_phases().await;
+    let shutdown = try_join_all(generator.clients.iter().map(|client| client.shut_down())).await;
+    let report = result?;
+    shutdown.context("cannot close the sessions")?;
+    Ok(report)
+}
+
+struct Generator<F> {
+    plan: Arc<Plan>,
+    clients: Vec<Arc<F>>,
+    workers: Vec<Worker<F>>,
+    stage_count: u64,
+}
+
+/// What the workers did in one stage.
+#[derive(Default)]
+struct StageOutcome {
+    measurements: Measurements,
+    stalled_clients: BTreeSet<usize>,
+    errors: Vec<String>,
+}
+
+impl<F: FileSystem> Generator<F> {
+    fn new(plan: Arc<Plan>, clients: Vec<F>) -> Self {
+        let clients: Vec<_> = clients.into_iter().map(Arc::new).collect();
+        let RunArguments { workers: worker_count, generator_index, .. } = plan.arguments;
+        let create_worker = |index: usize| {
+            let id = u64::from(generator_index) * u64::from(worker_count) + index as u64;
+            let key = plan.derive_key(KeyDomain::Choices, id, 0);
+            Worker {
+                plan: plan.clone(),
+                id,
+                own_client: clients[index % clients.len()].clone(),
+                other_client: clients[(index + 1) % clients.len()].clone(),
+                is_first_of_client: index < clients.len(),
+                pacer: Pacer::new(&plan, key, Instant::now(), F::IS_BLOCKING),
+                random: ChaCha8Rng::seed_from_u64(key.0),
+                outputs: 0..0,
+                block_versions: Vec::new(),
+                stream_count: 0,
+                log_count: 0,
+                log_size: 0,
+                buffer: Vec::new(),
+            }
+        };
+        let workers = (0..worker_count as usize).map(create_worker).collect();
+        Self { plan, clients, workers, stage_count: 0 }
+    }
+
+    async fn run_phases(&mut self) -> Result<Report> {
+        let (plan, client) = (self.plan.clone(), self.clients[0].clone());
+        let arguments = &plan.arguments;
+        plan.create_directories(&*client).await?;
+        self.run_unmeasured_stage(Stage::Prepare).await?;
+        if arguments.generator_index == 0 {
+            plan.mark_prepared(&*client).await?;
+        }
+        let mut report =
+            Report::new(plan.seed, arguments.generator_index, arguments.generator_count);
+        report.print_heading();
+        let mut planned_start = arguments.start_time.as_deref().copied();
+        for &workload in &arguments.workloads {
+            let phase = self.run_phase(workload, planned_start).await?;
+            planned_start = arguments
+                .phase_interval
+                .map(|interval| planned_start.unwrap_or(phase.start_time) + *interval);
+            println!("{phase}");
+            report.phases.push(phase);
+            report.write_json(arguments.output.as_deref())?;
+            report.check_errors()?;
+        }
+        // Other generators can still be using the shared files.
+        if !arguments.keep && arguments.generator_count == 1 {
+            self.run_unmeasured_stage(Stage::RemoveOutputs).await?;
+            plan.remove_files(&*client)
+                .await
+                .with_context(|| format!("cannot remove {}", plan.root))?;
+        }
+        Ok(report)
+    }
+
+    async fn run_phase(
+        &mut self,
+        workload: Workload,
+        planned_start: Option<SystemTime>,
+    ) -> Result<PhaseReport> {
+        self.run_unmeasured_stage(Stage::WarmUp(workload)).await?;
+        let earliest_start = SystemTime::now() + START_DELAY;
+        let start_time = planned_start.unwrap_or(earliest_start).max(earliest_start);
+        if let Some(delay) =
+            planned_start.and_then(|planned| start_time.duration_since(planned).ok())
+            && delay > START_DELAY
+        {
+            eprintln!("warning: {} starts {delay:.1?} late", workload.get_name());
+        }
+        let start =
+            Instant::now() + start_time.duration_since(SystemTime::now()).unwrap_or_default();
+        let mut outcome = self.run_stage(Stage::Measure(workload), start).await?;
+        let elapsed = start.elapsed();
+        if outcome.errors.is_empty() {
+            outcome.errors = self.run_stage(Stage::Verify(workload), Instant::now()).await?.errors;
+        }
+        Ok(PhaseReport {
+            workload,
+            start_time,
+            end_time: start_time + elapsed,
+            client_count: self.clients.len().min(self.workers.len()),
+            stalled_client_count: outcome.stalled_clients.len(),
+            errors: outcome.errors,
+            measurements: outcome.measurements,
+        })
+    }
+
+    async fn run_unmeasured_stage(&mut self, stage: Stage) -> Result<()> {
+        let errors = self.run_stage(stage, Instant::now()).await?.errors;
+        ensure!(errors.is_empty(), "{}", errors[0]);
+        Ok(())
+    }
+
+    async fn run_stage(&mut self, stage: Stage, start: Instant) -> Result<StageOutcome> {
+        self.stage_count += 1;
+        let output_ranges: Arc<[_]> =
+            self.workers.iter().map(|worker| worker.outputs.clone()).collect();
+        let mut tasks = Vec::new();
+        for mut worker in self.workers.drain(..) {
+            let key = self.plan.derive_key(KeyDomain::Arrivals, worker.id, self.stage_count);
+            worker.pacer = Pacer::new(&self.plan, key, start, F::IS_BLOCKING);
+            let output_ranges = output_ranges.clone();
+            let task = async move {
+                worker.pacer.sleep_until(start).await;
+                let result = worker.run_stage(stage, &output_ranges).await;
+                (worker, result)
+            };
+            let (task, handle) = task.remote_handle();
+            spawn_worker(Box::pin(task), F::IS_BLOCKING)?;
+            tasks.push(handle);
+        }
+        let mut outcome = StageOutcome::default();
+        for (index, task) in tasks.into_iter().enumerate() {
+            let (worker, result) = task.await;
+            if worker.pacer.measurements.longest_stall >= *self.plan.arguments.stall_threshold {
+                outcome.stalled_clients.insert(index % self.clients.len());
+            }
+            outcome.measurements.add(&worker.pacer.measurements)?;
+            outcome.errors.extend(result.err().map(|error| format!("{error:#}")));
+            self.workers.push(worker);
+        }
+        Ok(outcome)
+    }
+}
+
+fn spawn_worker(task: BoxFuture<'static, ()>, is_blocking: bool) -> Result<()> {
+    if is_blocking {
+        let thread = std::thread::Builder::new().spawn(|| futures::executor::block_on(task));
+        thread.context("cannot start a worker thread")?;
+    } else {
+        tokio::spawn(task);
+    }
+    Ok(())
+}

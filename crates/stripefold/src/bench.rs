@@ -1,0 +1,65 @@
+//! `stripefold bench`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stripefold_bench::{
+    BuildArguments, MergeArguments, MountedDirectory, RunArguments, connect_clients, merge_reports,
+    run_build, run_workloads,
+};
+use stripefold_protocol::Role;
+
+use crate::config::ClusterOptions;
+use crate::daemon::DaemonOptions;
+
+#[derive(clap::Subcommand)]
+pub enum BenchCommand {
+    /// Run verified workloads on mounted directories or on the client library
+    Run(Box<GeneratorArguments>),
+    /// Extract and build a tarball on mounted directories and on a local disk
+    Build(BuildArguments),
+    /// Merge the JSON results of several generators
+    Merge(MergeArguments),
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("log_level", |argument| argument.default_value("warn")))]
+pub struct GeneratorArguments {
+    /// One directory of any file system, once per mount; repeat it or separate with commas
+    #[arg(long = "mount", value_name = "DIR", value_delimiter = ',')]
+    #[arg(required_unless_present = "client_count", conflicts_with = "client_count")]
+    mounts: Vec<PathBuf>,
+    /// Use this many independent library clients instead of mounts
+    #[arg(long = "clients", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    client_count: Option<u16>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    #[command(flatten)]
+    workloads: RunArguments,
+    #[command(flatten)]
+    daemon: DaemonOptions,
+}
+
+impl BenchCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Run(arguments) => arguments.run(),
+            Self::Build(arguments) => run_build(&arguments),
+            Self::Merge(arguments) => merge_reports(&arguments).map(drop),
+        }
+    }
+}
+
+impl GeneratorArguments {
+    fn run(self) -> Result<()> {
+        self.daemon.run_daemon(async |_| {
+            let Some(client_count) = self.client_count else {
+                let mounts = self.mounts.iter().map(|path| MountedDirectory::open(path));
+                return run_workloads(self.workloads, mounts.collect::<Result<_>>()?).await.map(drop);
+            };
+            let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
+            let clients = connect_clients(self.cluster.load_config()?, network, client_count.into()).await?;
+            run_workloads(self.workloads, clients).await.map(drop)
+        })
+    }
+}

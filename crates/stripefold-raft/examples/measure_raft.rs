@@ -69,7 +69,10 @@ fn read_cpu_time() -> Duration {
 
 async fn run_client(group: Group<Register>, is_write: bool) -> Result<Vec<Duration>> {
     let (mut latencies, end) = (Vec::new(), Instant::now() + PHASE_DURATION);
-    while let start = Instant::now() && start < end && latencies.len() < 100_000 {
+    while let start = Instant::now()
+        && start < end
+        && latencies.len() < 100_000
+    {
         match is_write {
             true => group.propose(Bytes::from_static(&[7; 150])).await?,
             false => group.confirm_leadership().await?,
@@ -82,7 +85,10 @@ async fn run_client(group: Group<Register>, is_write: bool) -> Result<Vec<Durati
 
 async fn measure_phases(groups: &[Group<Register>]) -> anyhow::Result<()> {
     tokio::time::sleep(PHASE_DURATION).await;
-    ensure!(groups.iter().all(|group| group.get_status().leadership.is_serving), "node 1 does not lead");
+    ensure!(
+        groups.iter().all(|group| group.get_status().leadership.is_serving),
+        "node 1 does not lead"
+    );
     let cpu_time = read_cpu_time();
     tokio::time::sleep(PHASE_DURATION).await;
     let idle_share = (read_cpu_time() - cpu_time).div_duration_f64(PHASE_DURATION);
@@ -92,7 +98,8 @@ async fn measure_phases(groups: &[Group<Register>]) -> anyhow::Result<()> {
             let (start, cpu_time) = (Instant::now(), read_cpu_time());
             let clients = groups.iter().cycle().take(client_count);
             let tasks = clients.map(|group| tokio::spawn(run_client(group.clone(), is_write)));
-            let mut latencies = try_join_all(tasks).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
+            let mut latencies =
+                try_join_all(tasks).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
             let (elapsed, cpu_time) = (start.elapsed(), read_cpu_time() - cpu_time);
             latencies.sort_unstable();
             let count = latencies.len();
@@ -118,13 +125,17 @@ fn measure_cluster(parent: &Path, settings: &Settings, group_count: u32) -> anyh
     }
     let mut nodes = Vec::new();
     for id in NODE_IDS {
-        let tokio = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let tokio =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let platform = NodePlatform {
             runtime: Runtime::from_tokio(tokio.handle().clone()),
             network: TlsNetwork::create(&credentials)?,
-            disk: SystemDisk::open(&directory.path().join(id.to_string()))?,
+            disk: SystemDisk::open(directory.path().join(id.to_string()))?,
         };
-        nodes.push((tokio.block_on(start_node(platform, id, addresses.clone(), settings, group_count))?, tokio));
+        nodes.push((
+            tokio.block_on(start_node(platform, id, addresses.clone(), settings, group_count))?,
+            tokio,
+        ));
     }
     let (leader, tokio) = &nodes[0];
     let result = tokio.block_on(measure_phases(&leader.groups));

@@ -55,10 +55,13 @@ impl GeneratorArguments {
         self.daemon.run_daemon(async |_| {
             let Some(client_count) = self.client_count else {
                 let mounts = self.mounts.iter().map(|path| MountedDirectory::open(path));
-                return run_workloads(self.workloads, mounts.collect::<Result<_>>()?).await.map(drop);
+                return run_workloads(self.workloads, mounts.collect::<Result<_>>()?)
+                    .await
+                    .map(drop);
             };
             let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
-            let clients = connect_clients(self.cluster.load_config()?, network, client_count.into()).await?;
+            let clients =
+                connect_clients(self.cluster.load_config()?, network, client_count.into()).await?;
             run_workloads(self.workloads, clients).await.map(drop)
         })
     }

@@ -61,7 +61,7 @@ impl Command {
             Self::Mount(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Admin(arguments) => arguments.run(),
-Self::Bench(command) => command.run(),
+            Self::Bench(command) => command.run(),
         }
     }
 }

@@ -37,24 +37,26 @@ fn pjdfstest_passes_every_case_that_passes_locally() {
     eprintln!("{report}");
 }
 
-/// Runs fsx with 4 seeds at once, and compares each resulting file between the mounts.
-fn run_fsx(cluster: &TestCluster, total_operation_count: usize) {
+/// Runs fsx with several seeds at once, and compares each resulting file between the mounts.
+fn run_fsx(cluster: &TestCluster, seed_count: usize, total_operation_count: usize) {
     let artifact_directory = crate::harness::create_directory();
     let mounts = cluster.get_mounts();
     let run_seed = |seed: usize| {
-        let count = total_operation_count / 4;
+        let count = total_operation_count / seed_count;
         let script = format!("fsx -f {FIXTURES}/fsx.toml -N {count} -S {seed} -P \"$LOGS\" {seed}");
         let mut command = build_shell_command(&mounts[seed % 2], &script);
         capture_output(command.env("LOGS", artifact_directory.path()));
         let [a, b] = mounts.each_ref().map(|m| std::fs::read(m.join(seed.to_string())).unwrap());
         assert!(a == b, "the mounts read different bytes after seed {seed}");
     };
-    thread::scope(|scope| (1..=4).for_each(|seed| _ = scope.spawn(move || run_seed(seed))));
+    thread::scope(|scope| {
+        (1..=seed_count).for_each(|seed| _ = scope.spawn(move || run_seed(seed)))
+    });
 }
 
 #[test]
 fn fsx_finds_no_mismatch() {
-    run_fsx(&TestCluster::start(), 6000);
+    run_fsx(&TestCluster::start(), 4, 6000);
 }
 
 #[test]
@@ -86,6 +88,6 @@ fn million_fsx_operations_find_no_mismatch_under_faults() {
         thread::sleep(Duration::from_secs(3));
         round_count.fetch_add(1, Ordering::Relaxed);
     };
-    repeat_during(1, inject_faults, || run_fsx(&cluster, 1_000_000));
+    repeat_during(1, inject_faults, || run_fsx(&cluster, 20, 1_000_000));
     eprintln!("{round_count:?} rounds of faults");
 }

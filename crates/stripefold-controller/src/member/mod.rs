@@ -95,10 +95,7 @@ impl<S: StateMachine> Member<S> {
 
     /// Fails with `NotLeader` if the shard has no replica on this node.
     pub fn get_shard(&self, shard: ShardId) -> Result<Group<S>> {
-        let group = self.0.shards.borrow().get(&shard).cloned();
-        group.ok_or_else(|| Error::NotLeader {
-            leader: self.0.cluster.get_leader_hint(shard.into()),
-        })
+        self.0.shards.borrow().get(&shard).cloned().ok_or(Error::NotLeader { leader: None })
     }
 
     pub fn watch_shards(&self) -> watch::Receiver<BTreeMap<ShardId, Group<S>>> {

@@ -1,10 +1,16 @@
 //! `stripefold admin`.
 
+mod fsck;
+mod inspect;
+mod link_check;
+mod reader;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
+use reader::ClusterReader;
 use stripefold_protocol::controller::{Administer, GetClusterStatus, NodeStatus};
 use stripefold_protocol::{Membership, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
@@ -50,6 +56,17 @@ enum AdminCommand {
 /// The commands that need a running cluster.
 #[derive(clap::Subcommand)]
 enum OnlineCommand {
+    /// Check the namespace and every stripe, and name the files that cannot be read
+    Fsck {
+        /// Read only the first block of each fragment
+        #[arg(long)]
+        quick: bool,
+    },
+    /// Show a file's extents and where its fragments are
+    Inspect {
+        /// A path on a mount, or a path from the root of the file system
+        path: PathBuf,
+    },
     /// Close a certificate's connections and refuse it from now on
     RevokeCertificate {
         /// The certificate id that issue-certificate printed, or the credential file
@@ -96,9 +113,12 @@ impl AdminArguments {
 impl OnlineCommand {
     async fn run(self, cluster: &ClusterClient) -> Result<()> {
         let status = fetch_status(cluster).await.context("cannot reach the controller")?;
+        let map = cluster.wait_for_map_version(status.map_version).await;
         let administer =
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
+            Self::Fsck { quick } => fsck::check_cluster(&ClusterReader::new(cluster, quick)).await?,
+            Self::Inspect { path } => inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?,
             Self::RevokeCertificate { certificate } => {
                 let id = parse_certificate_id(&certificate)?;
                 administer(Administer::RevokeCertificate(id)).await?;
@@ -125,7 +145,6 @@ impl OnlineCommand {
             }
             Self::AddShards { count } => {
                 // `raft_groups` includes the controller and shards that do not serve yet.
-                let map = cluster.wait_for_map_version(status.map_version).await;
                 let shard_count = map.raft_groups.len().saturating_sub(1) as u16 + count;
                 administer(Administer::SetShardCount(shard_count)).await?;
                 print_line!("Raised the shard count to {shard_count}");

@@ -1,0 +1,239 @@
+//! `stripefold admin fsck`: a read-only check of the namespace and of every stripe.
+//!
+//! The cluster can be in use. A pass over the namespace is not a snapshot, so an inconsistency is
+//! reported only if consecutive passes all find it.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use stripefold_protocol::metadata::{
+    DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
+};
+use stripefold_protocol::{
+    Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
+};
+
+use super::link_check::LinkChecker;
+use super::reader::{ClusterReader, FragmentState};
+use super::{call_leader, create_progress_bar};
+
+const PASS_COUNT: usize = 3;
+const CONCURRENT_DIRECTORY_COUNT: usize = 16;
+const CONCURRENT_REQUEST_COUNT: usize = 32;
+
+#[derive(Default)]
+struct Totals {
+    file_count: u64,
+    directory_count: u64,
+    stripe_count: u64,
+    /// Readable, but with a fragment that is missing, corrupt or unreachable.
+    degraded_stripe_count: u64,
+    unreadable_file_count: u64,
+}
+
+#[derive(Default)]
+struct FileDamage {
+    degraded_stripe_count: u64,
+    /// Bytes that stay unreadable even if every unreachable node returns.
+    lost_bytes: u64,
+    unavailable_bytes: u64,
+}
+
+/// An escaped path, which is empty for the root, and its inode.
+type Directory = (String, Inode);
+
+struct Pass<'a> {
+    reader: &'a ClusterReader<'a>,
+    should_check_data: bool,
+    progress: ProgressBar,
+    links: RefCell<LinkChecker>,
+    totals: RefCell<Totals>,
+}
+
+pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
+    let (mut errors, totals) = run_pass(reader, true).await?;
+    for _ in 1..PASS_COUNT {
+        if !errors.is_empty() {
+            errors = &errors & &run_pass(reader, false).await?.0;
+        }
+    }
+    for error in &errors {
+        print_line!("namespace error: {error}");
+    }
+    let Totals { file_count, directory_count, stripe_count, .. } = totals;
+    print_line!("Checked {directory_count} directories, {file_count} files and {stripe_count} stripes");
+    let (degraded_count, unreadable_count) = (totals.degraded_stripe_count, totals.unreadable_file_count);
+    print_line!(
+        "{} namespace errors, {unreadable_count} unreadable files, {degraded_count} degraded stripes",
+        errors.len()
+    );
+    ensure!(errors.is_empty() && unreadable_count == 0, "the file system is damaged");
+    Ok(())
+}
+
+async fn run_pass(
+    reader: &ClusterReader<'_>,
+    should_check_data: bool,
+) -> Result<(BTreeSet<String>, Totals)> {
+    let shards = (0..reader.cluster.get_map().shard_count).map(ShardId);
+    let progress = create_progress_bar("inodes", 0);
+    for shard in shards.clone() {
+        let statistics = call_leader(reader.cluster, shard, &GetShardStatistics { shard }).await;
+        progress.inc_length(statistics.with_context(|| format!("cannot read shard {shard}"))?.inode_count);
+    }
+    let (links, totals) = Default::default();
+    let pass = Pass { reader, should_check_data, progress, links, totals };
+    pass.walk_tree().await?;
+    let scans = stream::iter(shards).map(|shard| pass.scan_inodes(shard));
+    scans.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
+    pass.progress.finish_and_clear();
+    Ok((pass.links.into_inner().errors, pass.totals.into_inner()))
+}
+
+impl Pass<'_> {
+    async fn walk_tree(&self) -> Result<()> {
+        let root = self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
+        let (mut pending, mut running) = (vec![(String::new(), root)], FuturesUnordered::new());
+        loop {
+            while running.len() < CONCURRENT_DIRECTORY_COUNT
+                && let Some(directory) = pending.pop()
+            {
+                running.push(self.check_directory(directory));
+            }
+            let Some(subdirectories) = running.next().await else { return Ok(()) };
+            pending.extend(subdirectories?);
+        }
+    }
+
+    /// Returns the subdirectories.
+    async fn check_directory(&self, directory: Directory) -> Result<Vec<Directory>> {
+        let (path, inode) = &directory;
+        let mut is_split = !inode.partitions.is_empty();
+        let mut shards = if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] };
+        let (mut subdirectories, mut start) = (Vec::new(), DirectoryPosition::AtHash(0));
+        while let Some(&shard) = shards.first() {
+            let request = ReadDirectory {
+                shard,
+                directory: inode.id,
+                is_split,
+                start: start.clone(),
+                should_include_inodes: true,
+            };
+            let page = match call_leader(self.reader.cluster, shard, &request).await {
+                Ok(page) => page.value,
+                // Partitions own ascending hash ranges, so `start` remains valid in all of them.
+                Err(Error::DirectorySplit { partitions, .. }) if !is_split => {
+                    (shards, is_split) = (partitions, true);
+                    continue;
+                }
+                Err(Error::Posix(Errno::NotFound | Errno::Stale)) => break,
+                Err(error) => return Err(error).with_context(|| format!("cannot list \"{path}/\"")),
+            };
+            if let Some((name, _)) = page.entries.last() {
+                start = DirectoryPosition::After(name.clone());
+            }
+            if page.is_last {
+                shards.remove(0);
+            }
+            let checks = stream::iter(page.entries).map(|entry| self.check_entry(&directory, entry));
+            let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+            while let Some(subdirectory) = checks.next().await {
+                subdirectories.extend(subdirectory?);
+            }
+        }
+        self.links.borrow_mut().check_directory(path, inode, subdirectories.len() as u32);
+        self.totals.borrow_mut().directory_count += 1;
+        Ok(subdirectories)
+    }
+
+    /// Returns the entry if it is a directory that has to be listed.
+    async fn check_entry(
+        &self,
+        (directory_path, directory): &Directory,
+        (name, FoundEntry { entry, inode }): (Name, FoundEntry),
+    ) -> Result<Option<Directory>> {
+        let path = format!("{directory_path}/{}", name.as_bytes().escape_ascii());
+        let inode = match inode {
+            Some(inode) => Some(inode),
+            None => self.reader.get_inode(entry.inode).await?,
+        };
+        let inode = self.links.borrow_mut().check_entry(&path, directory.id, entry, inode);
+        let Some(inode) = inode else { return Ok(None) };
+        self.progress.inc(1);
+        if inode.kind == FileKind::Directory {
+            return Ok(Some((path, inode)));
+        }
+        self.totals.borrow_mut().file_count += 1;
+        if self.should_check_data && inode.kind == FileKind::Regular {
+            self.check_file(&path, &inode).await.with_context(|| format!("cannot check \"{path}\""))?;
+        }
+        Ok(None)
+    }
+
+    async fn check_file(&self, path: &str, inode: &Inode) -> Result<()> {
+        let mut damage = FileDamage::default();
+        let check_page = async |extents: &[Extent]| self.check_extents(inode, extents, &mut damage).await;
+        match self.reader.visit_extents(inode, check_page).await {
+            Err(Error::Posix(Errno::Stale)) => return Ok(()),
+            result => result?,
+        }
+        let mut totals = self.totals.borrow_mut();
+        totals.degraded_stripe_count += damage.degraded_stripe_count;
+        totals.unreadable_file_count += u64::from(damage.lost_bytes + damage.unavailable_bytes > 0);
+        for (label, length) in [("lost", damage.lost_bytes), ("unavailable", damage.unavailable_bytes)] {
+            if length > 0 {
+                self.progress.suspend(|| {
+                    print_line!("{label}: {length} of {} bytes of \"{path}\"", inode.size);
+                    anyhow::Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_extents(
+        &self,
+        inode: &Inode,
+        extents: &[Extent],
+        damage: &mut FileDamage,
+    ) -> Result<(), Error> {
+        let stripes = extents.iter().filter_map(|extent| match &extent.data {
+            ExtentData::Stripe { stripe, .. } => Some((extent, stripe)),
+            ExtentData::Inline(_) => None,
+        });
+        let checks = stream::iter(stripes).map(async |(extent, stripe)| {
+            let report = self.reader.check_stripe(stripe).await?;
+            let is_intact = report.count_fragments(FragmentState::Ok) == report.fragments.len();
+            // The stripe can have become garbage since the extent map was read.
+            let is_damaged = !is_intact && self.reader.is_stripe_referenced(inode.id, extent).await?;
+            Ok::<_, Error>((extent, is_damaged.then_some(report)))
+        });
+        let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        while let Some((extent, report)) = checks.try_next().await? {
+            self.totals.borrow_mut().stripe_count += 1;
+            let Some(report) = report else { continue };
+            if report.missing_source_count == 0 {
+                damage.degraded_stripe_count += 1;
+            } else if report.missing_source_count <= report.count_fragments(FragmentState::Unreachable) {
+                damage.unavailable_bytes += extent.data.get_length();
+            } else {
+                damage.lost_bytes += extent.data.get_length();
+            }
+        }
+        Ok(())
+    }
+
+    async fn scan_inodes(&self, shard: ShardId) -> Result<()> {
+        let mut request = ScanInodes { shard, after: None };
+        loop {
+            let inodes = call_leader(self.reader.cluster, shard, &request).await?.value;
+            inodes.iter().for_each(|inode| self.links.borrow_mut().check_inode(inode));
+            let Some(last) = inodes.last() else { return Ok(()) };
+            request.after = Some(last.id);
+        }
+    }
+}

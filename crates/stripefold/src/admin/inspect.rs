@@ -1,0 +1,99 @@
+//! `stripefold admin inspect`: a file's attributes, extents and fragments.
+
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path};
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, stream};
+use stripefold_protocol::metadata::Lookup;
+use stripefold_protocol::{
+    ClusterId, Extent, ExtentData, FileKind, Inode, InodeId, Name, get_entry_shard,
+};
+
+use super::call_leader;
+use super::reader::ClusterReader;
+use crate::status::format_lowercase;
+
+const CONCURRENT_EXTENT_COUNT: usize = 16;
+
+pub async fn inspect_path(reader: &ClusterReader<'_>, path: &Path) -> Result<()> {
+    let inode = resolve_path(reader, path).await.with_context(|| format!("cannot find {path:?}"))?;
+    let Inode { id, size, mode, uid, gid, link_count, .. } = inode;
+    print_line!("inode {id} in shard {}: {}, {size} bytes", id.get_shard(), format_lowercase(inode.kind));
+    print_line!("mode {mode:04o}, owner {uid}:{gid}, link count {link_count}");
+    match inode.kind {
+        FileKind::Directory if !inode.partitions.is_empty() => {
+            print_line!("split over {} shards", inode.partitions.len());
+        }
+        FileKind::Symlink => print_line!("target \"{}\"", inode.symlink_target.escape_ascii()),
+        FileKind::Regular => {
+            let print_extents = async |extents: &[Extent]| {
+                let texts = stream::iter(extents).map(|extent| describe_extent(reader, extent));
+                let mut texts = texts.buffered(CONCURRENT_EXTENT_COUNT);
+                while let Some(text) = texts.next().await {
+                    print_line!("{}", text?);
+                }
+                anyhow::Ok(())
+            };
+            reader.visit_extents(&inode, print_extents).await?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+async fn describe_extent(reader: &ClusterReader<'_>, extent: &Extent) -> Result<String> {
+    let range = format!("bytes {}..{}", extent.offset, extent.get_end());
+    let ExtentData::Stripe { stripe, offset, .. } = &extent.data else {
+        return Ok(format!("{range}: inline"));
+    };
+    let mut text = format!(
+        "{range}: stripe {} from offset {offset}, code {}+{}, placement group {}",
+        stripe.id, stripe.data_count, stripe.parity_count, stripe.group
+    );
+    let (report, map) = (reader.check_stripe(stripe).await?, reader.cluster.get_map());
+    for (index, fragment) in report.fragments.iter().enumerate() {
+        let kind = if index < stripe.data_count.into() { "data" } else { "parity" };
+        let (slot, state) = (fragment.slot, format_lowercase(fragment.state));
+        let name = map.nodes.get(&fragment.node).map_or("an unknown node", |node| &node.name);
+        text += &format!("\n  {kind} fragment {index} in slot {slot} on {name}: {state}");
+    }
+    Ok(text)
+}
+
+/// The inode of `path` if it is on a mount of this cluster.
+fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
+    let metadata = path.symlink_metadata().ok()?;
+    let device = format!("{}:{}", rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
+    let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
+    let mounts = String::from_utf8_lossy(&mounts);
+    let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device))?;
+    let source = mount.split_once(" - ")?.1.split(' ').nth(1)?;
+    (source == cluster_id.to_string()).then_some(InodeId(metadata.ino()))
+}
+
+async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> {
+    let get_inode = async |id| reader.get_inode(id).await?.context("the file was deleted");
+    if let Some(id) = find_mounted_inode(path, reader.cluster.get_config().cluster_id) {
+        return get_inode(id).await;
+    }
+    let mut inode = get_inode(InodeId::ROOT).await?;
+    for component in path.components() {
+        if inode.kind != FileKind::Directory {
+            bail!("the component before {:?} is not a directory", component.as_os_str());
+        }
+        inode = match component {
+            Component::Normal(name) => {
+                let (directory, name) = (inode.id, Name::new(name.as_bytes())?);
+                let shard = get_entry_shard(directory, &inode.partitions, &name);
+                let request = Lookup { shard, directory, name };
+                let found = call_leader(reader.cluster, shard, &request).await?.value;
+                get_inode(found.with_context(|| format!("no entry {:?}", request.name))?.entry.inode).await?
+            }
+            Component::ParentDir => get_inode(inode.parent).await?,
+            _ => inode,
+        };
+    }
+    Ok(inode)
+}

@@ -1,0 +1,110 @@
+//! `stripefold admin`.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use stripefold::local::ProcessRole;
+use stripefold_protocol::controller::Health;
+
+use crate::harness::{TestCluster, generate_bytes, run_command, run_failing_command, wait_until};
+
+fn run_admin(cluster: &TestCluster, arguments: &[&str]) -> String {
+    run_command(cluster.create_command(&["admin"]).args(arguments))
+}
+
+#[test]
+fn fsck_and_inspect_cover_links_and_split_directories() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=16").start();
+    let root = cluster.get_mountpoint(0);
+    fs::create_dir_all(root.join("split/nested")).unwrap();
+    (0..100).for_each(|index| fs::write(root.join(format!("split/{index}")), b"inline").unwrap());
+    let path = root.join(OsStr::from_bytes(b"split/nested/\xff\n"));
+    fs::write(&path, generate_bytes(1, 100_000)).unwrap();
+    fs::hard_link(&path, root.join("link")).unwrap();
+    std::os::unix::fs::symlink("link", root.join("symlink")).unwrap();
+    wait_until("the directory is split", || run_admin(&cluster, &["inspect", "split"]).contains("split over"));
+
+    let report = run_admin(&cluster, &["fsck"]);
+    assert!(report.contains("Checked 3 directories, 102 files and 1 stripes"), "{report}");
+    assert!(report.contains("0 namespace errors, 0 unreadable files, 0 degraded"), "{report}");
+    assert!(run_admin(&cluster, &["inspect", "/split/7"]).contains("bytes 0..6: inline"));
+    let description = run_command(cluster.create_command(&["admin", "inspect"]).arg(&path));
+    assert_eq!(description, run_admin(&cluster, &["inspect", "/split/../link"]));
+    let missing = run_failing_command(&mut cluster.create_command(&["admin", "inspect", "/split/x"]));
+    assert!(missing.contains("no entry \"x\""), "{missing}");
+
+    let holder = description.rsplit_once(" on ").unwrap().1.split(':').next().unwrap();
+    cluster.kill_process(holder);
+    assert!(run_admin(&cluster, &["inspect", "link"]).contains(&format!("{holder}: unreachable")));
+    assert!(run_admin(&cluster, &["fsck", "--quick"]).contains("1 degraded stripes"));
+}
+
+#[test]
+fn fsck_reports_no_error_while_the_namespace_changes() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    let (root, is_done) = (cluster.get_mountpoint(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for index in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                let directory = root.join(index.to_string());
+                fs::create_dir(&directory).unwrap();
+                fs::write(directory.join("new"), generate_bytes(index, 5000)).unwrap();
+                fs::rename(directory.join("new"), root.join(format!("file{}", index % 5))).unwrap();
+                fs::remove_dir(directory).unwrap();
+            }
+        });
+        let outputs = [(); 10].map(|()| cluster.create_command(&["admin", "fsck"]).output());
+        is_done.store(true, Ordering::Relaxed);
+        for output in outputs.map(Result::unwrap) {
+            assert!(output.status.success(), "{output:?}");
+        }
+    });
+}
+
+#[test]
+fn nodes_are_added_drained_and_removed_without_losing_data() {
+    let cluster = TestCluster::start();
+    let contents = generate_bytes(1, 20 << 20);
+    fs::write(cluster.get_mountpoint(0).join("file"), &contents).unwrap();
+    let get_node = |name: &str| cluster.get_status().nodes.into_iter().find(|node| node.name == name);
+    for role in [ProcessRole::Storage, ProcessRole::Metadata] {
+        let name = cluster.add_process(role);
+        wait_until("the node has joined", || get_node(&name).is_some());
+    }
+    run_admin(&cluster, &["drain", "storage-1"]);
+    assert_eq!(get_node("storage-1").unwrap().membership, "draining");
+    run_admin(&cluster, &["resume", &get_node("storage-1").unwrap().id]);
+    assert_eq!(get_node("storage-1").unwrap().membership, "in");
+
+    for name in ["storage-0", "metadata-0"] {
+        run_admin(&cluster, &["drain", name, "--wait"]);
+        run_admin(&cluster, &["remove", name]);
+        cluster.kill_process(name);
+    }
+    let shard_count = cluster.get_status().shard_count;
+    run_admin(&cluster, &["add-shards", "2"]);
+    wait_until("the shards serve", || cluster.get_status().shard_count == shard_count + 2);
+    cluster.wait_for_health(Health::Ok);
+    ["storage-2", "storage-3", "metadata-1"].iter().for_each(|name| cluster.kill_process(name));
+    assert!(fs::read(cluster.get_mountpoint(1).join("file")).unwrap() == contents);
+}
+
+#[test]
+fn issued_certificate_works_until_it_is_revoked() {
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let path = cluster.get_state_directory().join("builder.pem");
+    let path = path.to_str().unwrap();
+    run_admin(&cluster, &["issue-certificate", "builder", "--output", path]);
+    let mut status = cluster.create_command(&["status", "--credentials", path]);
+    run_command(&mut status);
+    let mut drain = cluster.create_command(&["admin", "drain", "storage-0", "--credentials", path]);
+    assert!(run_failing_command(&mut drain).contains("needs role admin"));
+
+    run_admin(&cluster, &["revoke-certificate", path]);
+    wait_until("the certificate is refused", || {
+        String::from_utf8_lossy(&status.output().unwrap().stdout).contains("is revoked")
+    });
+    run_command(&mut cluster.create_command(&["status"]));
+}

@@ -6,19 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use futures::future::join_all;
 use serde::Serialize;
-use stripefold_protocol::controller::{
-    ClusterStatus, GetClusterMap, GetClusterStatus, Health, NodeStatus,
-};
-use stripefold_protocol::storage::ProbeStorage;
-use stripefold_protocol::{Error, Membership, Node, NodeKind, RaftGroupId, Role};
+use stripefold_protocol::controller::{ClusterStatus, GetClusterStatus, Health, NodeStatus};
+use stripefold_protocol::{Error, Membership, RaftGroupId, Role};
 use stripefold_rpc::ClusterClient;
 
 use crate::config::ClusterOptions;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 pub(crate) const STATUS_ROLES: &[Role] = &[Role::Admin, Role::Client, Role::Node];
@@ -105,33 +100,10 @@ pub(crate) async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatu
 }
 
 pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {
-    let mut status = match fetch_status(cluster).await {
-        Ok(status) => status,
-        Err(error) => return StatusReport::create_unavailable(format!("no controller: {error}")),
-    };
-    // The failure detector needs seconds, in which the health would still be reported as ok.
-    let nodes = status.nodes.iter_mut().filter(|status| status.node.is_up);
-    let probes = nodes.map(async |status| {
-        let error = probe_node(cluster, &status.node).await.err()?;
-        status.node.is_up = false;
-        let problem = format!("{} does not answer: {error}", status.node.name);
-        (status.assignment_count > 0).then_some(problem)
-    });
-    status.problems.extend(join_all(probes).await.into_iter().flatten());
-    if status.health == Health::Ok && !status.problems.is_empty() {
-        status.health = Health::Degraded;
+    match fetch_status(cluster).await {
+        Ok(status) => StatusReport::from_status(status, cluster.get_map().shard_count),
+        Err(error) => StatusReport::create_unavailable(format!("no controller: {error}")),
     }
-    StatusReport::from_status(status, cluster.get_map().shard_count)
-}
-
-async fn probe_node(cluster: &ClusterClient, node: &Node) -> Result<(), Error> {
-    let rpc = cluster.get_rpc();
-    if node.kind == NodeKind::Metadata {
-        let request = GetClusterMap { known_version: u64::MAX, should_wait: false };
-        return rpc.call(&node.address, &request, PROBE_TIMEOUT).await.map(drop);
-    }
-    let id = rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT).await?;
-    if id == node.id { Ok(()) } else { Err(Error::WrongNode) }
 }
 
 pub(crate) fn format_lowercase(value: impl fmt::Debug) -> String {

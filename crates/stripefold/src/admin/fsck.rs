@@ -65,8 +65,11 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
         print_line!("namespace error: {error}");
     }
     let Totals { file_count, directory_count, stripe_count, .. } = totals;
-    print_line!("Checked {directory_count} directories, {file_count} files and {stripe_count} stripes");
-    let (degraded_count, unreadable_count) = (totals.degraded_stripe_count, totals.unreadable_file_count);
+    print_line!(
+        "Checked {directory_count} directories, {file_count} files and {stripe_count} stripes"
+    );
+    let (degraded_count, unreadable_count) =
+        (totals.degraded_stripe_count, totals.unreadable_file_count);
     print_line!(
         "{} namespace errors, {unreadable_count} unreadable files, {degraded_count} degraded stripes",
         errors.len()
@@ -83,7 +86,9 @@ async fn run_pass(
     let progress = create_progress_bar("inodes", 0);
     for shard in shards.clone() {
         let statistics = call_leader(reader.cluster, shard, &GetShardStatistics { shard }).await;
-        progress.inc_length(statistics.with_context(|| format!("cannot read shard {shard}"))?.inode_count);
+        progress.inc_length(
+            statistics.with_context(|| format!("cannot read shard {shard}"))?.inode_count,
+        );
     }
     let (links, totals) = Default::default();
     let pass = Pass { reader, should_check_data, progress, links, totals };
@@ -96,7 +101,8 @@ async fn run_pass(
 
 impl Pass<'_> {
     async fn walk_tree(&self) -> Result<()> {
-        let root = self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
+        let root =
+            self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
         let (mut pending, mut running) = (vec![(String::new(), root)], FuturesUnordered::new());
         loop {
             while running.len() < CONCURRENT_DIRECTORY_COUNT
@@ -113,7 +119,8 @@ impl Pass<'_> {
     async fn check_directory(&self, directory: Directory) -> Result<Vec<Directory>> {
         let (path, inode) = &directory;
         let mut is_split = !inode.partitions.is_empty();
-        let mut shards = if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] };
+        let mut shards =
+            if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] };
         let (mut subdirectories, mut start) = (Vec::new(), DirectoryPosition::AtHash(0));
         while let Some(&shard) = shards.first() {
             let request = ReadDirectory {
@@ -131,7 +138,9 @@ impl Pass<'_> {
                     continue;
                 }
                 Err(Error::Posix(Errno::NotFound | Errno::Stale)) => break,
-                Err(error) => return Err(error).with_context(|| format!("cannot list \"{path}/\"")),
+                Err(error) => {
+                    return Err(error).with_context(|| format!("cannot list \"{path}/\""));
+                }
             };
             if let Some((name, _)) = page.entries.last() {
                 start = DirectoryPosition::After(name.clone());
@@ -139,7 +148,8 @@ impl Pass<'_> {
             if page.is_last {
                 shards.remove(0);
             }
-            let checks = stream::iter(page.entries).map(|entry| self.check_entry(&directory, entry));
+            let checks =
+                stream::iter(page.entries).map(|entry| self.check_entry(&directory, entry));
             let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
             while let Some(subdirectory) = checks.next().await {
                 subdirectories.extend(subdirectory?);
@@ -169,14 +179,17 @@ impl Pass<'_> {
         }
         self.totals.borrow_mut().file_count += 1;
         if self.should_check_data && inode.kind == FileKind::Regular {
-            self.check_file(&path, &inode).await.with_context(|| format!("cannot check \"{path}\""))?;
+            self.check_file(&path, &inode)
+                .await
+                .with_context(|| format!("cannot check \"{path}\""))?;
         }
         Ok(None)
     }
 
     async fn check_file(&self, path: &str, inode: &Inode) -> Result<()> {
         let mut damage = FileDamage::default();
-        let check_page = async |extents: &[Extent]| self.check_extents(inode, extents, &mut damage).await;
+        let check_page =
+            async |extents: &[Extent]| self.check_extents(inode, extents, &mut damage).await;
         match self.reader.visit_extents(inode, check_page).await {
             Err(Error::Posix(Errno::Stale)) => return Ok(()),
             result => result?,
@@ -184,7 +197,9 @@ impl Pass<'_> {
         let mut totals = self.totals.borrow_mut();
         totals.degraded_stripe_count += damage.degraded_stripe_count;
         totals.unreadable_file_count += u64::from(damage.lost_bytes + damage.unavailable_bytes > 0);
-        for (label, length) in [("lost", damage.lost_bytes), ("unavailable", damage.unavailable_bytes)] {
+        for (label, length) in
+            [("lost", damage.lost_bytes), ("unavailable", damage.unavailable_bytes)]
+        {
             if length > 0 {
                 self.progress.suspend(|| {
                     print_line!("{label}: {length} of {} bytes of \"{path}\"", inode.size);
@@ -209,7 +224,8 @@ impl Pass<'_> {
             let report = self.reader.check_stripe(stripe).await?;
             let is_intact = report.count_fragments(FragmentState::Ok) == report.fragments.len();
             // The stripe can have become garbage since the extent map was read.
-            let is_damaged = !is_intact && self.reader.is_stripe_referenced(inode.id, extent).await?;
+            let is_damaged =
+                !is_intact && self.reader.is_stripe_referenced(inode.id, extent).await?;
             Ok::<_, Error>((extent, is_damaged.then_some(report)))
         });
         let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
@@ -218,7 +234,9 @@ impl Pass<'_> {
             let Some(report) = report else { continue };
             if report.missing_source_count == 0 {
                 damage.degraded_stripe_count += 1;
-            } else if report.missing_source_count <= report.count_fragments(FragmentState::Unreachable) {
+            } else if report.missing_source_count
+                <= report.count_fragments(FragmentState::Unreachable)
+            {
                 damage.unavailable_bytes += extent.data.get_length();
             } else {
                 damage.lost_bytes += extent.data.get_length();

@@ -18,9 +18,14 @@ use crate::status::format_lowercase;
 const CONCURRENT_EXTENT_COUNT: usize = 16;
 
 pub async fn inspect_path(reader: &ClusterReader<'_>, path: &Path) -> Result<()> {
-    let inode = resolve_path(reader, path).await.with_context(|| format!("cannot find {path:?}"))?;
+    let inode =
+        resolve_path(reader, path).await.with_context(|| format!("cannot find {path:?}"))?;
     let Inode { id, size, mode, uid, gid, link_count, .. } = inode;
-    print_line!("inode {id} in shard {}: {}, {size} bytes", id.get_shard(), format_lowercase(inode.kind));
+    print_line!(
+        "inode {id} in shard {}: {}, {size} bytes",
+        id.get_shard(),
+        format_lowercase(inode.kind)
+    );
     print_line!("mode {mode:04o}, owner {uid}:{gid}, link count {link_count}");
     match inode.kind {
         FileKind::Directory if !inode.partitions.is_empty() => {
@@ -65,7 +70,8 @@ async fn describe_extent(reader: &ClusterReader<'_>, extent: &Extent) -> Result<
 /// The inode of `path` if it is on a mount of this cluster.
 fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
     let metadata = path.symlink_metadata().ok()?;
-    let device = format!("{}:{}", rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
+    let device =
+        format!("{}:{}", rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
     let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
     let mounts = String::from_utf8_lossy(&mounts);
     let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device))?;
@@ -89,7 +95,10 @@ async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> 
                 let shard = get_entry_shard(directory, &inode.partitions, &name);
                 let request = Lookup { shard, directory, name };
                 let found = call_leader(reader.cluster, shard, &request).await?.value;
-                get_inode(found.with_context(|| format!("no entry {:?}", request.name))?.entry.inode).await?
+                get_inode(
+                    found.with_context(|| format!("no entry {:?}", request.name))?.entry.inode,
+                )
+                .await?
             }
             Component::ParentDir => get_inode(inode.parent).await?,
             _ => inode,

@@ -33,7 +33,10 @@ impl LinkChecker {
             self.report(&inode, format!("is {:?}, but \"{path}\" is {:?}", inode.kind, entry.kind));
         }
         if inode.kind == FileKind::Directory && inode.parent != directory {
-            self.report(&inode, format!("at \"{path}\" has parent {}, expected {directory}", inode.parent));
+            self.report(
+                &inode,
+                format!("at \"{path}\" has parent {}, expected {directory}", inode.parent),
+            );
         }
         if self.named_inodes.insert(inode.id.0) {
             return Some(inode);
@@ -45,7 +48,8 @@ impl LinkChecker {
     pub fn check_directory(&mut self, path: &str, inode: &Inode, subdirectory_count: u32) {
         // The link count of a split directory follows its partitions with a delay.
         if inode.partitions.is_empty() && inode.link_count != 2 + subdirectory_count {
-            let counts = format!("link count {} and {subdirectory_count} subdirectories", inode.link_count);
+            let counts =
+                format!("link count {} and {subdirectory_count} subdirectories", inode.link_count);
             self.report(inode, format!("at \"{path}/\" has {counts}"));
         }
     }
@@ -59,7 +63,10 @@ impl LinkChecker {
             _ => inode.link_count,
         };
         if name_count != expected_count {
-            self.report(inode, format!("has {name_count} reachable names, expected {expected_count}"));
+            self.report(
+                inode,
+                format!("has {name_count} reachable names, expected {expected_count}"),
+            );
         }
     }
 
@@ -128,7 +135,10 @@ mod tests {
             inode.iter().for_each(|inode| checker.check_inode(inode));
             let errors = checker.errors;
             assert_eq!(errors.len(), expected_error.iter().count(), "{errors:?}");
-            assert!(errors.iter().zip(expected_error).all(|(error, text)| error.contains(text)), "{errors:?}");
+            assert!(
+                errors.iter().zip(expected_error).all(|(error, text)| error.contains(text)),
+                "{errors:?}"
+            );
         }
     }
 }

@@ -117,8 +117,12 @@ impl OnlineCommand {
         let administer =
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
-            Self::Fsck { quick } => fsck::check_cluster(&ClusterReader::new(cluster, quick)).await?,
-            Self::Inspect { path } => inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?,
+            Self::Fsck { quick } => {
+                fsck::check_cluster(&ClusterReader::new(cluster, quick)).await?
+            }
+            Self::Inspect { path } => {
+                inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?
+            }
             Self::RevokeCertificate { certificate } => {
                 let id = parse_certificate_id(&certificate)?;
                 administer(Administer::RevokeCertificate(id)).await?;

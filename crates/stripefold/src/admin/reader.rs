@@ -94,7 +94,8 @@ impl<'a> ClusterReader<'a> {
         };
         let request = GetExtents { inode, start: extent.offset, end: extent.get_end() };
         let page = call_leader(self.cluster, inode.get_shard(), &request).await?.value;
-        Ok(page.inode.link_count > 0 && page.extents.iter().any(|current| get_stripe(current) == get_stripe(extent)))
+        Ok(page.inode.link_count > 0
+            && page.extents.iter().any(|current| get_stripe(current) == get_stripe(extent)))
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
@@ -108,8 +109,10 @@ impl<'a> ClusterReader<'a> {
             let holders = slots.get(slot).ok_or_else(|| {
                 Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
             })?;
-            let request = ReadFragment { stripe: *stripe, fragment_index, first_block: 0, block_count };
-            let mut best = FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
+            let request =
+                ReadFragment { stripe: *stripe, fragment_index, first_block: 0, block_count };
+            let mut best =
+                FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
                 let state = self.check_fragment(node, &request, &decoder).await;
                 if state < best.state {
@@ -158,7 +161,12 @@ impl<'a> ClusterReader<'a> {
                 Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
                 result => {
                     let (stripe, blocks) = (&request.stripe, 0..request.block_count);
-                    return FragmentBlocks::parse(stripe, request.fragment_index, blocks, result?.1);
+                    return FragmentBlocks::parse(
+                        stripe,
+                        request.fragment_index,
+                        blocks,
+                        result?.1,
+                    );
                 }
             }
         }

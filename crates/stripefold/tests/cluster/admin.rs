@@ -24,7 +24,9 @@ fn fsck_and_inspect_cover_links_and_split_directories() {
     fs::write(&path, generate_bytes(1, 100_000)).unwrap();
     fs::hard_link(&path, root.join("link")).unwrap();
     std::os::unix::fs::symlink("link", root.join("symlink")).unwrap();
-    wait_until("the directory is split", || run_admin(&cluster, &["inspect", "split"]).contains("split over"));
+    wait_until("the directory is split", || {
+        run_admin(&cluster, &["inspect", "split"]).contains("split over")
+    });
 
     let report = run_admin(&cluster, &["fsck"]);
     assert!(report.contains("Checked 3 directories, 102 files and 1 stripes"), "{report}");
@@ -32,7 +34,8 @@ fn fsck_and_inspect_cover_links_and_split_directories() {
     assert!(run_admin(&cluster, &["inspect", "/split/7"]).contains("bytes 0..6: inline"));
     let description = run_command(cluster.create_command(&["admin", "inspect"]).arg(&path));
     assert_eq!(description, run_admin(&cluster, &["inspect", "/split/../link"]));
-    let missing = run_failing_command(&mut cluster.create_command(&["admin", "inspect", "/split/x"]));
+    let missing =
+        run_failing_command(&mut cluster.create_command(&["admin", "inspect", "/split/x"]));
     assert!(missing.contains("no entry \"x\""), "{missing}");
 
     let holder = description.rsplit_once(" on ").unwrap().1.split(':').next().unwrap();
@@ -68,7 +71,8 @@ fn nodes_are_added_drained_and_removed_without_losing_data() {
     let cluster = TestCluster::start();
     let contents = generate_bytes(1, 20 << 20);
     fs::write(cluster.get_mountpoint(0).join("file"), &contents).unwrap();
-    let get_node = |name: &str| cluster.get_status().nodes.into_iter().find(|node| node.name == name);
+    let get_node =
+        |name: &str| cluster.get_status().nodes.into_iter().find(|node| node.name == name);
     for role in [ProcessRole::Storage, ProcessRole::Metadata] {
         let name = cluster.add_process(role);
         wait_until("the node has joined", || get_node(&name).is_some());

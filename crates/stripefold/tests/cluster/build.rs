@@ -6,7 +6,9 @@ use std::process::{Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use stripefold::demo::project::Project;
 
-use crate::harness::{EXECUTABLE, TestCluster, create_directory, list_leftovers, run_command, run_failing_command};
+use crate::harness::{
+    EXECUTABLE, TestCluster, create_directory, list_leftovers, run_command, run_failing_command,
+};
 
 const JOB_COUNT: usize = 4;
 
@@ -19,8 +21,10 @@ fn build_during_faults(fault: fn(&TestCluster, &str)) {
     project.compile(&reference, JOB_COUNT, |_| Ok(())).unwrap();
     let expected_output = project.link_and_run(&reference).unwrap();
 
-    let leader = cluster.get_status().nodes.into_iter().max_by_key(|node| node.leader_count).unwrap();
-    let [first_mount, second_mount] = [0, 1].map(|index| cluster.get_mountpoint(index).join("build"));
+    let leader =
+        cluster.get_status().nodes.into_iter().max_by_key(|node| node.leader_count).unwrap();
+    let [first_mount, second_mount] =
+        [0, 1].map(|index| cluster.get_mountpoint(index).join("build"));
     project.write_sources(&first_mount).unwrap();
     let inject_fault = |compiled_count| {
         match compiled_count {
@@ -63,7 +67,11 @@ fn demo_succeeds_and_cleans_up() {
 fn interrupted_demo_cleans_up() {
     let directory = create_directory();
     let mut command = Command::new(EXECUTABLE);
-    command.arg("demo").env("TMPDIR", directory.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+        .arg("demo")
+        .env("TMPDIR", directory.path())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     let mut demo = command.spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().starts_with("Compiling")));
@@ -78,7 +86,9 @@ fn interrupted_demo_cleans_up() {
 fn demo_without_a_compiler_says_what_to_install() {
     let directory = create_directory();
     // Unprivileged mounts need this helper, whose absence is reported first.
-    std::os::unix::fs::symlink("/usr/bin/fusermount3", directory.path().join("fusermount3")).unwrap();
-    let output = run_failing_command(Command::new(EXECUTABLE).arg("demo").env("PATH", directory.path()));
+    std::os::unix::fs::symlink("/usr/bin/fusermount3", directory.path().join("fusermount3"))
+        .unwrap();
+    let output =
+        run_failing_command(Command::new(EXECUTABLE).arg("demo").env("PATH", directory.path()));
     assert!(output.contains("apt install gcc"), "{output}");
 }

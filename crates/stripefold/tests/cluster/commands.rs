@@ -70,8 +70,11 @@ fn local_commands_follow_the_contract() {
     let (source, contents) = (script.0.path().join("file"), generate_bytes(1, 1 << 20));
     fs::write(&source, &contents).unwrap();
     run_command(Command::new("cp").arg(&source).arg(state.join("mnt0")));
-    let compare_file = || run_command(Command::new("cmp").arg(&source).arg(state.join("mnt1/file")));
-    wait_until("the parity is counted", || script.get_status()["stored_bytes"].as_u64() >= Some(3 << 19));
+    let compare_file =
+        || run_command(Command::new("cmp").arg(&source).arg(state.join("mnt1/file")));
+    wait_until("the parity is counted", || {
+        script.get_status()["stored_bytes"].as_u64() >= Some(3 << 19)
+    });
 
     script.assert_fails("start storage-0", "already running");
     script.assert_fails("start storage-6", "no process is named");
@@ -96,7 +99,8 @@ fn local_commands_follow_the_contract() {
     let pid_file = state.join("pids/storage-2.pid");
     let mut bystander = Command::new("sleep").arg("300").spawn().unwrap();
     let identity = fs::read_to_string(&pid_file).unwrap();
-    fs::write(&pid_file, format!("{}\n{}", bystander.id(), identity.split_once('\n').unwrap().1)).unwrap();
+    fs::write(&pid_file, format!("{}\n{}", bystander.id(), identity.split_once('\n').unwrap().1))
+        .unwrap();
     script.run("down");
     script.run("up");
     let bystander_status = bystander.try_wait().unwrap();
@@ -129,7 +133,9 @@ fn failed_start_reports_the_log_and_stops_the_other_processes() {
 fn init_protects_its_keys_and_never_overwrites_them() {
     let directory = create_directory();
     let mut command = Command::new(EXECUTABLE);
-    command.args(["init", "--metadata", "127.0.0.1:1,127.0.0.1:2", "--config-dir"]).arg(directory.path());
+    command
+        .args(["init", "--metadata", "127.0.0.1:1,127.0.0.1:2", "--config-dir"])
+        .arg(directory.path());
     run_command(&mut command);
     let authority = fs::read(directory.path().join("ca.pem")).unwrap();
     for name in ["ca.pem", "node.pem", "client.pem", "admin.pem"] {
@@ -143,12 +149,19 @@ fn init_protects_its_keys_and_never_overwrites_them() {
 fn every_role_serves_metrics_and_logs_invalid_input() {
     let cluster = TestCluster::configure().with_mounts(1).start();
     fs::write(cluster.get_mountpoint(0).join("file"), b"text").unwrap();
-    assert!(cluster.read_metric("mount-0", "stripefold_rpc_client_requests_total{method=\"Mutate\"}") >= 1.0);
+    assert!(
+        cluster.read_metric("mount-0", "stripefold_rpc_client_requests_total{method=\"Mutate\"}")
+            >= 1.0
+    );
     for node in cluster.get_status().nodes {
-        assert!(cluster.read_metric(&node.name, "stripefold_rpc_server_duration_seconds_count") >= 1.0);
+        assert!(
+            cluster.read_metric(&node.name, "stripefold_rpc_server_duration_seconds_count") >= 1.0
+        );
         let mut stream = std::net::TcpStream::connect(&node.address).unwrap();
         std::io::Write::write_all(&mut stream, b"this is not a TLS record").unwrap();
-        wait_until("the reason is logged", || cluster.read_log(&node.name).contains("corrupt message"));
+        wait_until("the reason is logged", || {
+            cluster.read_log(&node.name).contains("corrupt message")
+        });
     }
     wait_until("the cluster is healthy", || {
         run_command(&mut cluster.create_command(&["status"])).starts_with("health:   ok")

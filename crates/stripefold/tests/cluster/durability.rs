@@ -41,7 +41,9 @@ fn closed_files_survive_sigkill_of_every_process() {
     let get_path = |mount: usize, writer: usize, index: usize| {
         cluster.get_mountpoint(mount % 2).join(format!("{}/{writer}-{index}", writer % 3))
     };
-    (0..3).for_each(|index| fs::create_dir(cluster.get_mountpoint(0).join(index.to_string())).unwrap());
+    (0..3).for_each(|index| {
+        fs::create_dir(cluster.get_mountpoint(0).join(index.to_string())).unwrap()
+    });
 
     for round in 1..=3 {
         std::thread::scope(|scope| {
@@ -60,7 +62,9 @@ fn closed_files_survive_sigkill_of_every_process() {
             }
             let get_counts = || saved_counts.iter().map(|count| count.load(Ordering::SeqCst));
             let target_count = get_counts().max().unwrap() + 10;
-            wait_until("every writer has progressed", || get_counts().all(|count| count >= target_count));
+            wait_until("every writer has progressed", || {
+                get_counts().all(|count| count >= target_count)
+            });
             cluster.local.kill_processes(&names).unwrap();
         });
         cluster.start_stopped_processes();
@@ -89,7 +93,8 @@ fn start_with_one_stripe() -> (TestCluster, Vec<u8>, Vec<String>) {
         description = run_command(&mut cluster.create_command(&["admin", "inspect", "/file"]));
         description.contains("code 4+2") && description.matches("stripe").count() == 1
     });
-    let holders = description.lines().filter_map(|line| line.split_once(" on ")?.1.strip_suffix(": ok"));
+    let holders =
+        description.lines().filter_map(|line| line.split_once(" on ")?.1.strip_suffix(": ok"));
     let holders: Vec<_> = holders.map(String::from).collect();
     assert_eq!(holders.len(), 6, "{description}");
     (cluster, contents, holders)
@@ -128,7 +133,8 @@ fn corrupt_fragment(cluster: &TestCluster, node: &str, contents: &[u8], index: u
     let paths = cluster.get_process(node).data_directory.read_dir().unwrap();
     let mut match_count = 0;
     for path in paths.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()) {
-        let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
+        let (bytes, file) =
+            (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
         for (offset, _) in bytes.windows(64).enumerate().filter(|(_, window)| *window == pattern) {
             file.write_all_at(&[!pattern[0]], offset as u64).unwrap();
             match_count += 1;

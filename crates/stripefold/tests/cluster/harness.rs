@@ -69,9 +69,6 @@ impl ClusterBuilder {
     }
 
     pub fn start(self) -> TestCluster {
-        // SAFETY: the thread keeps copies of all descriptors, and tests share none that is opened later.
-        // Without its own table, children of other tests would inherit and flush this test's files.
-        unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FILES) }.unwrap();
         let directory = create_directory();
         let local = Arc::new(LocalCluster::new(directory.path(), self.launch).unwrap());
         let (_watchdog, receiver) = channel();
@@ -262,7 +259,8 @@ pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
 
 /// The mounts and the command lines of the processes that refer to `directory`.
 pub fn list_leftovers(directory: &Path) -> Vec<String> {
-    let read_text = |path: PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let read_text =
+        |path: PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
     let mounts = read_text("/proc/self/mounts".into()).replace("\\040", " ");
     let processes = fs::read_dir("/proc").unwrap().flatten();
     let commands = processes.map(|entry| read_text(entry.path().join("cmdline")));

@@ -1,5 +1,9 @@
 //! Tests on real processes and mounts.
 
+mod admin;
+mod build;
+mod commands;
+mod durability;
 #[allow(dead_code)]
 mod harness;
 mod posix;

@@ -57,8 +57,10 @@ impl Replica {
         let progress = self.raft.prs().get(id.0)?;
         let is_recent = |time| node.runtime.now() - time < node.timing.election_timeout;
         let is_active = follower.answer_time.is_some_and(is_recent);
+        // In an idle group, a follower that has the whole log stays in the probe state.
+        let has_whole_log = progress.matched == self.raft.raft_log.last_index();
         let is_caught_up = is_active
-            && progress.state == ProgressState::Replicate
+            && (progress.state == ProgressState::Replicate || has_whole_log)
             && progress.matched + MAX_CAUGHT_UP_LAG >= self.raft.raft_log.committed;
         Some(FollowerStatus { matched_index: progress.matched, is_active, is_caught_up })
     }

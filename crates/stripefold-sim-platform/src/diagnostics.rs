@@ -41,7 +41,9 @@ pub(crate) fn start_recording_panics() {
     HOOK.call_once(|| {
         let previous_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(panic.to_string()));
+            let location = panic.location().map(ToString::to_string).unwrap_or_default();
+            let text = format!("{} ({location})", panic.payload_as_str().unwrap_or("panic"));
+            FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(text));
             previous_hook(panic);
         }));
     });

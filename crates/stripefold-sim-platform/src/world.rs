@@ -59,7 +59,7 @@ impl Simulation {
             machine.kill();
             machine.get_disk().wipe();
         }
-        result.map_err(|failure| format!("at {time:.6?}: {failure}"))
+        result.map_err(|failure| format!("at {time:.6?} {failure}"))
     }
 
     fn poll_tasks<F: Future>(&self, world: &World, main: F) -> Result<F::Output, String> {
@@ -88,7 +88,7 @@ impl Simulation {
                 // A real process would not have run the rest of this poll, including its panics.
                 executor.drop_dead_tasks();
             } else if let Some(panic) = panic {
-                return Err(format!("machine {} {panic}", task.process.machine_name));
+                return Err(format!("on {}: {panic}", task.process.machine_name));
             } else if let Poll::Ready(output) = output {
                 return Ok(output);
             } else if let Ok(Poll::Pending) = outcome {

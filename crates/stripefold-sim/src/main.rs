@@ -9,6 +9,9 @@ use clap::Parser;
 use parking_lot::Mutex;
 use stripefold_sim::{Overrides, Report, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs simulated clusters under faults and checks their promises.
 ///
 /// To replay a seed with logs: STRIPEFOLD_SIM_LOG=debug stripefold-sim --seed SEED

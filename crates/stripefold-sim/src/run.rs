@@ -56,8 +56,8 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
 
     tracing::info!("verifying");
     injector.wait_until_repaired().await;
-    // A request whose outcome is unknown can take effect until its session expires.
-    world.sleep(cluster.get_settings().session_timeout).await;
+    // Requests whose outcome is unknown can still be in flight.
+    world.sleep(Duration::from_secs(1)).await;
     drop(monitor);
     let mount = verify_without_two_storage_nodes(&load, &injector).await;
     for client in &clients {

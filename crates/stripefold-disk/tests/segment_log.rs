@@ -93,17 +93,18 @@ async fn run_writer(
 #[test]
 fn replay_returns_a_prefix_with_all_synced_records_after_any_crash() {
     for seed in 0..150 {
-        Simulation::new(seed).run(|world| async move {
+        Simulation::new(seed).with_poll_limit(100_000).run(|world| async move {
             let machine = world.add_machine("node");
             let synced_count = Arc::new(AtomicU64::new(0));
             for variant in 0..12 {
                 let kind = *world.choose_item(&[CrashKind::Kill, CrashKind::PowerLoss]);
                 let max_operation_count = *world.choose_item(&[10, 800]);
+                let platform = machine.start(Role::Node);
                 machine.get_disk().cancel_faults();
                 machine
                     .get_disk()
                     .crash_after_operations(world.generate_in_range(0..max_operation_count), kind);
-                let writer = run_writer(machine.start(Role::Node), synced_count.clone(), variant);
+                let writer = run_writer(platform, synced_count.clone(), variant);
                 let writer = machine.spawn(writer);
                 if world.generate_bool(0.3) {
                     world.sleep(std::time::Duration::from_millis(20)).await;

@@ -4,11 +4,12 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use futures::future::BoxFuture;
 use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
 
-const CACHE_BYTES: u64 = 64 << 20;
+const CACHE_BYTES: u64 = 256 << 20;
 const MEMTABLE_BYTES: u64 = 32 << 20;
 /// Bounds the replay at start.
 const JOURNAL_BYTES: u64 = 128 << 20;
@@ -35,7 +36,14 @@ impl FjallStore {
             .manual_journal_persist(true)
             .open()
             .map_err(convert_error)?;
-        let create_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // Whole filter and index blocks do not fit into the cache once the store is large, and every
+        // miss would read megabytes. See journal/key-value-store.md.
+        let create_options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
         Ok(Self { database, keyspace })
     }

@@ -150,7 +150,7 @@ impl Applier<'_> {
                 "is below the session's watermark"
             } else if !references.declare_stripe(stripe) {
                 "has two geometries"
-            } else if self.get_reader().get_referenced_bytes(id)?.is_some() {
+            } else if self.state.recent_stripes.contains_key(&(session, id.sequence)) {
                 "is already committed"
             } else {
                 return Ok(());

@@ -165,6 +165,11 @@ impl Applier<'_> {
             let (key, value) = (build_stripe_key(stripe.id), encode(&referenced_bytes));
             if is_new {
                 self.state.header.stripe_count += 1;
+                self.state.recent_stripes.insert(
+                    self.store,
+                    (stripe.id.session, stripe.id.sequence),
+                    (),
+                );
                 self.store.put_new(key, value);
             } else {
                 self.store.put(key, value);

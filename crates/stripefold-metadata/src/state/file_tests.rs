@@ -132,13 +132,18 @@ fn dead_stripe_cannot_be_committed() {
         Err(Error::Invalid(_))
     ));
 
+    for is_first_commit in [true, false] {
+        let result = commit(&mut cluster, inode, FileChange::Append { data: build_data(2, 5) });
+        assert_eq!(result.is_ok(), is_first_commit);
+    }
+
     cluster.apply(SHARD, Command::CloseSession { session: SESSIONS[0] });
     assert_eq!(get_state(&cluster, 1), StripeState::Dead);
     assert_eq!(
         commit(&mut cluster, inode, FileChange::Append { data: build_data(1, 9) }).err(),
         Some(Error::SessionExpired)
     );
-    assert_eq!(cluster.get_inode(inode).unwrap().size, 0);
+    assert_eq!(cluster.get_inode(inode).unwrap().size, 5);
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub enum Prefix {
     Coordinators = 39,
     DirtyPartitions = 40,
     VolatileInodes = 41,
+    RecentStripes = 42,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

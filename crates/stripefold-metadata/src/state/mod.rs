@@ -63,6 +63,9 @@ pub struct ShardState {
     id: ShardId,
     header: Header,
     pub sessions: Table<SessionId, Session>,
+    /// The committed stripe sequences at or above their session's watermark. Refusing a second
+    /// commit with this table saves a store lookup per stripe.
+    recent_stripes: Table<(SessionId, u64), ()>,
     pub leases: Leases,
     file_locks: Table<InodeId, Vec<HeldLock>>,
     pins: Table<(InodeId, SessionId), ()>,
@@ -111,6 +114,7 @@ impl StateMachine for ShardState {
             id,
             header: store.get_record(&[Prefix::Header as u8])?.unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
+            recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             leases: Leases::load(store, applied_index)?,
             file_locks: Table::load(Prefix::Locks, store)?,
             pins: Table::load(Prefix::Pins, store)?,

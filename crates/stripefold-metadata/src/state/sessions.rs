@@ -50,6 +50,7 @@ impl Applier<'_> {
     pub(super) fn close_session(&mut self, id: SessionId) -> Result<()> {
         let Some(session) = self.state.sessions.remove(self.store, id) else { return Ok(()) };
         self.delete_results(id, session, u64::MAX);
+        self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
         self.state.leases.remove_session(self.store, id);
         self.release_session_locks(id);
         self.events.notified_sessions.push(id);
@@ -92,6 +93,7 @@ impl Applier<'_> {
         session.completed_below = completed_below;
         session.next_sequence = session.next_sequence.max(sequence + 1);
         session.stripe_watermark = session.stripe_watermark.max(request.stripe_watermark);
+        self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, session.stripe_watermark));
         self.state.sessions.insert(self.store, id, session);
 
         self.cache = request.cache;

@@ -112,9 +112,7 @@ impl Applier<'_> {
             self.state.coordinators.insert(self.store, id.coordinator, finished_below);
             let first = StepId { coordinator: id.coordinator, ..StepId::default() };
             let end = StepId { transaction: finished_below, ..first };
-            while let Some((&finished, _)) = self.state.step_results.range(first..end).next() {
-                self.state.step_results.remove(self.store, finished);
-            }
+            self.state.step_results.remove_range(self.store, first..end);
         }
         if let Some(outcome) = self.state.step_results.get(&id) {
             return Ok(outcome.clone());

@@ -1,7 +1,7 @@
 //! Typed access to a shard's key-value store.
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Deref};
+use std::ops::{ControlFlow, Deref, Range};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -75,6 +75,12 @@ where
         let value = self.rows.remove(&key)?;
         store.delete(self.build_key(key));
         Some(value)
+    }
+
+    pub fn remove_range(&mut self, store: &mut GroupStore, range: Range<K>) {
+        while let Some((&key, _)) = self.rows.range(range.clone()).next() {
+            self.remove(store, key);
+        }
     }
 
     /// Returns the keys for which `predicate` holds, in order.

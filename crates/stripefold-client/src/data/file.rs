@@ -139,7 +139,7 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
-        let mut files = self.context.files.lock();
+        let mut files = self.context.files.lock(self.id.0);
         // The entry can already belong to a newer `File`.
         if files.get(&self.id).is_some_and(|file| file.strong_count() == 0) {
             files.remove(&self.id);

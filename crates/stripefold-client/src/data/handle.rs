@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result};
 
-use super::batch::{Change, merge_attributes};
+use super::batch::{Batch, Change, merge_attributes};
 use super::file::{File, FileState};
 use crate::metadata::Session;
 use crate::{AllocateMode, SeekTarget};
@@ -76,7 +76,7 @@ impl OpenFile {
         if data.is_empty() { Ok(()) } else { self.buffer_data(None, data).await }
     }
 
-    /// Commits at once, unless `attributes` alone can join uncommitted data.
+    /// Commits at once, unless `attributes` alone can join data that no close has flushed yet.
     pub async fn set_attributes(
         &self,
         size: Option<u64>,
@@ -85,7 +85,7 @@ impl OpenFile {
         let size = size.map(|size| compute_end(0, size)).transpose()?;
         let commit = {
             let mut state = self.file.state.lock();
-            let is_deferred = size.is_none() && !state.batches.is_empty();
+            let is_deferred = size.is_none() && state.batches.back().is_some_and(Batch::is_open);
             let batch = self.file.open_batch(&mut state);
             batch.is_acknowledged |= is_deferred;
             size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));

@@ -17,10 +17,8 @@ mod stripe_reader;
 mod stripe_writer;
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{Inode, InodeId, Result, Settings};
@@ -33,10 +31,10 @@ pub(crate) use self::handle::OpenFile;
 use self::nodes::StorageNodes;
 use self::readahead::Prefetches;
 use crate::metadata::Metadata;
+use crate::striped::Striped;
 
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
 const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The regular files that are open or have uncommitted changes.
 pub(crate) struct Files(Arc<Context>);
@@ -46,7 +44,7 @@ struct Context {
     runtime: Runtime,
     metadata: Arc<Metadata>,
     nodes: Arc<StorageNodes>,
-    files: Mutex<FxHashMap<InodeId, Weak<File>>>,
+    files: Striped<FxHashMap<InodeId, Weak<File>>>,
     write_budget: WriteBudget,
     upload_permits: Semaphore,
     prefetches: Prefetches,
@@ -61,7 +59,7 @@ impl Files {
             runtime: cluster.get_runtime().clone(),
             metadata,
             nodes: StorageNodes::new(cluster),
-            files: Mutex::default(),
+            files: Striped::default(),
             write_budget: WriteBudget::new(write_buffer_size as usize),
             upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
             prefetches: Prefetches::default(),
@@ -72,7 +70,7 @@ impl Files {
     /// `inode` is the current committed state.
     pub fn open(&self, inode: Arc<Inode>) -> OpenFile {
         let file = {
-            let mut files = self.0.files.lock();
+            let mut files = self.0.files.lock(inode.id.0);
             let entry = files.entry(inode.id).or_default();
             entry.upgrade().unwrap_or_else(|| {
                 let file = Arc::new(File::new(self.0.clone(), inode.clone()));
@@ -111,7 +109,7 @@ impl Files {
     }
 
     fn find_file(&self, inode: InodeId) -> Option<Arc<File>> {
-        self.0.files.lock().get(&inode).and_then(Weak::upgrade)
+        self.0.files.lock(inode.0).get(&inode).and_then(Weak::upgrade)
     }
 }
 
@@ -125,7 +123,11 @@ impl Context {
     }
 
     fn list_files(&self) -> Vec<Arc<File>> {
-        self.files.lock().values().filter_map(Weak::upgrade).collect()
+        let mut files = Vec::new();
+        self.files
+            .lock_each()
+            .for_each(|part| files.extend(part.values().filter_map(Weak::upgrade)));
+        files
     }
 
     /// Seals the open batches if they hold so much of the write budget that uploads run dry.
@@ -141,9 +143,4 @@ impl Context {
             files.iter().for_each(|file| file.seal_batch(&mut file.state.lock()));
         }
     }
-}
-
-/// Exponential backoff with jitter.
-fn get_retry_delay(runtime: &Runtime, failure_count: u32) -> Duration {
-    runtime.add_jitter(MAX_RETRY_DELAY.min(Duration::from_millis(2 << failure_count.min(8))))
 }

@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 
+use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
 use super::stripe_reader::{Piece, read_piece};
-use super::{Context, get_retry_delay};
+use crate::metadata::Backoff;
 
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Duration = Duration::from_secs(1);
@@ -52,7 +53,7 @@ impl File {
         let runtime = &self.context.runtime;
         let deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
-        let (mut parts, mut position, mut failure_count) = (Vec::new(), range.start, 0);
+        let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::new());
         let mut view = self.get_extent_view(position).await?;
         self.read_ahead(&view, &range);
         loop {
@@ -75,10 +76,7 @@ impl File {
                         tracing::error!(inode = %self.id, offset = position, %error, "read failed");
                         return Err(error);
                     }
-                    if failure_count > 0 {
-                        runtime.sleep(get_retry_delay(runtime, failure_count)).await;
-                    }
-                    failure_count += 1;
+                    backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
                     if matches!(error, Error::FragmentNotFound | Error::Unavailable(_)) {
                         view = self.refetch_extent_view(position).await?;

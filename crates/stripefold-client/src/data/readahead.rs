@@ -65,7 +65,11 @@ impl File {
         let stream = state.streams.record_read(range);
         let size = view.get_inode().size;
         let start = stream.prefetch_end.max(range.start);
-        let end = stream.read_end.saturating_add(stream.window_length).min(view.get_range().end).min(size);
+        let end = stream
+            .read_end
+            .saturating_add(stream.window_length)
+            .min(view.get_range().end)
+            .min(size);
         // A read that reaches the end of the file is faster without a task.
         if stream.window_length == 0 || range.end >= size || start >= end {
             return;

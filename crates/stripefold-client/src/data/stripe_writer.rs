@@ -14,17 +14,16 @@ use stripefold_platform::Instant;
 use stripefold_protocol::storage::WriteFragment;
 use stripefold_protocol::{Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe};
 
+use super::Context;
 use super::hedge::RequestClass;
 use super::nodes::{Call, StorageNodes};
 use super::placement::{Placement, choose_placement};
-use super::{Context, get_retry_delay};
-use crate::metadata::{Session, StripeReservation};
+use crate::metadata::{Backoff, Session, StripeReservation};
 
+const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// Shorter uploads do not queue behind streams for `Context::upload_permits`.
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
-/// Attempts that may fail in quick succession, each on another node, before retries are delayed.
-const IMMEDIATE_RETRY_COUNT: u32 = 3;
 
 /// Durable and uncommitted stripes that hold consecutive bytes.
 pub(super) struct StoredData {
@@ -77,8 +76,8 @@ pub(super) async fn store_data(
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut results = FuturesUnordered::new();
-    let mut busy_nodes = Vec::new();
-    let (mut next_id, mut failure_count) = (0, 0u32);
+    let mut failed_nodes = Vec::new();
+    let (mut next_id, mut backoff) = (0, Backoff::new());
     let mut next_attempt_time = Instant::default();
     let mut last_error = Error::Timeout;
     loop {
@@ -92,7 +91,8 @@ pub(super) async fn store_data(
         };
         if needs_attempt(&attempts) && now >= next_attempt_time {
             let late_nodes = attempts.iter().flat_map(|attempt| &attempt.late_nodes);
-            let excluded_nodes: Vec<_> = late_nodes.copied().chain(busy_nodes.drain(..)).collect();
+            let excluded_nodes: Vec<_> =
+                late_nodes.copied().chain(failed_nodes.drain(..)).collect();
             match choose_placement(nodes, data.len(), &excluded_nodes) {
                 Ok(placement) => {
                     if next_id > 0 {
@@ -111,7 +111,7 @@ pub(super) async fn store_data(
                 }
                 Err(error) => {
                     last_error = error;
-                    next_attempt_time = now + Duration::from_millis(20);
+                    next_attempt_time = now + PLACEMENT_RETRY_DELAY;
                 }
             }
         }
@@ -130,13 +130,11 @@ pub(super) async fn store_data(
                     Error::StaleEpoch(group) => {
                         nodes.cluster.update_placement_group((**group).clone());
                     }
-                    _ => busy_nodes.push(node),
+                    _ => failed_nodes.push(node),
                 }
-                failure_count += 1;
-                // Each `NoSpace` removes one node from the choice, so those retries end by themselves.
-                if failure_count > IMMEDIATE_RETRY_COUNT && error != Errno::NoSpace.into() {
-                    let delay = get_retry_delay(&nodes.runtime, failure_count - IMMEDIATE_RETRY_COUNT);
-                    next_attempt_time = nodes.runtime.now() + delay;
+                // Each `NoSpace` removes one node from the choice, so those retries need no delay.
+                if error != Errno::NoSpace.into() {
+                    next_attempt_time = nodes.runtime.now() + backoff.take_delay(&nodes.runtime);
                 }
                 last_error = error;
             }

@@ -205,7 +205,12 @@ impl Backoff {
     }
 
     pub async fn wait(&mut self, runtime: &Runtime) {
-        runtime.sleep(runtime.add_jitter(self.0)).await;
+        runtime.sleep(self.take_delay(runtime)).await;
+    }
+
+    pub fn take_delay(&mut self, runtime: &Runtime) -> Duration {
+        let delay = runtime.add_jitter(self.0);
         self.0 = (self.0 * 2).min(Self::MAX_DELAY);
+        delay
     }
 }

@@ -7,3 +7,4 @@ mod durability;
 #[allow(dead_code)]
 mod harness;
 mod posix;
+mod random_writes;

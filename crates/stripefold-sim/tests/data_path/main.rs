@@ -1,0 +1,7 @@
+//! The client's data path against production nodes, in simulated time.
+
+mod failures;
+mod fixture;
+mod latency;
+mod requests;
+mod semantics;

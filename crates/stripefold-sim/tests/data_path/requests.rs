@@ -1,0 +1,169 @@
+//! The requests and the space that common operations cost.
+
+use stripefold_protocol::Timestamp;
+use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
+
+use crate::fixture::*;
+
+#[test]
+fn stripe_width_follows_the_length() {
+    let configure = |settings: &mut stripefold_protocol::Settings| {
+        settings.inline_limit.0 = 1024;
+        settings.min_fragment_size.0 = 32 << 10;
+    };
+    run_test(1, configure, async |fixture| {
+        let cases: [(usize, &[u8]); 5] = [
+            (KIB, &[]),
+            (KIB + 1, &[1]),
+            (64 * KIB, &[2]),
+            (MIB, &[4]),
+            (4 * MIB + 2 * KIB, &[4, 1]),
+        ];
+        for (length, expected_data_counts) in cases {
+            let (inode, data) = fixture.write_file(length).await;
+            let stripes = fixture.get_stripes(inode).await;
+            let data_counts: Vec<_> = stripes.iter().map(|stripe| stripe.data_count).collect();
+            assert_eq!(data_counts, expected_data_counts, "length {length}");
+            fixture.assert_content(inode, &data).await;
+        }
+    });
+}
+
+#[test]
+fn extracted_file_costs_one_commit_and_one_read() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, handle) = fixture.create_file().await;
+            let data = fixture.generate_data(20 * KIB);
+            fixture.take_count("Mutate");
+            for (index, chunk) in data.chunks(KIB).enumerate() {
+                fixture.writer.write(handle, (index * KIB) as u64, chunk).await.unwrap();
+            }
+            let mtime = Some(TimeChange::At(Timestamp(123)));
+            for changes in [
+                AttributeChanges { mtime, ..Default::default() },
+                AttributeChanges { mode: Some(0o600), uid: Some(7), ..Default::default() },
+            ] {
+                let reply = fixture.writer.set_attributes(inode, None, changes).await.unwrap();
+                assert_eq!(
+                    (reply.inode.mtime, reply.inode.size),
+                    (Timestamp(123), data.len() as u64)
+                );
+            }
+            fixture.writer.fsync(handle).await.unwrap();
+            close_file(&fixture.writer, handle).await.unwrap();
+            assert_eq!((fixture.take_count("Mutate"), fixture.take_count("WriteFragment")), (1, 3));
+            let committed = fixture.get_committed_inode(inode).await;
+            assert_eq!(
+                (committed.mtime, committed.mode, committed.uid),
+                (Timestamp(123), 0o600, 7)
+            );
+
+            let handle = open_file(&fixture.reader, inode).await;
+            for (index, chunk) in data.chunks(16 * KIB).enumerate() {
+                let bytes = fixture.reader.read(handle, (index * 16 * KIB) as u64, 16 * KIB).await;
+                assert!(bytes.unwrap() == chunk);
+            }
+            assert_eq!(
+                (fixture.take_count("ReadFragment"), fixture.take_count("GetExtents")),
+                (1, 0)
+            );
+        },
+    );
+}
+
+#[test]
+fn write_after_a_time_change_sets_mtime() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, handle) = fixture.create_file().await;
+            let changes = AttributeChanges {
+                mtime: Some(TimeChange::At(Timestamp(1))),
+                ..Default::default()
+            };
+            fixture.writer.write(handle, 0, b"a").await.unwrap();
+            fixture.writer.set_attributes(inode, None, changes).await.unwrap();
+            fixture.writer.write(handle, 0, b"b").await.unwrap();
+            close_file(&fixture.writer, handle).await.unwrap();
+            let committed = fixture.get_committed_inode(inode).await;
+            assert_eq!(committed.mtime, committed.ctime);
+        },
+    );
+}
+
+#[test]
+fn scattered_writes_share_one_stripe() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, handle) = fixture.create_file().await;
+            for index in (0..100).rev() {
+                fixture.writer.write(handle, index * 10_000, &[1; 4096]).await.unwrap();
+            }
+            close_file(&fixture.writer, handle).await.unwrap();
+            assert_eq!(fixture.take_count("WriteFragment"), 6);
+            assert_eq!(fixture.get_committed_inode(inode).await.allocated_bytes, 100 * 4096);
+        },
+    );
+}
+
+#[test]
+fn random_reads_fetch_only_their_blocks_and_streams_fetch_each_fragment_once() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, data) = fixture.write_file(16 * MIB).await;
+            let handle = open_file(&fixture.reader, inode).await;
+            let get_sent_bytes = || -> u64 {
+                let nodes = fixture.storage_nodes.iter();
+                nodes.map(|node| fixture.world.get_network().get_sent_bytes(&node.machine)).sum()
+            };
+            let initial_bytes = get_sent_bytes();
+            for offset in (1..=50).map(|index| index * 977 % 4096 * 4096) {
+                let bytes = fixture.reader.read(handle, offset as u64, 4096).await.unwrap();
+                assert!(bytes == data[offset..offset + 4096]);
+            }
+            assert_eq!(fixture.take_count("ReadFragment"), 50);
+            assert!(get_sent_bytes() - initial_bytes < 50 * 4500);
+
+            for (index, chunk) in data.chunks(128 * KIB).enumerate() {
+                let bytes =
+                    fixture.reader.read(handle, (index * 128 * KIB) as u64, 128 * KIB).await;
+                assert!(bytes.unwrap() == chunk);
+            }
+            assert_eq!(fixture.take_count("ReadFragment"), 16);
+        },
+    );
+}
+
+#[test]
+fn log_is_compacted_without_a_change_of_bytes_or_times() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, handle) = fixture.create_file().await;
+            let data = fixture.generate_data(1000 * 200);
+            for record in data.chunks(200) {
+                fixture.writer.append(handle, record).await.unwrap();
+                fixture.writer.fsync(handle).await.unwrap();
+            }
+            let mtime = fixture.get_committed_inode(inode).await.mtime;
+            fixture.sleep_milliseconds(3000).await;
+            let committed = fixture.get_committed_inode(inode).await;
+            assert!(committed.extent_count < 100, "{} extents", committed.extent_count);
+            assert_eq!(committed.mtime, mtime);
+            assert!(
+                fixture.take_count("stripefold_client_compacted_bytes_total")
+                    <= 3 * data.len() as u64
+            );
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}

@@ -84,8 +84,8 @@ pub(super) fn choose_placement(
     if let Some(placement) = placement.or_else(|| search.find(Health::Impaired, false)) {
         return Ok(placement);
     }
-    // A node that is only silent can have space, and can answer soon.
-    if search.find(Health::Silent, false).is_none() && search.find(Health::Impaired, true).is_some()
+    // A node that only this client cannot reach can have space, and can answer soon.
+    if search.find(Health::Down, false).is_none() && search.find(Health::Impaired, true).is_some()
     {
         return Err(Errno::NoSpace.into());
     }
@@ -116,6 +116,7 @@ impl Search<'_> {
                 .filter(|(_, node)| {
                     !self.excluded_nodes.contains(&node.id)
                         && self.nodes.check_health(node, self.now) <= worst_health
+                        && (node.is_up || worst_health < Health::Down)
                         && (should_use_full_nodes || !self.nodes.is_full(node.id, self.now))
                 })
                 .take(data_count + parity_count)

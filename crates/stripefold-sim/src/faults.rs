@@ -316,10 +316,13 @@ impl FaultInjector {
                     let flip = disk.flip_random_bit(|_| true);
                     tracing::debug!(?flip, "flipped a bit");
                 }
-                self.sleep_up_to(SECOND * 3).await;
-                if world.generate_bool(0.5) {
-                    machine.kill();
+                // Nothing scrubs a Raft log, so a metadata node counts as faulty until the end.
+                if node.kind == NodeKind::Metadata {
+                    world.sleep(self.end.saturating_sub(world.now())).await;
                 }
+                self.wait_during_fault().await;
+                // Only a start reads the identity file.
+                machine.kill();
             }
             FaultKind::Wipe => {
                 machine.cut_power();
@@ -334,11 +337,6 @@ impl FaultInjector {
             }
         }
         self.wait_during_fault().await;
-        if kind == FaultKind::BitFlips && node.kind == NodeKind::Metadata {
-            // Nothing scrubs a Raft log, so the node counts as faulty until the end.
-            world.sleep(self.end.saturating_sub(world.now())).await;
-            machine.kill();
-        }
         self.restart_damaged_node(kind, node).await;
         self.wait_until_repaired().await;
     }

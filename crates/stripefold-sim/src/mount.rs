@@ -206,7 +206,7 @@ impl SimulatedMount {
     pub async fn read_to_end(&self, file: &OpenHandle) -> Result<Bytes> {
         let mut content = Vec::new();
         loop {
-            let length = self.world.generate_in_range(1..=(16 << 10).max(content.len()));
+            let length = self.world.generate_in_range(1..=content.len().clamp(16 << 10, 1 << 20));
             let bytes = self.client.read(file.handle, content.len() as u64, length).await?;
             content.extend_from_slice(&bytes);
             if bytes.len() < length {

@@ -1,6 +1,7 @@
 //! Write-then-rename: a reader always gets one whole version, and never an outdated one.
 
 use parking_lot::Mutex;
+use stripefold_client::OpenOptions;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
@@ -35,7 +36,8 @@ impl Replacement {
         let name = format!("temporary-{index}-{}", world.generate_in_range(0..4));
         let source = create_location(directory, name);
         let file = mount.create_file(&source).await?;
-        let (inode, length) = (file.inode, generate_length(world, 16));
+        let max_exponent = if world.generate_bool(0.1) { 23 } else { 16 };
+        let (inode, length) = (file.inode, generate_length(world, max_exponent));
         mount.client.write(file.handle, 0, &generate_content(inode.0, length)).await?;
         file.close().await?;
         tracing::debug!(%inode, index, "replacing target");
@@ -62,18 +64,26 @@ impl Replacement {
         };
         let Some((inode, length)) = *version else { return Ok(()) };
         let retention = mount.client.get_cluster().get_settings().garbage_retention;
-        match mount.read_file(inode).await {
-            Ok(content) => assert!(
-                content == generate_content(inode.0, length),
-                "[wrong bytes] inode {inode} has {} bytes that differ from the {length} written",
-                content.len()
-            ),
-            // The file was replaced and reclaimed before this slow reader could pin it.
+        let file = match mount.open_file(inode, OpenOptions::default()).await {
+            // The file was replaced and reclaimed between a slow lookup and the open.
             Err(Error::Posix(Errno::Stale | Errno::NotFound))
                 if mount.world.now() - start > retention / 2
-                    && history.lock().get_latest() != version => {}
-            Err(error) => return Err(error),
+                    && history.lock().get_latest() != version =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        };
+        // An open file stays readable after it is replaced.
+        if mount.world.generate_bool(0.02) {
+            mount.world.sleep(mount.world.generate_duration(retention / 2..=retention * 2)).await;
         }
+        let content = mount.read_to_end(&file).await?;
+        assert!(
+            content == generate_content(inode.0, length),
+            "[wrong bytes] inode {inode} has {} bytes that differ from the {length} written",
+            content.len()
+        );
         Ok(())
     }
 }

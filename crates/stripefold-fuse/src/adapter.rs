@@ -29,7 +29,7 @@ pub struct Adapter {
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
     pub locking_handles: LockingHandles,
-    /// From Linux 6.6 a direct write invalidates the page cache, and a direct handle can be mapped.
+    /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
     pub request_count: Counter,
     pub io_error_count: Counter,
@@ -105,15 +105,8 @@ impl Adapter {
         self.client.set_attributes(inode, size, changes).await
     }
 
-    pub async fn open(
-        &self,
-        inode: InodeId,
-        flags: OpenFlags,
-        should_clear_setid: bool,
-    ) -> Result<OpenedFile> {
-        if should_clear_setid {
-            self.clear_setid_bits(inode).await?;
-        }
+    /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
+    pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
@@ -170,7 +163,7 @@ impl Adapter {
             // An invalidation must not wait for this reply while the open waits for another mount.
             entry.validity = Default::default();
             entry.attributes.validity = Default::default();
-            let file = self.open(existing.id, flags, false).await?;
+            let file = self.open(existing.id, flags).await?;
             if flags.0 & libc::O_TRUNC != 0 {
                 entry.attributes.inode = Inode { size: 0, ..Inode::clone(&existing) }.into();
             }

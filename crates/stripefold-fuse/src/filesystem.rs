@@ -25,15 +25,20 @@ pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
 /// WRITEBACK_CACHE is absent because the kernel would ignore a size that another mount has changed.
+/// ATOMIC_O_TRUNC is absent because `O_RDONLY | O_TRUNC` would truncate a running executable before
+/// the kernel checks for `ETXTBSY`.
 const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_DO_READDIRPLUS)
     .union(InitFlags::FUSE_READDIRPLUS_AUTO)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+
+/// Kernels with this protocol version drop the cached pages after a direct write. Earlier ones drop
+/// them only before it, when a concurrent reader can load the old bytes again.
+const COHERENT_DIRECT_IO_VERSION: Version = Version(7, 46);
 
 pub struct RequestHandler(pub Arc<Adapter>);
 
@@ -128,8 +133,9 @@ impl Filesystem for RequestHandler {
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let _ = config.set_max_write(MAX_REQUEST_BYTES);
         let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
-        let is_coherent = offered.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        let is_coherent = config.kernel_abi() >= COHERENT_DIRECT_IO_VERSION;
         self.0.is_direct_io_coherent.store(is_coherent, Relaxed);
+        tracing::info!(protocol_version = %config.kernel_abi(), "connected to the kernel");
         if !offered.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY) {
             tracing::warn!("kernel is older than 6.2: lease revocations wait for entry timeouts");
         }
@@ -244,13 +250,8 @@ impl Filesystem for RequestHandler {
         });
     }
 
-    fn open(
-        &self, request: &Request, inode: INodeNo, flags: OpenFlags, should_clear_setid: bool,
-        reply: ReplyOpen,
-    ) {
-        respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.open(to_id(inode), flags, should_clear_setid).await
-        });
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        respond!(self.begin(request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
     fn read(
@@ -431,6 +432,11 @@ impl Filesystem for RequestHandler {
         let (class, mode) = (LockClass::Flock, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid, start: 0, end: i64::MAX as u64 };
         Self::change_lock(self.begin(request, inode), handle, lock, should_wait, reply);
+    }
+
+    /// The kernel then uses GETATTR, which lacks only the birth time. fuser's default would log.
+    fn statx(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
+        reply.error(Errno::ENOSYS);
     }
 
     /// `isatty` arrives here, and fuser's default would log each call.

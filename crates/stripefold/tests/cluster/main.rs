@@ -6,5 +6,6 @@ mod commands;
 mod durability;
 #[allow(dead_code)]
 mod harness;
+mod membership;
 mod posix;
 mod random_writes;

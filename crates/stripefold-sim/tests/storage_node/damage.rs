@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use stripefold_sim::SimulatedNode;
+use stripefold_sim::checks::audit_fragments;
+
+use crate::{Fixture, run_scenario};
+
+fn flip_fragment_bits(node: &SimulatedNode, count: usize) {
+    for _ in 0..count {
+        node.machine.get_disk().flip_random_bit(|name| name.starts_with("fragments-0")).unwrap();
+    }
+}
+
+async fn count_damaged_fragments(fixture: &Fixture) -> usize {
+    audit_fragments(&fixture.cluster).await.unwrap().damaged_fragments.len()
+}
+
+#[test]
+fn scrub_repairs_corrupt_fragments() {
+    run_scenario(
+        |settings| settings.scrub_interval = Duration::from_secs(20),
+        async |fixture| {
+            fixture.write_files(60).await;
+            fixture.nodes[..2].iter().for_each(|node| flip_fragment_bits(node, 40));
+            assert!(count_damaged_fragments(fixture).await > 0);
+            fixture.wait_for_redundancy().await;
+        },
+    );
+}
+
+#[test]
+fn read_repairs_the_corruption_that_it_finds() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(60).await;
+            flip_fragment_bits(&fixture.nodes[0], 100);
+            let damaged_count = count_damaged_fragments(fixture).await;
+            fixture.verify_files().await;
+            fixture.sleep_seconds(2).await;
+            assert!(count_damaged_fragments(fixture).await < damaged_count);
+        },
+    );
+}
+
+#[test]
+fn corrupt_index_is_rebuilt_from_the_log() {
+    // No other node can replace a lost fragment, because all indexes fail at once.
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(60).await;
+            let stored_bytes = fixture.get_stored_bytes().await;
+            fixture.nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+            fixture.nodes[..4].iter().for_each(|node| node.start());
+            // The running nodes notice the damage when they next use the index.
+            fixture.sleep_seconds(10).await;
+            fixture.wait_for_redundancy().await;
+            assert!(fixture.nodes.iter().all(|node| node.machine.is_running()));
+            assert_eq!(fixture.get_stored_bytes().await, stored_bytes);
+            fixture.write_files(10).await;
+            fixture.verify_files().await;
+        },
+    );
+}
+
+#[test]
+fn rolled_back_node_recovers_its_fragments() {
+    // Without a heartbeat after the lost writes, only the inventory comparison can find them.
+    for seconds_before_crash in [0, 3] {
+        run_scenario(
+            |settings| settings.node_out_timeout = Duration::from_secs(600),
+            async |fixture| {
+                fixture.write_files(20).await;
+                let node = fixture.nodes[0].clone();
+                let snapshot = node.machine.get_disk().create_snapshot();
+                fixture.write_files(16).await;
+                fixture.sleep_seconds(seconds_before_crash).await;
+                node.machine.kill();
+                node.machine.get_disk().restore_snapshot(&snapshot);
+                node.start();
+                fixture.wait_for_redundancy().await;
+            },
+        );
+    }
+}
+
+#[test]
+fn node_with_an_empty_disk_or_a_lost_segment_is_refilled() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(200).await;
+            fixture.sleep_seconds(2).await;
+            fixture.nodes[0].machine.kill();
+            fixture.nodes[0].machine.get_disk().wipe();
+            let disk = fixture.nodes[1].machine.start(stripefold_protocol::Role::Node).disk;
+            let names = disk.list_files().unwrap();
+            disk.remove_file(names.iter().find(|name| name.starts_with("fragments-0")).unwrap())
+                .unwrap();
+            disk.remove_file("storage-identity").unwrap();
+            fixture.nodes[..2].iter().for_each(|node| node.start());
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[2..4].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
+        },
+    );
+}

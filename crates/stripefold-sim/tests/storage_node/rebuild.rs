@@ -1,0 +1,88 @@
+use stripefold_protocol::controller::{Administer, Health};
+
+use crate::{TIMEOUT, run_scenario};
+
+#[test]
+fn second_failure_during_a_rebuild_loses_nothing() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(100).await;
+            let stored_bytes = fixture.get_stored_bytes().await;
+            fixture.set_sync_latency(200);
+            fixture.nodes[0].machine.cut_power();
+            fixture.wait_for_incomplete_slots().await;
+            fixture.nodes[1].machine.cut_power();
+            fixture.wait_for_redundancy().await;
+            fixture.wait_for_stored_bytes(stored_bytes).await;
+            fixture.nodes[2..4].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
+        },
+    );
+}
+
+#[test]
+fn returning_node_is_a_source_and_then_releases_its_slots() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(100).await;
+            let stored_bytes = fixture.get_stored_bytes().await;
+            // Some stripes are unrecoverable without the third node, and the rebuild must not skip them.
+            fixture.nodes[..3].iter().for_each(|node| node.machine.kill());
+            fixture.sleep_seconds(30).await;
+            assert_eq!(fixture.cluster.get_status().await.unwrap().health, Health::Unavailable);
+            fixture.nodes[2].start();
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[..2].iter().for_each(|node| node.start());
+            fixture.sleep_seconds(5).await;
+            fixture.wait_for_redundancy().await;
+            fixture.wait_for_stored_bytes(stored_bytes).await;
+            fixture.verify_files().await;
+        },
+    );
+}
+
+#[test]
+fn writes_during_a_drain_are_complete_afterwards() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(40).await;
+            fixture.set_sync_latency(20);
+            let id = fixture.cluster.find_node_id(&fixture.nodes[0]).unwrap();
+            fixture.cluster.administer(Administer::DrainNode(id)).await.unwrap();
+            fixture.write_files(100).await;
+            let check_drain = async || {
+                let status = fixture.cluster.get_status().await?;
+                let drained = status.nodes.iter().find(|status| status.node.id == id).unwrap();
+                anyhow::ensure!(drained.usage.fragment_count == 0, "{drained:?}");
+                Ok(())
+            };
+            fixture.cluster.wait_until_ok("drain", TIMEOUT, check_drain).await;
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[..3].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
+        },
+    );
+}
+
+#[test]
+fn power_loss_of_all_nodes_during_a_rebuild_loses_nothing() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(60).await;
+            fixture.set_sync_latency(100);
+            fixture.nodes[0].machine.kill();
+            fixture.wait_for_incomplete_slots().await;
+            fixture.cluster.get_world().sleep(std::time::Duration::from_millis(350)).await;
+            for node in &fixture.nodes[1..] {
+                node.machine.cut_power();
+                node.start();
+            }
+            fixture.wait_for_redundancy().await;
+            fixture.verify_files().await;
+        },
+    );
+}

@@ -112,7 +112,8 @@ impl ClusterClient {
         loop {
             let now = runtime.now();
             if now >= deadline {
-                let map_error = || self.get_last_map_error();
+                // If nothing was sent, the cause is that the map is missing.
+                let map_error = || self.get_last_map_error().filter(|_| attempts.is_empty());
                 return Err(last_error.or_else(map_error).unwrap_or(Error::Timeout));
             }
             let leader_change = route.leader_change.notified();

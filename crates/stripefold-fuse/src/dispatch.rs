@@ -92,9 +92,6 @@ impl Call {
                     Either::Right(_) => None,
                 }
             };
-            if is_registered {
-                self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
-            }
             match result {
                 Some(Ok(response)) => response.send(reply, &self),
                 Some(Err(error)) => self.send_error(reply, &error),
@@ -105,6 +102,9 @@ impl Call {
                         self.invalidate_changes().await;
                     }
                 }
+            }
+            if is_registered {
+                self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
             }
         };
         poll_then_spawn(adapter.client.get_runtime(), Box::pin(task));
@@ -129,10 +129,10 @@ impl Call {
     }
 
     /// The kernel was told that the request failed, so its caches lack the request's effects.
-    async fn invalidate_changes(self) {
+    async fn invalidate_changes(&self) {
         let invalidator = &self.adapter.invalidator;
         let mut result = invalidator.drop_pages(self.inode).await;
-        for (directory, name) in self.entries {
+        for (directory, name) in self.entries.clone() {
             result = result.and(invalidator.expire_entries(directory, vec![name]).await);
         }
         if let Err(error) = result {

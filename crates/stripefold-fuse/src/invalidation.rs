@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_client::KernelCache;
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
+use tokio::sync::SetOnce;
 
 use crate::dispatch::Caller;
 use crate::procfs;
@@ -50,6 +51,7 @@ pub struct Invalidator(Arc<State>);
 struct State {
     runtime: Runtime,
     notifier: OnceLock<Notifier>,
+    disconnection: SetOnce<()>,
     use_epoch: bool,
     /// The last reply to each thread. The kernel applies a reply in the requesting thread, after
     /// the write to /dev/fuse has returned, and so can overwrite an invalidation that follows it.
@@ -59,11 +61,21 @@ struct State {
 impl Invalidator {
     pub fn new(runtime: Runtime, use_epoch: bool) -> Self {
         let sent_replies = std::array::from_fn(|_| Mutex::default());
-        Self(Arc::new(State { runtime, notifier: OnceLock::new(), use_epoch, sent_replies }))
+        Self(Arc::new(State {
+            runtime,
+            notifier: OnceLock::new(),
+            disconnection: SetOnce::new(),
+            use_epoch,
+            sent_replies,
+        }))
     }
 
     pub fn connect(&self, notifier: Notifier) {
         self.0.notifier.get_or_init(|| notifier);
+    }
+
+    pub fn disconnect(&self) {
+        let _ = self.0.disconnection.set(());
     }
 
     /// Call before sending a reply with a non-zero timeout.
@@ -162,16 +174,14 @@ impl Invalidator {
         }
         pending().await
     }
-}
 
-/// After a failed invalidation only the kernel's timeout ends the caching, and the client waits
-/// for that. A closed connection has no cache.
-async fn complete_if_invalidated(result: io::Result<()>) {
-    if let Err(error) = result
-        && error.raw_os_error() != Some(libc::ENODEV)
-    {
-        tracing::debug!(%error, "kernel refused an invalidation");
-        pending().await
+    /// After a failed invalidation only an unmount or the kernel's timeout ends the caching. The
+    /// client waits for the latter.
+    async fn wait_until_invalidated(&self, result: io::Result<()>) {
+        if let Err(error) = result {
+            tracing::debug!(%error, "kernel refused an invalidation");
+            self.0.disconnection.wait().await;
+        }
     }
 }
 
@@ -186,7 +196,7 @@ impl KernelCache for Invalidator {
             })
             .await;
             let result = inodes.iter().try_for_each(|inode| this.drop_attributes(*inode));
-            complete_if_invalidated(result).await;
+            this.wait_until_invalidated(result).await;
         })
     }
 
@@ -208,7 +218,7 @@ impl KernelCache for Invalidator {
                 result = expiry => result,
                 result = this.increment_epoch_after_delay() => result,
             };
-            complete_if_invalidated(result).await;
+            this.wait_until_invalidated(result).await;
         })
     }
 }

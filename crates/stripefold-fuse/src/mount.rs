@@ -127,13 +127,15 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     let mut session = Session::new(handler, mountpoint, &options.to_config())
         .map_err(|error| explain_mount_error(error, mountpoint))?;
     invalidator.connect(session.notifier());
-    client.set_kernel_cache(Arc::new(invalidator));
+    client.set_kernel_cache(Arc::new(invalidator.clone()));
 
     let unmounter = session.unmount_callable();
     let (sender, receiver) = oneshot::channel();
-    std::thread::Builder::new()
-        .name("fuse-session".to_owned())
-        .spawn(move || drop(sender.send(session.run())))?;
+    std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
+        let result = session.run();
+        invalidator.disconnect();
+        drop(sender.send(result));
+    })?;
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }

@@ -84,11 +84,6 @@ async fn run_client(group: Group<Register>, is_write: bool) -> Result<Vec<Durati
 }
 
 async fn measure_phases(groups: &[Group<Register>]) -> anyhow::Result<()> {
-    tokio::time::sleep(PHASE_DURATION).await;
-    ensure!(
-        groups.iter().all(|group| group.get_status().leadership.is_serving),
-        "node 1 does not lead"
-    );
     let cpu_time = read_cpu_time();
     tokio::time::sleep(PHASE_DURATION).await;
     let idle_share = (read_cpu_time() - cpu_time).div_duration_f64(PHASE_DURATION);
@@ -138,6 +133,15 @@ fn measure_cluster(parent: &Path, settings: &Settings, group_count: u32) -> anyh
         ));
     }
     let (leader, tokio) = &nodes[0];
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !leader.groups.iter().all(|group| group.get_status().leadership.is_serving) {
+        ensure!(Instant::now() < deadline, "node 1 does not become the leader of all groups");
+        for group in nodes[1..].iter().flat_map(|(node, _)| &node.groups) {
+            let _ = group.transfer_leadership(NODE_IDS[0]);
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    std::thread::sleep(PHASE_DURATION);
     let result = tokio.block_on(measure_phases(&leader.groups));
     // The hosts' threads use the timers of the runtimes until they have stopped.
     nodes.into_iter().for_each(|(_, tokio)| std::mem::forget(tokio));

@@ -78,8 +78,11 @@ impl ReplayedGroup {
 
     fn replay_record(&mut self, position: LogPosition, record: GroupRecord) -> Result<()> {
         let GroupRecord { term, vote, commit_index, run, .. } = record;
-        self.hard_state =
-            HardState { term, vote: vote.0, commit: commit_index, ..Default::default() };
+        // A removed replica can write its vote again after its replacement has written a newer one.
+        if (term, vote.0) >= (self.hard_state.term, self.hard_state.vote) {
+            self.hard_state =
+                HardState { term, vote: vote.0, commit: commit_index, ..Default::default() };
+        }
         if run.entries.is_empty() {
             return Ok(());
         }

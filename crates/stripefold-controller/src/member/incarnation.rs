@@ -10,7 +10,7 @@ use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_raft::{Group, RaftHost, StateMachine};
-use stripefold_rpc::{Router, Server};
+use stripefold_rpc::{Router, RpcClient, Server};
 use tokio::sync::Notify;
 
 use super::identity::{IdentityDisk, run_disk_job};
@@ -46,8 +46,11 @@ impl<S: StateMachine> Incarnation<S> {
         let (node_id, member) = (member.get_node_id(), member.0.clone());
         let disk = Arc::new(IdentityDisk::new(member.platform.disk.clone(), node_id));
         let platform = NodePlatform { disk, ..member.platform.clone() };
-        let (rpc, settings) = (member.cluster.get_rpc().clone(), member.cluster.get_settings());
-        let host = RaftHost::open(platform, rpc, node_id, settings).await?;
+        let config = member.cluster.get_config();
+        // Handlers share their connection's task, and a shard's can block. Heartbeats must not wait for them.
+        let rpc =
+            RpcClient::new(platform.runtime.clone(), platform.network.clone(), config.cluster_id);
+        let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
         let (replicas, report_changed) = Default::default();
         let incarnation = Arc::new(Self { member, node_id, host, replicas, report_changed });
         for group in incarnation.host.list_groups() {

@@ -182,7 +182,7 @@ impl Replica {
             return true;
         }
         // A group without a quorum must not pin the log of the others.
-        if covered_index == log.committed {
+        if covered_index == log.committed && self.phase == Phase::Open {
             (self.write.needs_relocation, self.write.needs_rewrite) = (true, true);
         }
         false

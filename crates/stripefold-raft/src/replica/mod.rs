@@ -192,7 +192,13 @@ impl Replica {
                 true
             }
             Body::TimeoutNow => self.can_campaign(node),
-            Body::AppendAccepted { .. } | Body::AppendRejected { .. } => true,
+            Body::AppendAccepted { .. } | Body::AppendRejected { .. } => {
+                // On a saturated link, heartbeats queue behind appends.
+                if let Some((follower, _)) = self.find_follower(term, sender) {
+                    follower.answer_time = Some(node.runtime.now());
+                }
+                true
+            }
         };
         if !is_accepted {
             return;

@@ -47,7 +47,11 @@ pub(crate) enum HeartbeatOutcome {
 }
 
 impl Replica {
-    fn find_follower(&mut self, term: u64, id: NodeId) -> Option<(&mut Follower, &mut Progress)> {
+    pub(super) fn find_follower(
+        &mut self,
+        term: u64,
+        id: NodeId,
+    ) -> Option<(&mut Follower, &mut Progress)> {
         let leader = self.leader.as_mut().filter(|leader| leader.term == term)?;
         Some((leader.followers.get_mut(&id)?, self.raft.mut_prs().get_mut(id.0)?))
     }

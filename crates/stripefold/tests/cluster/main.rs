@@ -1,6 +1,7 @@
 //! Tests on real processes and mounts.
 
 mod admin;
+mod bench;
 mod build;
 mod commands;
 mod durability;

@@ -90,9 +90,10 @@ pub struct FollowClusterMap {
 }
 define_request!(13, FollowClusterMap => Option<ClusterMapUpdate>, Role::NODE);
 
-/// Answered by the group's leader after it has confirmed its leadership.
+/// Asks the group's leader whether `node` may delete its replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetGroupMembers {
+pub struct ConfirmRemoval {
     pub group: RaftGroupId,
+    pub node: NodeId,
 }
-define_request!(14, GetGroupMembers => GroupMembers, Role::NODE);
+define_request!(14, ConfirmRemoval => bool, Role::NODE);

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
@@ -118,10 +119,10 @@ impl ClusterState {
     }
 
     /// Counts for each node the slots and Raft groups that name it.
-    pub fn count_assignments(&self) -> BTreeMap<NodeId, u32> {
+    pub fn count_assignments(&self) -> FxHashMap<NodeId, u32> {
         let slots = self.map.placement_groups.iter().flat_map(|group| &group.slots);
         let holders = slots.flat_map(|slot| slot.previous_holders.iter().chain([&slot.holder]));
-        let mut counts = BTreeMap::new();
+        let mut counts = FxHashMap::default();
         for node in holders.chain(self.map.raft_groups.iter().flatten()) {
             *counts.entry(*node).or_default() += 1;
         }

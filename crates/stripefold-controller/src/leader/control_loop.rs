@@ -1,16 +1,16 @@
 //! The leader's periodic work: failure detection, planning and metrics.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use metrics::gauge;
 use rand::SeedableRng;
 use stripefold_platform::Instant;
-use stripefold_protocol::controller::Health;
-use stripefold_protocol::{NodeKind, Result};
+
+use stripefold_protocol::{NodeKind, RaftGroupId, Result};
 
 use super::Leader;
-use super::status::build_status;
+use super::status::export_metrics;
+use crate::messages::LeaderReport;
 use crate::planning::{Random, cohorts, moves, nodes, replicas};
 use crate::state::ClusterState;
 
@@ -39,6 +39,7 @@ pub(super) async fn run(leader: &Leader) {
         last_record_time: now,
         last_contact_time: now,
         last_plan: (now, 0),
+        last_replica_inputs: Default::default(),
     };
     loop {
         runtime.sleep(TICK_INTERVAL).await;
@@ -56,6 +57,8 @@ struct ControlLoop<'a> {
     last_contact_time: Instant,
     /// The time and the map version of the last planning of slots.
     last_plan: (Instant, u64),
+    /// The map version at the last change of the metadata tier, and the reports, as last planned.
+    last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>),
 }
 
 impl ControlLoop<'_> {
@@ -71,13 +74,11 @@ impl ControlLoop<'_> {
             observations.advance_time(draft, elapsed);
             observations.detect_failures(draft, settings);
             observations.apply_heartbeats(draft, is_record_due);
-            let reports = observations.collect_leader_reports(|id| draft.is_up(id));
-            let reports: BTreeMap<_, _> =
-                reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
-            replicas::plan_replicas(&mut draft.map, settings, &reports);
             Ok(observations.is_majority_silent(draft, NodeKind::Storage))
         };
-        if !leader.edit_state(observe).await? {
+        let is_majority_silent = leader.edit_state(observe).await?;
+        self.plan_replicas().await?;
+        if !is_majority_silent {
             self.last_contact_time = now;
             self.plan_slots(now).await?;
         } else if now - self.last_contact_time >= ISOLATION_TIMEOUT {
@@ -86,7 +87,26 @@ impl ControlLoop<'_> {
         }
         if is_record_due {
             self.last_record_time = now;
-            self.export_metrics();
+            export_metrics(Some(&leader.get_recent_status()?));
+        }
+        Ok(())
+    }
+
+    async fn plan_replicas(&mut self) -> Result<()> {
+        let leader = self.leader;
+        let _guard = leader.lock_state().await?;
+        let state = leader.get_state();
+        let reports = leader.observations.lock().collect_leader_reports(|id| state.is_up(id));
+        let reports = reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
+        let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
+        let inputs = (node_versions.fold(state.map.replica_plan.version, u64::max), reports);
+        if inputs != self.last_replica_inputs {
+            let plan = |draft: &mut ClusterState| {
+                replicas::plan_replicas(&mut draft.map, leader.cluster.get_settings(), &inputs.1);
+                Ok(())
+            };
+            leader.edit_locked_state(plan).await?;
+            self.last_replica_inputs = inputs;
         }
         Ok(())
     }
@@ -143,34 +163,5 @@ impl ControlLoop<'_> {
             followers.iter().filter(|(_, status)| status.is_caught_up).collect();
         let index = self.leader.cluster.get_runtime().generate_index(candidates.len());
         candidates.get(index).map_or(Ok(()), |(id, _)| self.leader.group.transfer_leadership(**id))
-    }
-
-    fn export_metrics(&self) {
-        let (state, settings) = (self.leader.get_state(), self.leader.cluster.get_settings());
-        let observations = self.leader.observations.lock();
-        if state.map.nodes.values().any(|node| observations.is_awaited(node)) {
-            return;
-        }
-        let status = build_status(&state, settings, &observations, &BTreeSet::new());
-        drop(observations);
-        let health = match status.health {
-            Health::Ok => 0,
-            Health::Degraded => 1,
-            Health::Unavailable => 2,
-        };
-        let down_node_count = status.nodes.iter().filter(|entry| !entry.node.is_up).count();
-        let values = [
-            ("stripefold_controller_health", health),
-            ("stripefold_controller_map_version", status.map_version),
-            ("stripefold_controller_down_nodes", down_node_count as u64),
-            ("stripefold_controller_incomplete_slots", status.incomplete_slot_count),
-            ("stripefold_controller_capacity_bytes", status.usage.capacity_bytes),
-            ("stripefold_controller_available_bytes", status.usage.available_bytes),
-            ("stripefold_controller_stored_bytes", status.usage.stored_bytes),
-            ("stripefold_controller_rebuild_remaining_bytes", status.usage.rebuild_remaining_bytes),
-        ];
-        for (name, value) in values {
-            gauge!(name).set(value as f64);
-        }
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
+use stripefold_protocol::controller::ClusterStatus;
 use stripefold_protocol::{Error, NodeId, Result, encode};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
@@ -41,6 +42,7 @@ struct Leader {
     edit_lock: tokio::sync::Mutex<()>,
     /// The start time of the last round of probes, and the nodes that failed it.
     last_probe: tokio::sync::Mutex<(Instant, BTreeSet<NodeId>)>,
+    recent_status: Mutex<Option<(Instant, ClusterStatus)>>,
 }
 
 impl Controller {
@@ -60,14 +62,19 @@ impl Controller {
         Error::NotLeader { leader: *self.known_leader.lock() }
     }
 
+    fn resign(&self, known_leader: Option<NodeId>) {
+        self.leader.send_replace(None);
+        *self.known_leader.lock() = known_leader;
+        status::export_metrics(None);
+    }
+
     /// Acts as the controller in each term in which the local replica leads.
     pub async fn run(self, group: Group<ControllerMachine>) {
         let _resignation = Resignation(self.clone());
         let mut receiver = group.watch_leadership();
         loop {
             let leadership = *receiver.borrow_and_update();
-            self.leader.send_replace(None);
-            *self.known_leader.lock() = leadership.leader;
+            self.resign(leadership.leader);
             let lead = async {
                 if leadership.is_serving {
                     let leader = Arc::new(Leader::new(self.cluster.clone(), group.clone()));
@@ -95,8 +102,7 @@ struct Resignation(Controller);
 
 impl Drop for Resignation {
     fn drop(&mut self) {
-        self.0.leader.send_replace(None);
-        *self.0.known_leader.lock() = None;
+        self.0.resign(None);
     }
 }
 
@@ -109,6 +115,7 @@ impl Leader {
             observations: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),
+            recent_status: Mutex::default(),
         }
     }
 

@@ -20,6 +20,7 @@ use crate::planning::{administration, nodes};
 use crate::state::ClusterState;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| leader.handle_storage_heartbeat(request));
@@ -126,20 +127,33 @@ impl Leader {
         Ok(())
     }
 
-    /// Mounts ask only for the usage, and there are thousands of them, so they cause no probes.
+    /// Mounts ask only for the usage, and there are thousands of them, so they share a status.
     async fn get_status(self: Arc<Self>, peer: Peer) -> Result<ClusterStatus> {
-        let mut unanswered_ids = BTreeSet::new();
-        if peer.role != Role::Client {
-            self.group.confirm_leadership().await?;
-            unanswered_ids = self.probe_nodes().await;
+        if peer.role == Role::Client {
+            return self.get_recent_status();
         }
+        self.group.confirm_leadership().await?;
+        self.compute_status(&self.probe_nodes().await)
+    }
+
+    pub(super) fn get_recent_status(&self) -> Result<ClusterStatus> {
+        let now = self.cluster.get_runtime().now();
+        let mut recent_status = self.recent_status.lock();
+        match &*recent_status {
+            Some((time, status)) if now - *time < MAX_STATUS_AGE => Ok(status.clone()),
+            _ => Ok(recent_status.insert((now, self.compute_status(&BTreeSet::new())?)).1.clone()),
+        }
+    }
+
+    /// Fails with `Busy` while a new leader has not heard of every node yet.
+    fn compute_status(&self, unanswered_ids: &BTreeSet<NodeId>) -> Result<ClusterStatus> {
         let state = self.get_state();
         let observations = self.observations.lock();
         let mut nodes = state.map.nodes.values();
         if nodes.any(|node| observations.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
             return Err(Error::Busy);
         }
-        Ok(build_status(&state, self.cluster.get_settings(), &observations, &unanswered_ids))
+        Ok(build_status(&state, self.cluster.get_settings(), &observations, unanswered_ids))
     }
 
     /// Returns the nodes that fail a probe sent after this call. Concurrent calls share one round.

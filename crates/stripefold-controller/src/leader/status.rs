@@ -41,6 +41,30 @@ pub fn build_status(
     builder.status
 }
 
+/// `None` resets the gauges of a node that no longer leads, so that `max` over all nodes is right.
+pub fn export_metrics(status: Option<&ClusterStatus>) {
+    let set_gauge = |name: &'static str, get_value: fn(&ClusterStatus) -> u64| {
+        metrics::gauge!(name).set(status.map_or(0, get_value) as f64);
+    };
+    set_gauge("stripefold_controller_is_leader", |_| 1);
+    set_gauge("stripefold_controller_health", |status| match status.health {
+        Health::Ok => 0,
+        Health::Degraded => 1,
+        Health::Unavailable => 2,
+    });
+    set_gauge("stripefold_controller_down_nodes", |status| {
+        status.nodes.iter().filter(|entry| !entry.node.is_up).count() as u64
+    });
+    set_gauge("stripefold_controller_map_version", |status| status.map_version);
+    set_gauge("stripefold_controller_incomplete_slots", |status| status.incomplete_slot_count);
+    set_gauge("stripefold_controller_capacity_bytes", |status| status.usage.capacity_bytes);
+    set_gauge("stripefold_controller_available_bytes", |status| status.usage.available_bytes);
+    set_gauge("stripefold_controller_stored_bytes", |status| status.usage.stored_bytes);
+    set_gauge("stripefold_controller_rebuild_remaining_bytes", |status| {
+        status.usage.rebuild_remaining_bytes
+    });
+}
+
 type LeaderReports = BTreeMap<RaftGroupId, (NodeId, LeaderReport)>;
 
 struct StatusBuilder<'a> {

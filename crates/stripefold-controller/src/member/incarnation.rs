@@ -17,7 +17,7 @@ use super::identity::{IdentityDisk, run_disk_job};
 use super::map_cache::{follow_controller, wait_for_map_change, write_map};
 use super::replica::{AnyReplica, Replica};
 use super::{Member, MemberState};
-use crate::messages::{GetGroupMembers, LeaderReport, MetadataHeartbeat, ProbeMetadata};
+use crate::messages::{ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata};
 use crate::planning::replicas::iterate_group_ids;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,10 +66,10 @@ impl<S: StateMachine> Incarnation<S> {
             std::future::ready(Ok((incarnation.node_id, incarnation.build_reports())))
         });
         let incarnation = self.clone();
-        router.route(move |_, GetGroupMembers { group }| {
+        router.route(move |_, ConfirmRemoval { group, node }| {
             let replica =
                 incarnation.replicas.lock().get(&group).map(|local| local.replica.clone());
-            async move { replica.ok_or(Error::NotLeader { leader: None })?.confirm_members().await }
+            async move { replica.ok_or(Error::NotLeader { leader: None })?.confirm_removal(node).await }
         });
     }
 
@@ -250,11 +250,8 @@ impl<S: StateMachine> Incarnation<S> {
             return Ok(());
         }
         let deadline = cluster.get_runtime().now() + REQUEST_TIMEOUT;
-        if let Ok(members) = cluster.call_leader(group, &GetGroupMembers { group }, deadline).await
-            && !members.voters.contains(&self.node_id)
-            && !members.learners.contains(&self.node_id)
-            && !is_assigned()
-        {
+        let request = ConfirmRemoval { group, node: self.node_id };
+        if cluster.call_leader(group, &request, deadline).await == Ok(true) && !is_assigned() {
             if let Some(shard) = group.to_shard() {
                 self.member.shards.send_modify(|shards| drop(shards.remove(&shard)));
             }

@@ -24,7 +24,8 @@ const MAX_TRANSFER_DELAY: Duration = Duration::from_secs(32);
 pub trait AnyReplica: Send + Sync {
     /// Returns `None` unless this replica leads.
     fn build_report(&self, now: Instant) -> Option<LeaderReport>;
-    fn confirm_members(&self) -> BoxFuture<'_, Result<GroupMembers>>;
+    /// Returns true once a quorum has stored that `node` is no member.
+    fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>>;
 }
 
 pub struct Replica<M> {
@@ -48,10 +49,14 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
         leadership.is_serving.then_some(LeaderReport { group, term, members, is_whole })
     }
 
-    fn confirm_members(&self) -> BoxFuture<'_, Result<GroupMembers>> {
-        Box::pin(async {
+    fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async move {
             self.group.confirm_leadership().await?;
-            Ok(self.group.get_status().members)
+            let GroupMembers { voters, learners } = self.group.get_status().members;
+            if voters.contains(&node) || learners.contains(&node) {
+                return Ok(false);
+            }
+            self.group.change_membership(MembershipChange::Remove(node)).await.map(|()| true)
         })
     }
 }
@@ -68,13 +73,18 @@ impl<M: StateMachine> Replica<M> {
         Self { group, last_whole_time: Mutex::default() }
     }
 
-    /// Ends when the group is removed. Calls `notify` when the replica's report may have changed.
+    /// Ends when the group is removed. Calls `notify` when the replica's report changes.
     pub async fn run(&self, cluster: &ClusterClient, node_id: NodeId, notify: impl Fn()) {
         let runtime = cluster.get_runtime();
         let mut leadership = self.group.watch_leadership();
         let mut balancer = LeaderBalancer::default();
+        let mut last_report = None;
         loop {
-            notify();
+            let report = self.build_report(runtime.now());
+            if report != last_report {
+                last_report = report;
+                notify();
+            }
             if !leadership.borrow_and_update().is_serving {
                 balancer.ready_time = None;
                 match leadership.changed().await {

@@ -32,7 +32,7 @@ pub fn plan_moves(state: &mut ClusterState, move_limit: u32, random: &mut Random
             .nodes
             .iter()
             .any(|node| !node.is_up && node.membership == Membership::In);
-        if !has_down_member {
+        if !has_down_member && !planner.is_balanced() {
             planner.rebalance_cohorts();
         }
     }
@@ -196,6 +196,14 @@ impl Planner<'_> {
                 }
             }
         }
+    }
+
+    fn is_balanced(&self) -> bool {
+        (0..self.layout.cohort_count).all(|cohort| {
+            let nodes = || self.layout.nodes.iter().filter(|node| node.can_receive());
+            let max_load = nodes().map(|node| node.compute_load(cohort, 0)).fold(0.0, f64::max);
+            nodes().all(|node| max_load <= node.compute_load(cohort, 1) * BALANCE_TOLERANCE)
+        })
     }
 
     /// Balances each cohort by itself, so that old data spreads onto new nodes like new data.

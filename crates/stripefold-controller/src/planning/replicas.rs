@@ -3,7 +3,8 @@
 //! A replica moves in three steps: the map lists the new one and marks the old one as leaving, the
 //! group's leader changes the membership, and the map drops the old one when the leader reports that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use stripefold_protocol::{
@@ -37,14 +38,11 @@ pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize)
         {
             planner.add_replica(group, node);
         }
-        let leader_counts = planner.count_leaders();
-        let replicas = &mut planner.map.raft_groups[index];
-        if replicas.is_empty() {
+        if planner.map.get_replicas(group).is_empty() {
             return Err(Error::Unavailable("no metadata node can receive a replica".into()));
         }
-        let first_replica = replicas[0];
-        replicas.sort_by_key(|node| leader_counts[node] - usize::from(*node == first_replica));
     }
+    planner.balance_leaders();
     Ok(())
 }
 
@@ -204,9 +202,9 @@ impl<'a> Planner<'a> {
         };
         let replica_count = self.choose_replica_count(targets.len());
         let (receiver, donor) = match targets.len().cmp(&replica_count) {
-            std::cmp::Ordering::Less => (self.choose_receiver(group, None), None),
-            std::cmp::Ordering::Greater => (None, Some(donor)),
-            std::cmp::Ordering::Equal => {
+            Ordering::Less => (self.choose_receiver(group, None), None),
+            Ordering::Greater => (None, Some(donor)),
+            Ordering::Equal => {
                 let moves = targets.iter().filter_map(|donor| {
                     let receiver = self.choose_receiver(group, Some(*donor))?;
                     (rank(receiver, *donor) < rank(*donor, *donor)).then_some((receiver, *donor))
@@ -219,30 +217,68 @@ impl<'a> Planner<'a> {
         receiver.is_some() || donor.is_some()
     }
 
-    /// The controller group does little work, so only shards count.
-    fn count_leaders(&self) -> BTreeMap<NodeId, usize> {
-        let mut counts: BTreeMap<_, _> = self.nodes.keys().map(|id| (*id, 1)).collect();
-        for leader in self.map.raft_groups.iter().skip(1).filter_map(|replicas| replicas.first()) {
-            *counts.entry(*leader).or_default() += 1;
-        }
-        counts
+    fn list_leader_candidates(&self, group: RaftGroupId) -> impl Iterator<Item = NodeId> {
+        self.map.list_target_replicas(group).into_iter().filter(|node| self.can_receive(*node))
     }
 
-    /// Each change lowers the sum of the squared leader counts, so the plan cannot oscillate.
+    fn prefer_leader(&mut self, group: RaftGroupId, leader: NodeId) {
+        self.map.raft_groups[group.0 as usize].sort_by_key(|node| *node != leader);
+    }
+
+    /// Each chain lowers the sum of the squared leader counts, so the plan cannot oscillate. The
+    /// controller group does little work and is not counted.
     fn balance_leaders(&mut self) {
-        let mut counts = self.count_leaders();
-        for group in (1..self.map.replica_plan.founded_group_count).map(RaftGroupId) {
-            let targets = self.map.list_target_replicas(group);
-            let leader = self.map.get_replicas(group)[0];
-            let candidates = targets.iter().copied().filter(|node| self.can_receive(*node));
-            let Some(successor) = candidates.min_by_key(|node| counts[node]) else { continue };
-            if self.nodes[&leader].membership != Membership::In
-                || counts[&successor] + 1 < counts[&leader]
-            {
-                *counts.entry(leader).or_default() -= 1;
-                *counts.entry(successor).or_default() += 1;
-                self.map.raft_groups[group.0 as usize].sort_by_key(|node| *node != successor);
+        let mut led_groups: BTreeMap<_, _> =
+            self.nodes.keys().map(|id| (*id, Vec::new())).collect();
+        for group in iterate_group_ids(self.map).skip(1) {
+            let mut leader = self.map.get_replicas(group)[0];
+            if self.nodes[&leader].membership != Membership::In {
+                let candidates = self.list_leader_candidates(group);
+                leader = candidates.min_by_key(|node| led_groups[node].len()).unwrap_or(leader);
+                self.prefer_leader(group, leader);
+            }
+            led_groups.entry(leader).or_default().push(group);
+        }
+        let mut donors: Vec<_> = self.nodes.keys().copied().collect();
+        donors.sort_by_key(|node| Reverse(led_groups[node].len()));
+        for donor in donors {
+            while let Some(chain) = self.find_transfer_chain(donor, &led_groups) {
+                for (group, old_leader, leader) in chain {
+                    led_groups.entry(old_leader).or_default().retain(|other| *other != group);
+                    led_groups.entry(leader).or_default().push(group);
+                    self.prefer_leader(group, leader);
+                }
             }
         }
+    }
+
+    /// Finds the shortest chain of transfers (group, from, to) that takes one group from `donor` and
+    /// gives one to a node that leads at least two fewer. Those two nodes need share no group.
+    fn find_transfer_chain(
+        &self,
+        donor: NodeId,
+        led_groups: &BTreeMap<NodeId, Vec<RaftGroupId>>,
+    ) -> Option<Vec<(RaftGroupId, NodeId, NodeId)>> {
+        let is_receiver = |node: NodeId| {
+            self.can_receive(node) && led_groups[&node].len() + 1 < led_groups[&donor].len()
+        };
+        if !self.nodes.keys().any(|node| is_receiver(*node)) {
+            return None;
+        }
+        let mut visited_nodes = BTreeSet::from([donor]);
+        let mut queue = VecDeque::from([(donor, Vec::new())]);
+        while let Some((node, chain)) = queue.pop_front() {
+            if is_receiver(node) {
+                return Some(chain);
+            }
+            for group in &led_groups[&node] {
+                for next in
+                    self.list_leader_candidates(*group).filter(|next| visited_nodes.insert(*next))
+                {
+                    queue.push_back((next, [&chain[..], &[(*group, node, next)]].concat()));
+                }
+            }
+        }
+        None
     }
 }

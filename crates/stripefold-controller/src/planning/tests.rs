@@ -348,5 +348,5 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
         assert_eq!((replicas.len(), domains.len()), (5, 5));
         *leader_counts.entry(replicas[0]).or_insert(0) += 1;
     }
-    assert!(leader_counts.values().all(|count| (3..=5).contains(count)), "{leader_counts:?}");
+    assert!(leader_counts.values().all(|count| *count == 4), "{leader_counts:?}");
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stripefold_protocol::NodeKind;
 use stripefold_protocol::controller::{GetClusterMap, HeartbeatVerdict};
+use stripefold_protocol::{NodeKind, RaftGroupId, ShardId};
 use stripefold_sim_platform::{CrashKind, Simulation};
 
 use crate::harness::*;
@@ -134,5 +134,50 @@ fn two_empty_disks_do_not_found_a_second_cluster() {
         }
         cluster.wait_until_settled(10 * SECOND).await;
         cluster.check_and_raise_shards(1).await;
+    });
+}
+
+#[test]
+fn shards_restart_while_the_controller_has_no_quorum() {
+    Simulation::new(1).run(async |world| {
+        let mut cluster = Cluster::new(world, 7);
+        cluster.config.settings.metadata_replica_count = Some(3);
+        cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+        cluster.world.sleep(5 * SECOND).await;
+        cluster.check_and_raise_shards(0).await;
+        let map = cluster.fetch_map().await;
+        let dead_ids = &map.get_replicas(RaftGroupId::CONTROLLER)[..2];
+        for machine in &cluster.metadata {
+            machine.cut_power();
+            if dead_ids.iter().all(|id| map.nodes[id].name != machine.get_name()) {
+                cluster.start_metadata(machine);
+            }
+        }
+        assert!(cluster.get_status().await.is_err());
+        let has_quorum = |shard: &ShardId| {
+            dead_ids.iter().any(|id| !map.get_replicas((*shard).into()).contains(id))
+        };
+        let shards: Vec<_> = (0..map.shard_count).map(ShardId).filter(has_quorum).collect();
+        assert!(shards.len() >= 7, "{shards:?}");
+        for shard in shards {
+            cluster.check_and_raise_shard(shard, 1).await;
+        }
+    });
+}
+
+#[test]
+fn storage_nodes_that_start_one_by_one_get_one_layout() {
+    Simulation::new(1).run(async |world| {
+        let mut cluster = Cluster::new(world, 5);
+        cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+        for _ in 0..60 {
+            cluster.add_storage();
+            cluster.world.sleep(SECOND / 10).await;
+        }
+        cluster.wait_until_settled(4 * SECOND).await;
+        cluster.world.sleep(3 * SECOND).await;
+        for group in &cluster.fetch_map().await.placement_groups {
+            assert_eq!((group.code.get_width(), group.epoch), (11, 1));
+        }
     });
 }

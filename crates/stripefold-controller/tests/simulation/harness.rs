@@ -180,8 +180,8 @@ impl Cluster {
     }
 
     pub async fn find_id(&self, machine: &Machine) -> NodeId {
-        let map = self.fetch_map().await;
-        map.nodes.values().find(|node| node.name == machine.get_name() && node.is_up).unwrap().id
+        let mut nodes = self.get_status().await.unwrap().nodes.into_iter().map(|entry| entry.node);
+        nodes.find(|node| node.name == machine.get_name() && node.is_up).unwrap().id
     }
 
     pub async fn find_controller_leader(&self) -> &Machine {
@@ -193,9 +193,13 @@ impl Cluster {
     /// Checks that every shard holds `expected`, and raises it by one.
     pub async fn check_and_raise_shards(&self, expected: u64) {
         for shard in (0..self.admin.get_map().shard_count).map(ShardId) {
-            assert_eq!(self.call_leader(shard.into(), RaiseRegister(shard, 0)).await, Ok(expected));
-            self.call_leader(shard.into(), RaiseRegister(shard, expected + 1)).await.unwrap();
+            self.check_and_raise_shard(shard, expected).await;
         }
+    }
+
+    pub async fn check_and_raise_shard(&self, shard: ShardId, expected: u64) {
+        assert_eq!(self.call_leader(shard.into(), RaiseRegister(shard, 0)).await, Ok(expected));
+        self.call_leader(shard.into(), RaiseRegister(shard, expected + 1)).await.unwrap();
     }
 
     pub async fn wait_for_status(

@@ -171,3 +171,52 @@ fn a_revoked_certificate_is_refused() {
         assert!(cluster.get_status().await.is_err());
     });
 }
+
+#[test]
+fn replicas_converge_after_faults_in_the_middle_of_moves() {
+    run_scenario(4, 6, async |mut cluster| {
+        let world = cluster.world.clone();
+        for round in 0..12 {
+            if round % 5 == 4 {
+                cluster.add_metadata();
+            }
+            let id = cluster.find_id(world.choose_item(&cluster.metadata[..4])).await;
+            let requests = [Administer::DrainNode(id), Administer::ResumeNode(id)];
+            let result = cluster.administer(world.choose_item(&requests).clone()).await;
+            assert!(matches!(result, Ok(()) | Err(Error::Invalid(_))), "{result:?}");
+            world.sleep(world.generate_duration(SECOND / 100..=SECOND)).await;
+
+            let victim = world.choose_item(&cluster.metadata);
+            let fault_index = world.generate_in_range(0..5);
+            match fault_index {
+                0 => victim.pause(),
+                1 => world.get_network().isolate_machine(victim),
+                2 => cluster.metadata.iter().for_each(Machine::cut_power),
+                _ => victim.cut_power(),
+            }
+            if fault_index == 3 {
+                victim.get_disk().wipe();
+            }
+            world.sleep(world.generate_duration(SECOND / 100..=2 * NODE_OUT_TIMEOUT)).await;
+            victim.resume();
+            world.get_network().heal_partitions();
+            for machine in cluster.metadata.iter().filter(|machine| !machine.is_running()) {
+                assert_eq!(machine.get_exit_reason(), None);
+                cluster.start_metadata(machine);
+            }
+            let is_whole = |status: &ClusterStatus| {
+                status.health == Health::Ok
+                    && list_live_nodes(status, NodeKind::Metadata).len() == cluster.metadata.len()
+            };
+            cluster.wait_for_status(30 * SECOND, is_whole).await;
+            cluster.check_and_raise_shards(round).await;
+        }
+        for machine in &cluster.metadata {
+            cluster
+                .administer(Administer::ResumeNode(cluster.find_id(machine).await))
+                .await
+                .unwrap();
+        }
+        cluster.wait_for_status(60 * SECOND, is_balanced).await;
+    });
+}

@@ -10,6 +10,7 @@ use stripefold_protocol::{Errno, Error};
 use stripefold_sim_platform::Machine;
 
 use crate::availability::{Outages, is_unavailability};
+use crate::plan::wait_for_burst;
 use crate::workloads::{Workload, WorkloadKind};
 use crate::{SimulatedCluster, SimulatedMount};
 
@@ -20,7 +21,6 @@ const STEP_TIMEOUT_IN_REQUEST_TIMEOUTS: u32 = 5;
 pub(crate) struct Load {
     pub cluster: SimulatedCluster,
     pub workloads: Vec<(WorkloadKind, Arc<dyn Workload>)>,
-    pub max_step_interval: Duration,
     pub cluster_outages: Outages,
     pub is_stopping: AtomicBool,
     pub step_count: AtomicU64,
@@ -82,7 +82,8 @@ impl ClientMachine {
                 self.check_error(&load, &format!("{kind:?}"), &error, start);
             }
             if world.generate_bool(0.7) {
-                world.sleep(world.generate_duration(Duration::ZERO..=load.max_step_interval)).await;
+                wait_for_burst(world, world.generate_in_range(1..=3), Duration::from_millis(3))
+                    .await;
             }
         }
     }

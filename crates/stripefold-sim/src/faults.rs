@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use crate::availability::Outages;
 use crate::clients::ClientMachine;
+use crate::plan::wait_for_burst;
 use crate::{SimulatedCluster, SimulatedNode};
 
 pub(crate) const REPAIR_TIMEOUT: Duration = Duration::from_secs(180);
@@ -31,6 +32,7 @@ pub enum FaultKind {
     /// Cuts some or all links of a node, in one or both directions.
     Partition,
     DiskStall,
+    /// One sync fails, or every disk operation does.
     FailedSync,
     BitFlips,
     FullDisk,
@@ -100,10 +102,16 @@ impl FaultInjector {
 
     /// Injects overlapping faults until the end time, and waits until all are undone.
     pub async fn run_schedule(self: &Arc<Self>, kinds: &[FaultKind]) {
-        let max_interval = *self.world.choose_item(&[SECOND / 2, SECOND * 2]);
+        let max_burst_count = *self.world.choose_item(&[2, 8]);
         let mut faults = Vec::new();
         while !self.has_ended() {
-            self.sleep_up_to(max_interval).await;
+            let max_delay = Duration::from_millis(*self.world.choose_item(&[5, 20, 100]));
+            wait_for_burst(
+                &self.world,
+                self.world.generate_in_range(1..=max_burst_count),
+                max_delay,
+            )
+            .await;
             if !kinds.is_empty() {
                 let (injector, kind) = (self.clone(), *self.world.choose_item(kinds));
                 let fault = async move { injector.inject_fault(kind).await };
@@ -119,10 +127,14 @@ impl FaultInjector {
         self.world.sleep(self.world.generate_duration(Duration::ZERO..=max_duration)).await;
     }
 
-    /// Faults are shorter and longer than the election timeout, the lease term and the session.
+    /// Faults are shorter and longer than the election timeout, lease term, session timeout and
+    /// request timeout.
     async fn wait_during_fault(&self) {
-        self.sleep_up_to(*self.world.choose_item(&[SECOND / 10, SECOND, SECOND * 4, SECOND * 12]))
-            .await;
+        if self.world.generate_bool(0.04) {
+            self.world.sleep(self.cluster.get_settings().request_timeout).await;
+        }
+        let max_milliseconds = *self.world.choose_item(&[100, 1000, 4000, 12_000]);
+        self.sleep_up_to(Duration::from_millis(max_milliseconds)).await;
     }
 
     pub fn list_nodes(&self, kinds: &[NodeKind]) -> Vec<SimulatedNode> {
@@ -306,6 +318,7 @@ impl FaultInjector {
             (node.kind == NodeKind::Storage).then(|| self.storage_damage.begin_outage(world));
         match kind {
             FaultKind::FailedSync => {
+                disk.set_failing(world.generate_bool(0.2));
                 disk.fail_next_sync();
                 world.wait_until(SECOND * 2, || !machine.is_running()).await;
                 disk.cancel_faults();
@@ -323,6 +336,9 @@ impl FaultInjector {
                 self.wait_during_fault().await;
                 // Only a start reads the identity file.
                 machine.kill();
+                if world.generate_bool(0.2) {
+                    disk.corrupt_stores();
+                }
             }
             FaultKind::Wipe => {
                 machine.cut_power();

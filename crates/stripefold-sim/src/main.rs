@@ -1,5 +1,7 @@
 //! Searches seeds in parallel, or replays one.
 
+mod counters;
+
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -32,6 +34,9 @@ struct Arguments {
     /// Runs each seed twice and compares the traces.
     #[arg(long)]
     check_replay: bool,
+    /// Prints the totals of the nodes' and clients' counters.
+    #[arg(long)]
+    counters: bool,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -67,6 +72,10 @@ fn main() -> ExitCode {
         // A failure is printed with its seed instead.
         std::panic::set_hook(Box::new(|_| {}));
     }
+    let counters = counters::CounterTotals::default();
+    if arguments.counters {
+        metrics::set_global_recorder(counters.clone()).expect("no other recorder is set");
+    }
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok());
     let (start, next_index, totals) =
         (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
@@ -90,6 +99,7 @@ fn main() -> ExitCode {
     std::thread::scope(|scope| {
         (0..thread_count.map_or(1, NonZero::get)).for_each(|_| _ = scope.spawn(run_seeds));
     });
+    counters.print_totals();
     let Totals { passed_count, failed_count, reports } = totals.into_inner();
     println!(
         "{passed_count} seeds passed and {failed_count} failed in {:.1?}: {:.0?} of virtual time, \

@@ -28,8 +28,19 @@ pub(crate) struct Plan {
     pub faults: Vec<FaultKind>,
     /// How long workloads and faults run.
     pub duration: Duration,
-    /// The longest delay between two steps of a worker.
-    pub max_step_interval: Duration,
+    pub max_network_latency: Duration,
+    pub max_sync_latency: Duration,
+}
+
+/// Steps and faults start only shortly after multiples of this time. They then overlap as they
+/// would under heavy load, and the time in between costs nothing to simulate.
+const BURST_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns within `max_delay` after the start of the `burst_count`th next burst.
+pub(crate) async fn wait_for_burst(world: &World, burst_count: u32, max_delay: Duration) {
+    let burst_index = world.now().div_duration_f64(BURST_INTERVAL) as u32 + burst_count;
+    let delay = world.generate_duration(Duration::ZERO..=max_delay);
+    world.sleep((BURST_INTERVAL * burst_index + delay).saturating_sub(world.now())).await;
 }
 
 /// A seed enables a random subset of the features, because a feature can mask the bugs of others.
@@ -58,6 +69,7 @@ impl Plan {
             session_timeout: choose_seconds(&[6, 10]),
             garbage_retention: choose_seconds(&[2, 6]),
             directory_split_entries: *world.choose_item(&[2, 4, 16, 8192]),
+            request_timeout: choose_seconds(&[15, 20]),
             segment_size: ByteSize::mib(2),
             scrub_interval: choose_seconds(&[10, 30]),
             inline_limit: ByteSize(*world.choose_item(&[0, 64, 1024])),
@@ -66,14 +78,15 @@ impl Plan {
             ..Settings::default()
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
-        let (workloads, faults) = (choose_subset(world, 0.3), choose_subset(world, 0.25));
+        let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
         Self {
             cluster: ClusterOptions { metadata_node_count, storage_node_count, settings },
             mount_count: world.generate_in_range(2..=4),
             workloads: overrides.workloads.clone().unwrap_or(workloads),
             faults: overrides.faults.clone().unwrap_or(faults),
-            duration: choose_seconds(&[8, 15, 25]),
-            max_step_interval: Duration::from_millis(*world.choose_item(&[200, 600])),
+            duration: choose_seconds(&[6, 12, 20]),
+            max_network_latency: Duration::from_micros(*world.choose_item(&[250, 250, 5000])),
+            max_sync_latency: Duration::from_millis(*world.choose_item(&[1, 1, 20])),
         }
     }
 }

@@ -36,6 +36,14 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let plan = Plan::generate(&world, overrides);
     tracing::info!(?plan, "starting");
     let cluster = SimulatedCluster::start(&world, plan.cluster.clone()).await;
+    world.get_network().set_latency(Duration::from_micros(50)..=plan.max_network_latency);
+    for node in
+        [NodeKind::Metadata, NodeKind::Storage].iter().flat_map(|kind| cluster.get_nodes(*kind))
+    {
+        node.machine
+            .get_disk()
+            .set_sync_latency(Duration::from_micros(100)..=plan.max_sync_latency);
+    }
     let load = prepare_load(&cluster, &plan).await;
     let clients: Vec<_> = (0..plan.mount_count)
         .map(|index| ClientMachine::new(cluster.add_machine(&format!("client-{index}"))))
@@ -95,7 +103,6 @@ async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
     Arc::new(Load {
         cluster: cluster.clone(),
         workloads,
-        max_step_interval: plan.max_step_interval,
         cluster_outages: Default::default(),
         is_stopping: Default::default(),
         step_count: Default::default(),

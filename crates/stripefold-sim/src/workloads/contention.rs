@@ -136,10 +136,8 @@ impl Contention {
 impl Workload for Contention {
     fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            // All mounts wait for the same instant, so that their operations overlap.
-            let elapsed_nanoseconds = mount.world.now().subsec_nanos() % 100_000_000;
-            mount.world.sleep(Duration::new(0, 100_000_000 - elapsed_nanoseconds)).await;
-            match mount.world.now().as_millis() / 100 % 5 {
+            // All mounts choose the same kind of operation at the same time.
+            match mount.world.now().as_millis() / 200 % 5 {
                 0 => self.claim_name(mount).await,
                 1 | 2 => self.use_transient_directory(mount).await,
                 _ => {

@@ -15,7 +15,7 @@ use crate::{Location, OpenHandle, SimulatedMount, create_location};
 const MAX_LENGTH_EXPONENT: u32 = 16;
 
 /// `None` before the file is created.
-type FileHistory = Register<Option<Vec<u8>>>;
+pub(super) type FileHistory = Register<Option<Vec<u8>>>;
 
 pub(super) struct Files {
     root: InodeId,
@@ -148,7 +148,7 @@ async fn change_content(
 }
 
 /// A read that overlaps writes can mix their ranges, but each byte comes from one of `versions`.
-fn check_content(inode: InodeId, content: &[u8], versions: &[&Option<Vec<u8>>]) {
+pub(super) fn check_content(inode: InodeId, content: &[u8], versions: &[&Option<Vec<u8>>]) {
     let versions: Vec<&[u8]> = versions.iter().filter_map(|version| version.as_deref()).collect();
     if versions.contains(&content) {
         return;

@@ -5,6 +5,7 @@ mod contention;
 mod files;
 mod namespace;
 mod records;
+mod regions;
 mod replacement;
 
 use std::sync::Arc;
@@ -21,6 +22,8 @@ use crate::SimulatedMount;
 pub enum WorkloadKind {
     /// Overwrites, appends, truncates and holes, read on other mounts.
     Files,
+    /// Concurrent overwrites of disjoint regions of one file.
+    Regions,
     /// A temporary file is renamed over a name that other mounts read.
     Replacement,
     /// All mounts append to one file.
@@ -48,6 +51,7 @@ pub(crate) async fn create_workload(
     Ok(match kind {
         WorkloadKind::Files => Arc::new(files::Files::new(root)),
         WorkloadKind::Replacement => Arc::new(replacement::Replacement::new(root, mount).await?),
+        WorkloadKind::Regions => Arc::new(regions::Regions::new(root, mount).await?),
         WorkloadKind::Appends => Arc::new(records::Records::new(root, mount, false).await?),
         WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),

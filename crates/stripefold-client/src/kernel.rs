@@ -60,6 +60,9 @@ type ReplyGuard = Arc<oneshot::Sender<()>>;
 pub(crate) struct KernelRecords {
     names: FxHashMap<Name, Instant>,
     inodes: FxHashMap<InodeId, Instant>,
+    /// Names that the kernel was told to revalidate, and whether it has received a timeout of zero
+    /// since. They stay in `names`, because an older reply can still overwrite that timeout.
+    revalidations: FxHashMap<Name, bool>,
     /// The latest deadline of any record.
     deadline: Instant,
     replies: Option<(ReplyGuard, oneshot::Receiver<()>)>,
@@ -79,10 +82,24 @@ impl KernelRecords {
     }
 
     pub fn get_name_deadline(&self, name: &Name) -> Instant {
-        self.names.get(name).copied().unwrap_or_default()
+        let is_revalidated = self.revalidations.get(name) == Some(&true);
+        self.names.get(name).copied().filter(|_| !is_revalidated).unwrap_or_default()
+    }
+
+    /// Returns false if the kernel does not hold `name` or was already told to revalidate it.
+    pub fn demand_revalidation(&mut self, name: &Name, now: Instant) -> bool {
+        self.get_name_deadline(name) > now
+            && self.revalidations.insert(name.clone(), false).is_none()
+    }
+
+    pub fn record_uncacheable_name(&mut self, name: &Name) {
+        if let Some(is_revalidated) = self.revalidations.get_mut(name) {
+            *is_revalidated = true;
+        }
     }
 
     pub fn record_name(&mut self, name: &Name, deadline: Instant) -> Validity {
+        self.revalidations.remove(name);
         extend_record(self.names.entry(name.clone()).or_default(), deadline);
         self.create_validity(deadline)
     }
@@ -107,6 +124,7 @@ impl KernelRecords {
         }
         self.names.retain(|_, deadline| *deadline > now);
         self.inodes.retain(|_, deadline| *deadline > now);
+        self.revalidations.retain(|name, _| self.names.contains_key(name));
     }
 
     /// Invalidates every record. The names are those of `directory`.

@@ -8,7 +8,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
-use super::{CacheRequest, Charge, ShardCache, Unit};
+use super::{CacheRequest, Charge, ShardCache};
 use crate::Validity;
 
 /// A longer partition is cached name by name.
@@ -16,7 +16,7 @@ pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 /// A listing costs about as much as one lookup per this many entries.
 const ENTRIES_PER_MISS: u64 = 16;
 /// How long a directory keeps its names out of the kernel after a rename to an unleased name.
-const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 
 /// The kernel timeout of a name is at most this, or the time since its directory last changed. An
 /// entry invalidation can be blocked, and the revocation then waits for that timeout.
@@ -221,10 +221,13 @@ impl ShardCache {
         entry: Option<Entry>,
     ) -> Validity {
         let key = LeaseKey::Contents(partition.directory);
-        let Some(Unit { names, .. }) = self.units.get(&key) else { return Validity::default() };
-        let is_excluded = entry.is_some() && self.now < names.kernel_exclusion_end;
-        let timeout = (self.now - names.change_time).max(MIN_NAME_TIMEOUT);
-        if is_excluded || self.find_name(partition, name) != Some(entry) {
+        let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
+        if entry.is_some() && self.now < unit.names.kernel_exclusion_end {
+            unit.kernel.record_uncacheable_name(name);
+            return Validity::default();
+        }
+        let timeout = (self.now - unit.names.change_time).max(MIN_NAME_TIMEOUT);
+        if self.find_name(partition, name) != Some(entry) {
             return Validity::default();
         }
         let deadline = self.term_end.min(self.now + timeout);
@@ -254,10 +257,14 @@ impl ShardCache {
         records.filter(|_| is_covered).map(|records| records.record_name(name, deadline)).is_some()
     }
 
-    /// Gives the present names of `directory` no kernel timeout for a while, so that further renames
-    /// out of it need no invalidation.
-    pub fn exclude_names_from_kernel(&mut self, directory: InodeId) {
-        let end = self.now + KERNEL_EXCLUSION_DURATION;
-        self.ensure_unit(LeaseKey::Contents(directory)).names.kernel_exclusion_end = end;
+    /// Returns true if the kernel has to revalidate `name` to lose its timeout. The present names of
+    /// `directory` then get no timeout for a while, which also serves the renames that follow.
+    pub fn demand_revalidation(&mut self, directory: InodeId, name: &Name) -> bool {
+        let Some(unit) = self.units.get_mut(&LeaseKey::Contents(directory)) else { return false };
+        let is_demanded = unit.kernel.demand_revalidation(name, self.now);
+        if is_demanded {
+            unit.names.kernel_exclusion_end = self.now + KERNEL_EXCLUSION_DURATION;
+        }
+        is_demanded
     }
 }

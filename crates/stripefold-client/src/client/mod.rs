@@ -6,6 +6,7 @@ mod files;
 mod locks;
 mod names;
 mod pins;
+mod rename;
 mod statistics;
 
 use std::sync::Arc;

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
-use stripefold_protocol::metadata::{Effects, LeaseKey, NewInode, Operation, Rename, RenameMode};
+use stripefold_protocol::metadata::{Effects, NewInode, Operation};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
@@ -108,7 +107,7 @@ impl Client {
     }
 
     /// Sends an operation to the shard that holds `name`.
-    async fn mutate_name(
+    pub(super) async fn mutate_name(
         &self,
         directory: InodeId,
         name: &Name,
@@ -208,81 +207,9 @@ impl Client {
         let create_operation = || Operation::RemoveDirectory { directory, name: name.clone() };
         self.mutate_name(directory, name, create_operation).await.map(drop)
     }
-
-    pub async fn rename(
-        &self,
-        source_directory: InodeId,
-        source_name: &Name,
-        target_directory: InodeId,
-        target_name: &Name,
-        mode: RenameMode,
-    ) -> Result<()> {
-        let metadata = &self.0.metadata;
-        let (source, target) = ((source_directory, source_name), (target_directory, target_name));
-        let source_shard = metadata.locate_name(source_directory, source_name).shard;
-        // A file that is renamed before it is closed appears under its new name with its data.
-        let guess = metadata
-            .access_cache(source_shard, |cache| cache.guess_entry(source_directory, source_name));
-        OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
-            .await
-            .transpose()?;
-        let create_operation = || {
-            Operation::Rename(Rename {
-                source_directory,
-                source_name: source_name.clone(),
-                target_directory,
-                target_name: target_name.clone(),
-                target_shard: metadata.locate_name(target_directory, target_name).shard,
-                mode,
-            })
-        };
-        let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
-        self.move_kernel_name(source, target, &effects).await;
-        if mode == RenameMode::Exchange {
-            self.move_kernel_name(target, source, &effects).await;
-        }
-        Ok(())
-    }
-
-    /// The kernel moves a renamed entry together with its timeout. Either the lease of the new name
-    /// takes that timeout over, or it has to end before the reply.
-    async fn move_kernel_name(
-        &self,
-        source: (InodeId, &Name),
-        target: (InodeId, &Name),
-        effects: &Effects,
-    ) {
-        let metadata = &self.0.metadata;
-        let Some(kernel) = metadata.get_kernel_cache() else { return };
-        let ((source_directory, source_name), (target_directory, target_name)) = (source, target);
-        // A name can have moved to another partition since the kernel received it.
-        let source_shard = metadata.locate_name(source_directory, source_name).shard;
-        let deadlines = [source_shard, source_directory.get_shard()].map(|shard| {
-            metadata.access_cache(shard, |cache| {
-                cache.get_kernel_name_deadline(source_directory, source_name)
-            })
-        });
-        let Some(deadline) = deadlines.into_iter().flatten().max() else { return };
-
-        let partition = metadata.locate_name(target_directory, target_name);
-        let entry = find_new_entry(effects, target_directory, target_name);
-        let keys = [LeaseKey::Contents(target_directory)];
-        let answer = metadata.wait_for_lease_answers(partition.shard, &keys);
-        drop(self.get_runtime().run_until(deadline, answer).await);
-        if !metadata.access_cache(partition.shard, |cache| {
-            cache.inherit_kernel_name(partition, target_name, entry, deadline)
-        }) {
-            metadata.access_cache(source_shard, |cache| {
-                cache.exclude_names_from_kernel(source_directory)
-            });
-            let invalidation =
-                kernel.invalidate_entries(source_directory, vec![source_name.clone()]);
-            drop(self.get_runtime().run_until(deadline, invalidation).await);
-        }
-    }
 }
 
-fn find_new_entry(effects: &Effects, directory: InodeId, name: &Name) -> Option<Entry> {
+pub(super) fn find_new_entry(effects: &Effects, directory: InodeId, name: &Name) -> Option<Entry> {
     let mut changes = effects.entries.iter();
     changes.rfind(|change| change.directory == directory && change.name == *name)?.entry
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -14,6 +15,9 @@ use stripefold_protocol::{CacheId, Error, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
+
+/// How long a call waits for a lease that would save it later work.
+pub(super) const LEASE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
@@ -65,8 +69,20 @@ impl Metadata {
         Ok((grants.collect(), generation))
     }
 
+    /// Returns whether the lease of `key` is held, after a short wait if it is being requested.
+    pub async fn wait_for_lease(self: &Arc<Self>, shard: ShardId, key: LeaseKey) -> bool {
+        let keys = [key];
+        let answer = self.wait_for_lease_answers(shard, &keys);
+        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, answer).await);
+        self.access_cache(shard, |cache| cache.has_lease(key))
+    }
+
     /// Returns once none of `keys` is being requested from `shard`.
-    pub async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
+    pub(super) async fn wait_for_lease_answers(
+        self: &Arc<Self>,
+        shard: ShardId,
+        keys: &[LeaseKey],
+    ) {
         loop {
             let answered = self.get_shard(shard).leases_answered.notified();
             if !self

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_platform::Instant;
@@ -15,11 +14,9 @@ use stripefold_protocol::{
     Entry, Errno, Error, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
 };
 
+use super::leases::LEASE_WAIT_TIMEOUT;
 use super::{Backoff, Metadata};
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
-
-/// How long a listing waits for the leases that make its prefetched attributes usable.
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Metadata {
     /// Returns the reply and the time at which its request was sent.
@@ -193,7 +190,7 @@ impl Metadata {
             }
         }
         // A failure leaves the inode to a later call.
-        drop(self.get_runtime().run_with_timeout(PREFETCH_TIMEOUT, join_all(fetches)).await);
+        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, join_all(fetches)).await);
     }
 
     /// Extents that overlap `start..end`, from the cache under a lease or else from the shard. The
@@ -300,10 +297,7 @@ impl Metadata {
                 false => {}
             });
         }
-        let keys = [key];
-        let answer = self.wait_for_lease_answers(shard, &keys);
-        drop(self.get_runtime().run_with_timeout(PREFETCH_TIMEOUT, answer).await);
-        let is_leased = self.access_cache(shard, |cache| cache.has_lease(key));
+        let is_leased = self.wait_for_lease(shard, key).await;
         Ok(PartitionPage { entries, is_last: page.is_last, is_leased })
     }
 

@@ -235,7 +235,12 @@ impl Filesystem for RequestHandler {
         let mut call = self.begin_change(request, parent, &name);
         call.entries.push((to_id(new_parent), new_name.clone()));
         respond!(call, reply, |adapter| {
-            adapter.client.rename(to_id(parent), &name, to_id(new_parent), &new_name, mode).await
+            let (client, source, target) = (&adapter.client, to_id(parent), to_id(new_parent));
+            // On ESTALE the kernel revalidates both paths and repeats the rename once.
+            if client.prepare_rename(source, &name, target, &new_name, mode).await {
+                return Err(stripefold_protocol::Errno::Stale.into());
+            }
+            client.rename(source, &name, target, &new_name, mode).await
         });
     }
 

@@ -1,0 +1,109 @@
+//! Listings and creation in directories.
+
+use std::collections::BTreeSet;
+
+use stripefold_protocol::Errno;
+use stripefold_protocol::metadata::AttributeChanges;
+
+use crate::*;
+
+#[test]
+fn listing_returns_each_entry_once_during_changes_and_a_split() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 3000;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        let stable_files = create_files(a, directory, "stable", 2500).await;
+        let handle = b.client.open_directory(directory);
+        let (mut names, mut cookie) = (BTreeSet::new(), 0);
+        for round in 0.. {
+            let entries = b.client.read_directory(handle, cookie, 200).await.unwrap();
+            let Some(last_entry) = entries.last() else { break };
+            assert!(last_entry.cookie > cookie);
+            cookie = last_entry.cookie;
+            assert!(entries.into_iter().all(|entry| names.insert(entry.name)), "repeated entry");
+            let changing_files = create_files(a, directory, &format!("round-{round}"), 100).await;
+            a.unlink(&changing_files[0]).await.unwrap();
+        }
+        assert!(stable_files.iter().all(|(_, name)| names.contains(name)));
+        assert!(!b.get_attributes(directory).await.unwrap().partitions.is_empty());
+    });
+}
+
+#[test]
+fn cookie_resumes_a_listing_on_any_handle_and_client() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 50;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        create_files(a, directory, "first", 40).await;
+        let old_entries = a.list_directory(directory).await.unwrap();
+        create_files(a, directory, "second", 40).await;
+        let entries = a.list_directory(directory).await.unwrap();
+        assert_eq!(entries.len(), 80);
+        assert!(old_entries.iter().all(|entry| entries.contains(entry)));
+
+        let handle = b.client.open_directory(directory);
+        for (index, entry) in entries.iter().enumerate().rev() {
+            let following = b.client.read_directory(handle, entry.cookie, 1).await.unwrap();
+            assert_eq!(following.first(), entries.get(index + 1));
+        }
+        assert_eq!(b.client.read_directory(handle, 0, 1).await.unwrap(), entries[..1]);
+    });
+}
+
+#[test]
+fn listing_prefetches_the_attributes_of_all_shards() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        create_files(a, ROOT, "file", 50).await;
+        for index in 0..50 {
+            a.make_directory(ROOT, format!("directory-{index}")).await.unwrap();
+        }
+        let entries = b.list_directory(ROOT).await.unwrap();
+        assert_eq!(entries.len(), 100);
+        assert!(entries.iter().all(|entry| b.client.lookup_cached(ROOT, &entry.name).is_some()));
+    });
+}
+
+#[test]
+fn setgid_directory_passes_on_its_group() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "shared").await.unwrap();
+        let plain_file = b.write_file(&create_location(directory, "plain"), b"").await.unwrap();
+        let changes = AttributeChanges { mode: Some(0o2775), gid: Some(50), ..Default::default() };
+        a.client.set_attributes(directory, None, changes).await.unwrap();
+        let file = b.write_file(&create_location(directory, "file"), b"").await.unwrap();
+        let child = b.make_directory(directory, "child").await.unwrap();
+        for (inode, expected) in
+            [(plain_file, (0, 0o755)), (file, (50, 0o755)), (child, (50, 0o2755))]
+        {
+            let inode = a.get_attributes(inode).await.unwrap();
+            assert_eq!((inode.gid, inode.mode), expected);
+        }
+    });
+}
+
+#[test]
+fn loser_of_a_create_race_finds_the_file_at_once() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        for index in 0..20 {
+            let directory = a.make_directory(ROOT, format!("directory-{index}")).await.unwrap();
+            let location = create_location(directory, "file");
+            for mount in [a, b] {
+                scenario.warm_name(&mount.client, &location).await;
+            }
+            let racers = [a, b].map(async |mount| match mount.create_file(&location).await {
+                Ok(file) => (file.inode, true),
+                Err(error) => {
+                    assert_eq!(error, Errno::Exists.into());
+                    (mount.lookup(&location).await.unwrap().unwrap(), false)
+                }
+            });
+            let results = join_all(racers).await;
+            assert!(results[0].0 == results[1].0 && results[0].1 != results[1].1, "{results:?}");
+        }
+    });
+}

@@ -1,0 +1,63 @@
+//! A create storm in one directory while a metadata node fails.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use stripefold_protocol::NodeKind;
+use stripefold_sim_platform::Machine;
+
+use crate::*;
+
+/// Asserts that no create takes longer than `max_stall` after `inject_fault`.
+fn check_stall(max_stall: Duration, inject_fault: impl Fn(&Scenario, &Machine)) {
+    for node_index in 0..3 {
+        let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+        run_scenario(node_index as u64, configure, async |scenario| {
+            let Scenario { cluster, a, b } = scenario;
+            let directory = a.make_directory(ROOT, "hot").await.unwrap();
+            let fault_time = scenario.now() + Duration::from_secs(4);
+            let stall = Cell::new(Duration::ZERO);
+            let workers = [a, b, a, b].into_iter().enumerate().map(async |(worker, mount)| {
+                for index in 0.. {
+                    let location = create_location(directory, format!("{worker}-{index}"));
+                    let create = async {
+                        assert_eq!(mount.lookup(&location).await.unwrap(), None);
+                        mount.write_file(&location, b"output").await.unwrap();
+                    };
+                    let ((), duration) = scenario.measure_duration(create).await;
+                    if scenario.now() >= fault_time {
+                        stall.set(stall.get().max(duration));
+                    }
+                    if scenario.now() >= fault_time + Duration::from_secs(3) {
+                        break;
+                    }
+                    scenario.sleep(Duration::from_millis(5)).await;
+                }
+            });
+            let fault = async {
+                scenario.sleep(fault_time - scenario.now()).await;
+                inject_fault(scenario, &cluster.get_nodes(NodeKind::Metadata)[node_index].machine);
+            };
+            futures::join!(join_all(workers), fault);
+            println!("longest stall: {:?}", stall.get());
+            assert!(stall.get() <= max_stall, "stalled for {:?}", stall.get());
+        });
+    }
+}
+
+#[test]
+fn killed_node_stalls_creates_for_at_most_500_ms() {
+    check_stall(Duration::from_millis(500), |_, machine| machine.kill());
+}
+
+#[test]
+fn paused_node_stalls_creates_for_at_most_one_second() {
+    check_stall(Duration::from_secs(1), |_, machine| machine.pause());
+}
+
+#[test]
+fn isolated_node_stalls_creates_for_at_most_one_second() {
+    check_stall(Duration::from_secs(1), |scenario, machine| {
+        scenario.cluster.get_world().get_network().isolate_machine(machine);
+    });
+}

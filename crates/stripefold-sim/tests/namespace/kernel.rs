@@ -1,0 +1,192 @@
+//! The order of replies, invalidations and acknowledgements.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use stripefold_client::{Client, KernelCache, OpenOptions, Validity};
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{InodeId, Name, Role};
+
+use crate::*;
+
+#[derive(Default)]
+struct RecordingKernel {
+    invalidated_names: Mutex<Vec<Location>>,
+    blocked_directories: Mutex<BTreeSet<InodeId>>,
+}
+
+impl KernelCache for RecordingKernel {
+    fn invalidate_attributes(&self, _: Vec<InodeId>) -> BoxFuture<'static, ()> {
+        std::future::ready(()).boxed()
+    }
+
+    fn invalidate_entries(&self, directory: InodeId, names: Vec<Name>) -> BoxFuture<'static, ()> {
+        if self.blocked_directories.lock().contains(&directory) {
+            return std::future::pending().boxed();
+        }
+        self.invalidated_names.lock().extend(names.into_iter().map(|name| (directory, name)));
+        std::future::ready(()).boxed()
+    }
+}
+
+async fn connect_client(scenario: &Scenario) -> (Client, Arc<RecordingKernel>) {
+    let platform = scenario.cluster.add_machine("c").start(Role::Client);
+    let config = scenario.cluster.get_admin().get_config().clone();
+    let client = Client::connect(platform.runtime, platform.network, config).await.unwrap();
+    let kernel = Arc::<RecordingKernel>::default();
+    client.set_kernel_cache(kernel.clone());
+    (client, kernel)
+}
+
+async fn get_name_validity(client: &Client, (directory, name): &Location) -> Validity {
+    match client.lookup(*directory, name).await.unwrap() {
+        LookupReply::Found(reply) => reply.validity,
+        LookupReply::Absent(validity) => validity,
+    }
+}
+
+/// Returns the kernel timeout of `location` in a directory that has been leased for a whole term.
+async fn cache_stable_name(scenario: &Scenario, client: &Client, location: &Location) -> Duration {
+    scenario.warm_name(client, location).await;
+    scenario.sleep(LEASE_TERM).await;
+    let timeout = get_name_validity(client, location).await.get_timeout(client.get_runtime().now());
+    assert!(timeout > LEASE_TERM / 2 && timeout < LEASE_TERM, "{timeout:?}");
+    timeout
+}
+
+#[test]
+fn blocked_invalidation_delays_only_its_own_directory() {
+    run_default_scenario(async |scenario| {
+        let (a, (client, kernel)) = (&scenario.a, connect_client(scenario).await);
+        let mut directories = Vec::<InodeId>::new();
+        while directories.len() < 2 {
+            let directory = a.make_directory(ROOT, format!("{:?}", scenario.now())).await.unwrap();
+            directories.extend((directory.get_shard() == ROOT.get_shard()).then_some(directory));
+        }
+        let [blocked, other] = [0, 1].map(|index| create_location(directories[index], "file"));
+        scenario.warm_name(&client, &other).await;
+        let timeout = cache_stable_name(scenario, &client, &blocked).await;
+        get_name_validity(&client, &other).await;
+        kernel.blocked_directories.lock().insert(blocked.0);
+
+        let create_other = async {
+            scenario.sleep(SETTLE_TIME).await;
+            scenario.measure_duration(a.write_file(&other, b"")).await
+        };
+        let ((_, blocked_delay), (_, other_delay)) =
+            futures::join!(scenario.measure_duration(a.write_file(&blocked, b"")), create_other);
+        assert!(
+            blocked_delay >= timeout && blocked_delay < timeout + SETTLE_TIME,
+            "{blocked_delay:?}"
+        );
+        assert!(other_delay < SETTLE_TIME, "{other_delay:?}");
+        assert_eq!(*kernel.invalidated_names.lock(), [other]);
+    });
+}
+
+#[test]
+fn invalidation_waits_for_a_reply_in_flight() {
+    run_default_scenario(async |scenario| {
+        let (client, kernel) = connect_client(scenario).await;
+        let location = create_location(ROOT, "file");
+        cache_stable_name(scenario, &client, &location).await;
+        let validity = get_name_validity(&client, &location).await;
+        let deliver_reply = async {
+            scenario.sleep(SETTLE_TIME).await;
+            assert!(kernel.invalidated_names.lock().is_empty());
+            drop(validity);
+        };
+        let ((_, delay), ()) = futures::join!(
+            scenario.measure_duration(scenario.a.write_file(&location, b"")),
+            deliver_reply
+        );
+        assert!(delay >= SETTLE_TIME && delay < 2 * SETTLE_TIME, "{delay:?}");
+        assert_eq!(*kernel.invalidated_names.lock(), [location]);
+    });
+}
+
+#[test]
+fn renamed_entry_is_invalidated_under_its_new_name() {
+    run_default_scenario(async |scenario| {
+        let (a, (client, kernel)) = (&scenario.a, connect_client(scenario).await);
+        let source = create_location(ROOT, "source");
+        let target = create_location(a.make_directory(ROOT, "directory").await.unwrap(), "target");
+        a.write_file(&source, b"").await.unwrap();
+        scenario.warm_name(&client, &target).await;
+        cache_stable_name(scenario, &client, &source).await;
+
+        let mode = RenameMode::Replace;
+        assert!(!client.prepare_rename(source.0, &source.1, target.0, &target.1, mode).await);
+        client.rename(source.0, &source.1, target.0, &target.1, mode).await.unwrap();
+        a.unlink(&target).await.unwrap();
+        assert_eq!(*kernel.invalidated_names.lock(), [target]);
+    });
+}
+
+#[test]
+fn entry_has_no_timeout_left_when_it_moves_to_an_unleased_directory() {
+    for should_revalidate in [true, false] {
+        run_default_scenario(async |scenario| {
+            let (a, (client, kernel)) = (&scenario.a, connect_client(scenario).await);
+            let source = create_location(ROOT, "source");
+            let target =
+                create_location(a.make_directory(ROOT, "directory").await.unwrap(), "target");
+            a.write_file(&source, b"").await.unwrap();
+            let mut timeout = cache_stable_name(scenario, &client, &source).await;
+            kernel.blocked_directories.lock().insert(ROOT);
+
+            let mode = RenameMode::Replace;
+            let prepare = || client.prepare_rename(source.0, &source.1, target.0, &target.1, mode);
+            if should_revalidate {
+                assert!(prepare().await);
+                timeout = get_name_validity(&client, &source)
+                    .await
+                    .get_timeout(client.get_runtime().now());
+                assert_eq!(timeout, Duration::ZERO);
+                assert!(!prepare().await);
+            }
+            let rename = client.rename(source.0, &source.1, target.0, &target.1, mode);
+            let (result, delay) = scenario.measure_duration(rename).await;
+            result.unwrap();
+            assert!(delay >= timeout && delay < timeout + SETTLE_TIME, "{delay:?}");
+        });
+    }
+}
+
+#[test]
+fn open_reports_whether_pages_and_size_are_current() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let inode = a.write_file(&create_location(ROOT, "file"), b"first").await.unwrap();
+        let open = async || {
+            let reply = b.client.open(inode, OpenOptions::default()).await.unwrap();
+            (reply.handle, (reply.is_page_cache_current, reply.is_size_current))
+        };
+        let overwrite = async |mount: &SimulatedMount, content: &[u8]| {
+            let file = mount.open_for_writing(inode).await.unwrap();
+            mount.client.write(file.handle, 0, content).await.unwrap();
+            file.close().await.unwrap();
+        };
+
+        b.client.get_attributes(inode).await.unwrap();
+        let (handle, state) = open().await;
+        assert_eq!(state, (false, true));
+        assert_eq!(
+            open().await.1,
+            (false, true),
+            "the first open may not have dropped the pages yet"
+        );
+        b.client.read(handle, 0, 1).await.unwrap();
+        assert_eq!(open().await.1, (true, true));
+        overwrite(b, b"second").await;
+        assert_eq!(open().await.1, (true, true));
+        overwrite(a, b"fourth").await;
+        assert_eq!(open().await.1, (false, true));
+        overwrite(a, b"a longer one").await;
+        assert_eq!(open().await.1, (false, false));
+    });
+}

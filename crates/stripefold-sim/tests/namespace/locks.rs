@@ -1,0 +1,147 @@
+//! File locks across clients.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::poll;
+use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
+use stripefold_protocol::{Errno, Result};
+use stripefold_sim::OpenHandle;
+
+use crate::*;
+
+fn create_lock(file: &OpenHandle, class: LockClass, mode: LockMode) -> FileLock {
+    FileLock { class, mode, owner: file.handle.0, pid: 1, start: 0, end: u64::MAX }
+}
+
+async fn set_lock(
+    mount: &SimulatedMount,
+    file: &OpenHandle,
+    class: LockClass,
+    mode: LockMode,
+) -> Result<()> {
+    mount.client.set_lock(file.handle, create_lock(file, class, mode), true).await
+}
+
+async fn open_on_both(scenario: &Scenario) -> (OpenHandle, OpenHandle) {
+    let Scenario { a, b, .. } = scenario;
+    let inode = a.write_file(&create_location(ROOT, "file"), &[0]).await.unwrap();
+    (a.open_for_writing(inode).await.unwrap(), b.open_for_writing(inode).await.unwrap())
+}
+
+#[test]
+fn locked_increments_are_exact() {
+    for class in [LockClass::Flock, LockClass::Range] {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, .. } = scenario;
+            let inode = open_on_both(scenario).await.0.inode;
+            let workers = [a, a, b, b].map(async |mount| {
+                let file = mount.open_for_writing(inode).await.unwrap();
+                for _ in 0..25 {
+                    set_lock(mount, &file, class, LockMode::Exclusive).await.unwrap();
+                    let count = mount.client.read(file.handle, 0, 1).await.unwrap()[0];
+                    mount.client.write(file.handle, 0, &[count + 1]).await.unwrap();
+                    set_lock(mount, &file, class, LockMode::Unlocked).await.unwrap();
+                }
+            });
+            join_all(workers).await;
+            assert_eq!(b.read_file(inode).await.unwrap(), [100].as_slice());
+        });
+    }
+}
+
+#[test]
+fn wait_has_no_timeout_and_ends_when_the_holder_closes() {
+    for class in [LockClass::Flock, LockClass::Range] {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, .. } = scenario;
+            let (holder, waiter) = open_on_both(scenario).await;
+            set_lock(a, &holder, class, LockMode::Shared).await.unwrap();
+            let lock = create_lock(&waiter, class, LockMode::Exclusive);
+            assert_eq!(
+                b.client.set_lock(waiter.handle, lock, false).await,
+                Err(Errno::WouldBlock.into())
+            );
+            let hold_time = Duration::from_secs(100);
+            let close = async {
+                scenario.sleep(hold_time).await;
+                holder.close().await.unwrap();
+            };
+            let wait = scenario.measure_duration(set_lock(b, &waiter, class, LockMode::Exclusive));
+            let ((result, delay), ()) = futures::join!(wait, close);
+            assert!(
+                result.is_ok() && delay >= hold_time && delay < hold_time + SETTLE_TIME,
+                "{delay:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn cancelled_request_restores_the_previous_locks() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (file, observer) = open_on_both(scenario).await;
+        let exclusive = create_lock(&file, LockClass::Range, LockMode::Exclusive);
+        let shared = FileLock { mode: LockMode::Shared, start: 10, end: 19, ..exclusive };
+        a.client.set_lock(file.handle, shared, false).await.unwrap();
+        assert!(poll!(pin!(a.client.set_lock(file.handle, exclusive, true))).is_pending());
+        scenario.sleep(SETTLE_TIME).await;
+
+        let find_conflict = async |start, end| {
+            let conflict = b
+                .client
+                .find_lock_conflict(observer.handle, FileLock { start, end, ..exclusive })
+                .await;
+            conflict.unwrap().map(|lock| (lock.mode, lock.start, lock.end))
+        };
+        assert_eq!(find_conflict(0, 9).await, None);
+        assert_eq!(find_conflict(20, u64::MAX).await, None);
+        assert_eq!(find_conflict(0, u64::MAX).await, Some((LockMode::Shared, 10, 19)));
+    });
+}
+
+#[test]
+fn unlock_that_times_out_still_frees_the_lock() {
+    let configure = |settings: &mut Settings| settings.request_timeout = Duration::from_secs(2);
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (holder, waiter) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        let network = cluster.get_world().get_network();
+        network.isolate_machine(&a.machine);
+        network.reset_connections(&a.machine);
+        assert!(set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.is_err());
+        scenario.sleep(3 * LEASE_TERM).await;
+        network.heal_partitions();
+        let (result, delay) = scenario
+            .measure_duration(set_lock(b, &waiter, LockClass::Flock, LockMode::Exclusive))
+            .await;
+        assert!(result.is_ok() && delay < LEASE_TERM, "{delay:?}");
+    });
+}
+
+#[test]
+fn holder_that_lost_its_session_cannot_commit() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let ((stale, successor), class) = (open_on_both(scenario).await, LockClass::Range);
+        let inode = stale.inode;
+        set_lock(a, &stale, class, LockMode::Exclusive).await.unwrap();
+        a.machine.pause();
+        set_lock(b, &successor, class, LockMode::Exclusive).await.unwrap();
+        b.client.write(successor.handle, 0, b"b").await.unwrap();
+        successor.close().await.unwrap();
+        a.machine.resume();
+
+        a.client.write(stale.handle, 0, b"a").await.unwrap();
+        assert_eq!(stale.close().await.unwrap_err().to_errno(), Errno::Io);
+        assert_eq!(a.read_file(inode).await.unwrap(), "b");
+
+        let file = a.open_for_writing(inode).await.unwrap();
+        set_lock(a, &file, class, LockMode::Exclusive).await.unwrap();
+        a.client.write(file.handle, 0, b"c").await.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(b.read_file(inode).await.unwrap(), "c");
+    });
+}

@@ -1,0 +1,107 @@
+//! The client's sessions, lease cache, listings and locks, against simulated metadata nodes.
+
+mod directories;
+mod failover;
+mod kernel;
+mod leases;
+mod locks;
+mod races;
+mod sessions;
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use stripefold_client::{Client, LookupReply};
+use stripefold_protocol::metadata::{GetShardStatistics, ShardStatistics};
+use stripefold_protocol::{FileKind, InodeId, Settings, ShardId};
+use stripefold_sim::{ClusterOptions, Location, SimulatedCluster, SimulatedMount, create_location};
+use stripefold_sim_platform::Simulation;
+
+const ROOT: InodeId = InodeId::ROOT;
+const LEASE_TERM: Duration = Duration::from_secs(5);
+/// Enough for leases to be granted and listings to be fetched.
+const SETTLE_TIME: Duration = Duration::from_millis(300);
+
+struct Scenario {
+    cluster: SimulatedCluster,
+    a: SimulatedMount,
+    b: SimulatedMount,
+}
+
+fn run_scenario(
+    seed: u64,
+    configure: impl FnOnce(&mut Settings),
+    test: impl AsyncFnOnce(&Scenario),
+) {
+    let mut options = ClusterOptions { storage_node_count: 6, ..ClusterOptions::default() };
+    configure(&mut options.settings);
+    Simulation::new(seed).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, options).await;
+        let (a, b) = (cluster.add_mount("a").await, cluster.add_mount("b").await);
+        test(&Scenario { cluster, a, b }).await;
+    });
+}
+
+fn run_default_scenario(test: impl AsyncFnOnce(&Scenario)) {
+    run_scenario(1, |_| {}, test);
+}
+
+impl Scenario {
+    async fn sleep(&self, duration: Duration) {
+        self.cluster.get_world().sleep(duration).await;
+    }
+
+    fn now(&self) -> Duration {
+        self.cluster.get_world().now()
+    }
+
+    async fn measure_duration<T>(&self, future: impl Future<Output = T>) -> (T, Duration) {
+        let start = self.now();
+        (future.await, self.now() - start)
+    }
+
+    /// Looks `location` up until `client` answers it from its cache.
+    async fn warm_name(&self, client: &Client, location: &Location) -> Option<InodeId> {
+        for _ in 0..100 {
+            if let Some(inode) = lookup_locally(client, location) {
+                return inode;
+            }
+            client.lookup(location.0, &location.1).await.unwrap();
+            self.sleep(SETTLE_TIME).await;
+        }
+        panic!("{location:?} is never cached");
+    }
+
+    async fn get_shard_statistics(&self) -> Vec<ShardStatistics> {
+        let shards = (0..self.cluster.get_admin().get_map().shard_count).map(ShardId);
+        let calls = shards.map(|shard| async move {
+            self.cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap()
+        });
+        join_all(calls).await
+    }
+}
+
+/// The result of a lookup that completes at its first poll, and so without a message.
+fn lookup_locally(client: &Client, (directory, name): &Location) -> Option<Option<InodeId>> {
+    Some(match client.lookup(*directory, name).now_or_never()?.unwrap() {
+        LookupReply::Found(reply) => Some(reply.attributes.inode.id),
+        LookupReply::Absent(_) => None,
+    })
+}
+
+/// Creates `PREFIX-0`, `PREFIX-1` and so on.
+async fn create_files(
+    mount: &SimulatedMount,
+    directory: InodeId,
+    prefix: &str,
+    count: usize,
+) -> Vec<Location> {
+    let locations: Vec<_> =
+        (0..count).map(|index| create_location(directory, format!("{prefix}-{index}"))).collect();
+    for batch in locations.chunks(64) {
+        let creates = batch.iter().map(|location| mount.make_node(location, FileKind::Regular));
+        join_all(creates).await.into_iter().for_each(|result| _ = result.unwrap());
+    }
+    locations
+}

@@ -1,0 +1,140 @@
+//! Exactly-once mutations, expiry, shutdown and pins.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefold_client::OpenOptions;
+use stripefold_protocol::{Errno, NodeKind};
+
+use crate::*;
+
+async fn count_sessions(scenario: &Scenario) -> u64 {
+    scenario.get_shard_statistics().await.iter().map(|shard| shard.session_count).sum()
+}
+
+#[test]
+fn mutation_takes_effect_once_although_replies_are_lost() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, .. } = scenario;
+        for index in 0..40 {
+            for node in cluster.get_nodes(NodeKind::Metadata) {
+                cluster
+                    .get_world()
+                    .get_network()
+                    .reset_connection_after_writes(&node.machine, index % 8);
+            }
+            let location = create_location(ROOT, format!("directory-{index}"));
+            a.make_node(&location, FileKind::Directory).await.unwrap();
+            a.remove_directory(&location).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn cancelled_mutation_completes_and_invalidates_the_kernel() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let location = create_location(ROOT, "file");
+        a.write_file(&location, b"").await.unwrap();
+        scenario.warm_name(&a.client, &location).await;
+        scenario.sleep(LEASE_TERM).await;
+        assert!(a.lookup(&location).await.unwrap().is_some());
+        assert!(a.client.unlink(ROOT, &location.1).now_or_never().is_none());
+        scenario.sleep(SETTLE_TIME).await;
+        assert_eq!(a.lookup(&location).await.unwrap(), None);
+        assert_eq!(b.lookup(&location).await.unwrap(), None);
+    });
+}
+
+#[test]
+fn mutation_without_a_reply_fails_in_bounded_time_and_is_not_hidden() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, .. } = scenario;
+        let (location, network) =
+            (create_location(ROOT, "fifo"), cluster.get_world().get_network());
+        scenario.warm_name(&a.client, &location).await;
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            network.block_link(&node.machine, &a.machine);
+        }
+        let (result, delay) =
+            scenario.measure_duration(a.make_node(&location, FileKind::Fifo)).await;
+        assert_eq!(result.unwrap_err().to_errno(), Errno::Io);
+        assert!(delay <= cluster.get_settings().request_timeout + SETTLE_TIME, "{delay:?}");
+        network.heal_partitions();
+        assert!(a.lookup(&location).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn expired_session_is_replaced_without_an_error() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, .. } = scenario;
+        a.write_file(&create_location(ROOT, "before"), b"data").await.unwrap();
+        a.machine.pause();
+        scenario.sleep(2 * cluster.get_settings().session_timeout).await;
+        assert_eq!(count_sessions(scenario).await, 0);
+        a.machine.resume();
+        a.write_file(&create_location(ROOT, "after"), &[7; 100_000]).await.unwrap();
+    });
+}
+
+#[test]
+fn shutdown_commits_files_and_leaves_no_lease() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let location = create_location(ROOT, "later");
+        scenario.warm_name(&a.client, &location).await;
+        let file = a.create_file(&create_location(ROOT, "open")).await.unwrap();
+        a.client.write(file.handle, 0, b"unflushed").await.unwrap();
+        a.client.shut_down().await.unwrap();
+        assert_eq!(count_sessions(scenario).await, 0);
+        let (result, delay) = scenario.measure_duration(b.write_file(&location, b"")).await;
+        assert!(result.is_ok() && delay < SETTLE_TIME, "{delay:?}");
+        assert_eq!(b.read_file(file.inode).await.unwrap(), "unflushed");
+    });
+}
+
+#[test]
+fn session_without_leases_is_closed_when_idle() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let location = create_location(ROOT, "file");
+        a.write_file(&location, b"").await.unwrap();
+        a.client.shut_down().await.unwrap();
+        b.unlink(&location).await.unwrap();
+        assert_eq!(count_sessions(scenario).await, 1);
+        scenario.sleep(cluster.get_settings().session_timeout + LEASE_TERM).await;
+        assert_eq!(count_sessions(scenario).await, 0);
+        b.write_file(&location, b"").await.unwrap();
+    });
+}
+
+#[test]
+fn open_file_outlasts_its_unlink_until_it_is_closed() {
+    const RETENTION: Duration = Duration::from_secs(2);
+    let configure = |settings: &mut Settings| settings.garbage_retention = RETENTION;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (location, content) = (create_location(ROOT, "file"), vec![7; 100_000]);
+        let inode = a.write_file(&location, &content).await.unwrap();
+        let file = b.open_file(inode, OpenOptions::default()).await.unwrap();
+        a.unlink(&location).await.unwrap();
+        scenario.sleep(10 * RETENTION).await;
+        assert_eq!(b.read_to_end(&file).await.unwrap(), content);
+        file.close().await.unwrap();
+        scenario.sleep(4 * RETENTION).await;
+        assert_eq!(b.client.get_attributes(inode).await.unwrap_err(), Errno::Stale.into());
+    });
+}
+
+#[test]
+fn statistics_count_user_bytes_and_inodes() {
+    run_default_scenario(async |scenario| {
+        create_files(&scenario.a, ROOT, "file", 10).await;
+        let statistics = scenario.b.client.get_statistics().await.unwrap();
+        let raw_capacity = scenario.cluster.get_status().await.unwrap().usage.capacity_bytes;
+        assert_eq!(statistics.inode_count, 11);
+        assert!(statistics.capacity_bytes > 0 && statistics.capacity_bytes <= raw_capacity / 6 * 4);
+        assert!(statistics.available_bytes <= statistics.capacity_bytes);
+    });
+}

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 use rustc_hash::FxHashMap;
-use stripefold_platform::{BoxFuture, Instant};
+use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 
 /// The limit of names and inodes that the kernel may hold under one lease. It bounds the work of
@@ -127,22 +127,36 @@ impl KernelRecords {
         self.revalidations.retain(|name, _| self.names.contains_key(name));
     }
 
-    /// Invalidates every record. The names are those of `directory`.
-    pub async fn invalidate(self, kernel: Arc<dyn KernelCache>, directory: InodeId) {
+    /// The latest deadline of any name.
+    pub fn compute_names_deadline(&self) -> Instant {
+        self.names.values().copied().max().unwrap_or_default()
+    }
+
+    /// Completes when each record is invalidated or past its deadline. The names are those of
+    /// `directory`.
+    pub async fn invalidate(
+        self,
+        runtime: Runtime,
+        kernel: Arc<dyn KernelCache>,
+        directory: InodeId,
+    ) {
+        let names_deadline = self.compute_names_deadline();
+        let inodes_deadline = self.inodes.values().copied().max().unwrap_or_default();
         if let Some((guard, delivered)) = self.replies {
             drop(guard);
-            let _cancelled = delivered.await;
+            let _timeout = runtime.run_until(self.deadline, delivered).await;
         }
-        let attributes = async {
-            if !self.inodes.is_empty() {
-                kernel.invalidate_attributes(self.inodes.into_keys().collect()).await;
-            }
-        };
-        let entries = async {
-            if !self.names.is_empty() {
-                kernel.invalidate_entries(directory, self.names.into_keys().collect()).await;
-            }
-        };
-        join(attributes, entries).await;
+        let now = runtime.now();
+        let (inodes, names) = (list_unexpired(self.inodes, now), list_unexpired(self.names, now));
+        let attributes = (!inodes.is_empty())
+            .then(|| runtime.run_until(inodes_deadline, kernel.invalidate_attributes(inodes)));
+        let entries = (!names.is_empty()).then(|| {
+            runtime.run_until(names_deadline, kernel.invalidate_entries(directory, names))
+        });
+        join(OptionFuture::from(attributes), OptionFuture::from(entries)).await;
     }
+}
+
+fn list_unexpired<K>(records: FxHashMap<K, Instant>, now: Instant) -> Vec<K> {
+    records.into_iter().filter(|(_, deadline)| *deadline > now).map(|(key, _)| key).collect()
 }

@@ -9,6 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId, Timestamp};
 
+use super::split_directory::apply_entry_change;
 use super::{CacheRequest, ShardCache};
 use crate::Validity;
 
@@ -17,7 +18,6 @@ const DIRECTORY_TIMES_LIFETIME: Duration = Duration::from_millis(400);
 /// The age from which a use of such a directory refreshes it in the background.
 const DIRECTORY_REFRESH_AGE: Duration = Duration::from_millis(250);
 const MAX_EXTENT_PAGES_PER_INODE: usize = 64;
-const MAX_OWN_LINK_CHANGES: usize = 4096;
 
 pub(crate) type Xattrs = Arc<[(Bytes, Bytes)]>;
 
@@ -31,30 +31,6 @@ pub(super) struct CachedInode {
     /// Each page with the offset from which it is complete.
     extent_pages: VecDeque<(u64, Arc<ExtentPage>)>,
     byte_count: usize,
-}
-
-/// This client's changes to the entries of a split directory, which reach its inode with a delay.
-#[derive(Default)]
-pub(super) struct OwnEntryChanges {
-    time: Timestamp,
-    link_changes: VecDeque<(Timestamp, i32)>,
-}
-
-impl OwnEntryChanges {
-    fn apply_to(&mut self, directory: &mut Inode) {
-        self.link_changes.retain(|(time, _)| *time > directory.ctime);
-        let link_change = self.link_changes.iter().map(|(_, change)| change).sum();
-        apply_entry_change(directory, self.time, link_change);
-    }
-}
-
-fn apply_entry_change(directory: &mut Inode, time: Timestamp, link_change: i32) {
-    if directory.link_count > 0 {
-        directory.link_count = directory.link_count.saturating_add_signed(link_change).max(2);
-    }
-    if time > directory.ctime {
-        (directory.mtime, directory.ctime) = (time, time);
-    }
 }
 
 /// The unit that stores `inode`. For a volatile inode that unit's lease does not cover it.
@@ -154,9 +130,12 @@ impl ShardCache {
         request_time: Instant,
     ) -> Arc<Inode> {
         let (id, key) = (inode.id, get_unit_key(&inode));
-        if !inode.partitions.is_empty() {
+        let is_outdated =
+            self.inodes.get(&id).is_some_and(|cached| cached.inode.version > inode.version);
+        let is_split = !inode.partitions.is_empty();
+        if is_split && !is_outdated {
             self.set_partitions(id, &inode.partitions);
-            self.ensure_unit(key).own_entry_changes.apply_to(&mut inode);
+            self.ensure_unit(key).own_entry_changes.apply_to(&mut inode, request_time);
         }
         match self.inodes.get_mut(&id) {
             Some(cached) if cached.inode.version >= inode.version => {
@@ -164,6 +143,9 @@ impl ShardCache {
                 cached.index = cached.index.max(index);
                 cached.request_time = cached.request_time.max(request_time);
                 cached.is_refreshing = false;
+                if is_split && !is_outdated {
+                    cached.inode = Arc::new(inode);
+                }
                 return cached.inode.clone();
             }
             Some(_) => self.remove_inode(id),
@@ -209,11 +191,12 @@ impl ShardCache {
 
     /// Shows an own change to an entry of a split directory in its inode at once.
     pub fn apply_split_directory_change(&mut self, id: InodeId, time: Timestamp, link_change: i32) {
-        let changes = &mut self.ensure_unit(LeaseKey::Attributes(id)).own_entry_changes;
-        changes.time = changes.time.max(time);
-        if link_change != 0 && changes.link_changes.len() < MAX_OWN_LINK_CHANGES {
-            changes.link_changes.push_back((time, link_change));
-        }
+        let now = self.now;
+        self.ensure_unit(LeaseKey::Attributes(id)).own_entry_changes.record_change(
+            time,
+            link_change,
+            now,
+        );
         if let Some(cached) = self.inodes.get_mut(&id) {
             apply_entry_change(Arc::make_mut(&mut cached.inode), time, link_change);
         }

@@ -175,21 +175,16 @@ impl ShardCache {
 
     fn start_invalidation(&mut self, key: LeaseKey, records: KernelRecords) {
         self.next_sweep = Instant::default();
-        let own_deadline = records.get_deadline();
-        let Some(kernel) = self.context.kernel.get().filter(|_| own_deadline > self.now) else {
-            return;
-        };
-        let work = records.invalidate(kernel.clone(), get_key_directory(key));
-        let previous = OptionFuture::from(self.find_invalidation(key));
-        let runtime = self.context.runtime.clone();
-        let invalidation = async move {
-            // After the deadline the kernel's timeouts have had the same effect.
-            let _timeout = join(previous, runtime.run_until(own_deadline, work)).await;
-        };
-        let invalidation = invalidation.boxed().shared();
-        self.context.runtime.spawn(invalidation.clone());
+        let kernel = self.context.kernel.get().filter(|_| records.get_deadline() > self.now);
+        let Some(kernel) = kernel.cloned() else { return };
         let previous_deadline = self.invalidations.get(&key).map(|(deadline, _)| *deadline);
-        let deadline = own_deadline.max(previous_deadline.unwrap_or_default());
-        self.invalidations.insert(key, (deadline, invalidation));
+        let names_deadline =
+            records.compute_names_deadline().max(previous_deadline.unwrap_or_default());
+        let runtime = &self.context.runtime;
+        let work = records.invalidate(runtime.clone(), kernel, get_key_directory(key));
+        let previous = OptionFuture::from(self.find_invalidation(key));
+        let invalidation = join(previous, work).map(drop).boxed().shared();
+        runtime.spawn(invalidation.clone());
+        self.invalidations.insert(key, (names_deadline, invalidation));
     }
 }

@@ -7,6 +7,7 @@ mod inodes;
 mod leases;
 mod names;
 mod refusals;
+mod split_directory;
 mod sweep;
 
 use std::collections::BTreeSet;
@@ -19,12 +20,13 @@ use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, SessionId, ShardId};
 
+use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
-use self::inodes::{CachedInode, OwnEntryChanges};
 pub(crate) use self::leases::LeaseBatch;
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
+use self::split_directory::OwnEntryChanges;
 pub(crate) use self::sweep::EvictionCandidate;
 use crate::KernelCache;
 use crate::kernel::KernelRecords;
@@ -84,6 +86,7 @@ pub(crate) struct ShardCache {
     keys_to_acquire: Vec<LeaseKey>,
     leases_to_release: Vec<(LeaseKey, u64)>,
     is_sending_leases: bool,
+    /// Each with the latest deadline of its names.
     invalidations: FxHashMap<LeaseKey, (Instant, Invalidation)>,
     unacknowledged: BTreeSet<Revocation>,
     requests: Vec<CacheRequest>,

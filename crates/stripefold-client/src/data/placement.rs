@@ -85,8 +85,7 @@ pub(super) fn choose_placement(
         return Ok(placement);
     }
     // A node that only this client cannot reach can have space, and can answer soon.
-    if search.find(Health::Down, false).is_none() && search.find(Health::Impaired, true).is_some()
-    {
+    if search.find(Health::Down, false).is_none() && search.find(Health::Impaired, true).is_some() {
         return Err(Errno::NoSpace.into());
     }
     Err(Error::Unavailable("no placement group has m + 1 live storage nodes".to_owned()))

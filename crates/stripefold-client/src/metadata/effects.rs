@@ -45,7 +45,6 @@ impl Metadata {
         {
             self.page_cache.record_commit(inode, effects.previous_data_version);
         }
-        self.enforce_cache_size();
     }
 
     /// A refusal does not wait for revocations, so it can prove a leased name to be stale.

@@ -154,6 +154,7 @@ impl Metadata {
         shard: ShardId,
         action: impl FnOnce(&mut ShardCache) -> T,
     ) -> T {
+        let previous_bytes = self.get_cache_bytes();
         let (result, requests) = self.get_shard(shard).cache.lock().access(action);
         for request in requests {
             let metadata = self.clone();
@@ -167,17 +168,9 @@ impl Metadata {
                 }
             });
         }
-        result
-    }
-
-    /// Like [`Self::access_cache`], for an action that adds items.
-    fn fill_cache<T>(
-        self: &Arc<Self>,
-        shard: ShardId,
-        action: impl FnOnce(&mut ShardCache) -> T,
-    ) -> T {
-        let result = self.access_cache(shard, action);
-        self.enforce_cache_size();
+        if self.get_cache_bytes() > previous_bytes {
+            self.enforce_cache_size();
+        }
         result
     }
 

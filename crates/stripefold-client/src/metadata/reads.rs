@@ -109,7 +109,7 @@ impl Metadata {
         self.access_cache(shard, |cache| cache.record_miss(partition));
         let request = Lookup { shard, directory, name: name.clone() };
         let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
-        Ok(self.fill_cache(shard, |cache| {
+        Ok(self.access_cache(shard, |cache| {
             cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
             let found = value?;
             let inode = found.inode.map(|inode| {
@@ -163,7 +163,7 @@ impl Metadata {
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
         let (reply, request_time) = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
         let mut keys = Vec::new();
-        let inodes = self.fill_cache(shard, |cache| {
+        let inodes = self.access_cache(shard, |cache| {
             let inodes = reply.value.into_iter().flatten().map(|inode| {
                 keys.extend(cache.request_inode_leases(&inode).into_iter().flatten());
                 self.insert_inode(cache, inode, reply.index, request_time)
@@ -212,7 +212,7 @@ impl Metadata {
         let (reply, request_time) =
             self.query_shard(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
-        self.fill_cache(shard, |cache| {
+        self.access_cache(shard, |cache| {
             self.insert_inode(cache, page.inode.clone(), reply.index, request_time);
             cache.insert_extent_page(start, &page);
         });
@@ -229,7 +229,7 @@ impl Metadata {
         }
         let (reply, _) = self.query_shard(shard, &GetXattrs { inode: id }).await?;
         let xattrs = Xattrs::from(reply.value);
-        self.fill_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
+        self.access_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
         Ok(xattrs)
     }
 
@@ -252,7 +252,7 @@ impl Metadata {
         if should_cache {
             // Short batches keep the cache available to other threads.
             for batch in reply.value.entries.chunks_mut(64) {
-                self.fill_cache(shard, |cache| {
+                self.access_cache(shard, |cache| {
                     for (name, found) in batch {
                         cache.insert_name(directory, name, Some(found.entry), reply.index);
                         if let Some(inode) = found.inode.take() {
@@ -291,7 +291,7 @@ impl Metadata {
         let entries: Vec<_> =
             page.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
         if may_be_leased && is_partition_start {
-            self.fill_cache(shard, |cache| match page.is_last {
+            self.access_cache(shard, |cache| match page.is_last {
                 true => cache.insert_listing(partition, &entries, index),
                 false if page.entry_count <= MAX_LISTING_LENGTH => cache.record_miss(partition),
                 false => {}
@@ -313,7 +313,7 @@ impl Metadata {
             entries.extend(page.entries.into_iter().map(|(name, found)| (name, found.entry)));
             entry_count = Some(page.entry_count.max(entries.len() as u64));
             if page.is_last {
-                self.fill_cache(partition.shard, |cache| {
+                self.access_cache(partition.shard, |cache| {
                     cache.insert_listing(partition, &entries, index)
                 });
             }

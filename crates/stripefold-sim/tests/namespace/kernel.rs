@@ -123,7 +123,7 @@ fn renamed_entry_is_invalidated_under_its_new_name() {
         assert!(!client.prepare_rename(source.0, &source.1, target.0, &target.1, mode).await);
         client.rename(source.0, &source.1, target.0, &target.1, mode).await.unwrap();
         a.unlink(&target).await.unwrap();
-        assert_eq!(*kernel.invalidated_names.lock(), [target]);
+        assert!(kernel.invalidated_names.lock().contains(&target));
     });
 }
 

@@ -56,6 +56,7 @@ fn second_walk_needs_no_message_even_after_a_failover() {
             a.link(file, &create_location(parent, format!("link-{index}"))).await.unwrap();
             parent = if index % 2 == 0 { directory } else { parent };
         }
+        scenario.sleep(SETTLE_TIME).await;
         assert_eq!(walk_tree(&b.client, ROOT).await, 176);
         scenario.sleep(SETTLE_TIME).await;
         assert_eq!(walk_tree(&b.client, ROOT).now_or_never(), Some(176));
@@ -78,6 +79,7 @@ fn one_miss_makes_every_name_of_a_small_directory_local() {
         let Scenario { a, b, .. } = scenario;
         let directory = a.make_directory(ROOT, "include").await.unwrap();
         let files = create_files(a, directory, "header", 2500).await;
+        scenario.sleep(SETTLE_TIME).await;
         assert_eq!(b.lookup(&create_location(directory, "absent")).await.unwrap(), None);
         scenario.sleep(SETTLE_TIME).await;
         assert!(files.iter().all(|file| lookup_locally(&b.client, file).flatten().is_some()));
@@ -256,11 +258,12 @@ fn hot_directory_keeps_path_walks_local_and_times_recent() {
             let Scenario { a, b, .. } = scenario;
             let directory = a.make_directory(ROOT, "hot").await.unwrap();
             create_files(a, directory, "initial", 32).await;
+            scenario.sleep(SETTLE_TIME).await;
             let (mut change_times, mut miss_count) = (Vec::new(), 0);
             for index in 0..200 {
                 let child = a.make_directory(directory, format!("child-{index}")).await.unwrap();
                 let own_view = a.client.get_attributes(directory).await.unwrap().inode;
-                assert!(own_view.link_count >= index + 2, "{index}: {}", own_view.link_count);
+                assert_eq!(own_view.link_count, index + 3);
                 assert!(
                     index == 0
                         || own_view.mtime > change_times.last().map(|(_, time)| *time).unwrap(),

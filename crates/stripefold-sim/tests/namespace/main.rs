@@ -20,7 +20,7 @@ use stripefold_sim_platform::Simulation;
 
 const ROOT: InodeId = InodeId::ROOT;
 const LEASE_TERM: Duration = Duration::from_secs(5);
-/// Enough for leases to be granted and listings to be fetched.
+/// Enough for a changed directory to become leasable, or for a grant and a listing to arrive.
 const SETTLE_TIME: Duration = Duration::from_millis(300);
 
 struct Scenario {

@@ -52,6 +52,7 @@ fn mutation_without_a_reply_fails_in_bounded_time_and_is_not_hidden() {
         let Scenario { cluster, a, .. } = scenario;
         let (location, network) =
             (create_location(ROOT, "fifo"), cluster.get_world().get_network());
+        a.get_attributes(ROOT).await.unwrap();
         scenario.warm_name(&a.client, &location).await;
         for node in cluster.get_nodes(NodeKind::Metadata) {
             network.block_link(&node.machine, &a.machine);

@@ -155,6 +155,8 @@ impl Settings {
         check_range("min_rebuild_rate", self.min_rebuild_rate, ByteSize::mib(1), ByteSize::tib(1))?;
         let storage_capacity = self.storage_capacity.unwrap_or(ByteSize::tib(1));
         check_range("storage_capacity", storage_capacity, ByteSize::mib(4), ByteSize::pib(1))?;
+        let cache_size = self.metadata_cache_size;
+        check_range("metadata_cache_size", cache_size, ByteSize::kib(4), ByteSize::tib(1))?;
         check_range("segment_size", self.segment_size, ByteSize::mib(2), ByteSize::gib(1))?;
         check_range(
             "inline_limit",

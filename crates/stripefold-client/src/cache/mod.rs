@@ -19,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, SessionId, ShardId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
@@ -40,15 +41,18 @@ pub(crate) struct CacheContext {
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
     byte_count: Arc<AtomicUsize>,
+    /// A unit that the kernel depends on cannot be evicted, so these fill at most half the cache.
+    kernel_unit_permits: Arc<Semaphore>,
 }
 
 impl CacheContext {
-    pub fn new(runtime: Runtime) -> Self {
+    pub fn new(runtime: Runtime, capacity: usize) -> Self {
         Self {
             runtime,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
             byte_count: Arc::default(),
+            kernel_unit_permits: Arc::new(Semaphore::new(capacity / 2 / UNIT_BYTES)),
         }
     }
 
@@ -105,6 +109,7 @@ struct Unit {
     names: Names,
     inodes: FxHashSet<InodeId>,
     kernel: KernelRecords,
+    kernel_permit: Option<OwnedSemaphorePermit>,
     /// For an `Attributes` key, the directory's partitions if it is known to be split.
     partitions: Option<Arc<[ShardId]>>,
     own_entry_changes: OwnEntryChanges,
@@ -179,6 +184,7 @@ impl ShardCache {
                 names: Names::new(self.min_index),
                 inodes: FxHashSet::default(),
                 kernel: KernelRecords::default(),
+                kernel_permit: None,
                 partitions: None,
                 own_entry_changes: OwnEntryChanges::default(),
             }
@@ -199,7 +205,12 @@ impl ShardCache {
     /// The records of `key`, if the kernel may cache a further reply under it.
     fn find_kernel_records(&mut self, key: LeaseKey) -> Option<&mut KernelRecords> {
         self.context.kernel.get()?;
-        Some(&mut self.units.get_mut(&key)?.kernel).filter(|records| !records.is_full())
+        let unit = self.units.get_mut(&key).filter(|unit| !unit.kernel.is_full())?;
+        if unit.kernel_permit.is_none() {
+            unit.kernel_permit =
+                Some(self.context.kernel_unit_permits.clone().try_acquire_owned().ok()?);
+        }
+        Some(&mut unit.kernel)
     }
 
     /// Keeps the lease, so the kernel needs no invalidation.

@@ -64,6 +64,9 @@ impl ShardCache {
         let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());
         for (&key, unit) in &mut self.units {
             unit.kernel.remove_expired(now);
+            if unit.kernel.get_deadline() <= now && !self.invalidations.contains_key(&key) {
+                unit.kernel_permit = None;
+            }
             let idle_timeout =
                 if unit.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
             let expiry_time = unit.last_used + idle_timeout;

@@ -76,12 +76,13 @@ impl Metadata {
     /// The background tasks run until [`Self::stop`].
     pub fn start(cluster: ClusterClient) -> Arc<Self> {
         let runtime = cluster.get_runtime().clone();
+        let cache_capacity = cluster.get_settings().metadata_cache_size.as_u64() as usize;
         let (stop_sender, stopped) = oneshot::channel();
         let metadata = Arc::new(Self {
             cluster,
             shards: LazyTable::new(),
             cache_id: AtomicU64::new(runtime.generate_u64()),
-            cache_context: Arc::new(CacheContext::new(runtime)),
+            cache_context: Arc::new(CacheContext::new(runtime, cache_capacity)),
             observed_time: AtomicI64::new(0),
             renewals: Renewals::default(),
             eviction_lock: Mutex::new(()),

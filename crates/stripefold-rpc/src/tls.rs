@@ -1,11 +1,8 @@
 //! The network of real processes: TCP with mutual TLS 1.3.
 
-use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::io;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
 use futures::future::BoxFuture;
 use rustls::crypto::ring::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256,
@@ -16,7 +13,6 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use stripefold_platform::{Connection, IncomingConnection, Listener, Network};
 use stripefold_protocol::Role;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -25,8 +21,7 @@ use crate::pki::{Credentials, get_role_dns_name, parse_identity};
 
 /// The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
-/// The bytes per read and per write system call.
-const READ_BUFFER_LENGTH: usize = 128 << 10;
+/// The bytes per write system call.
 const WRITE_BUFFER_LENGTH: usize = 256 << 10;
 
 pub struct TlsNetwork {
@@ -73,7 +68,8 @@ impl Network for TlsNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, address) = (self.connector.clone(), address.to_owned());
         Box::pin(async move {
-            let socket = BufferedSocket::new(TcpStream::connect(address).await?)?;
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
             let name = ServerName::try_from(get_role_dns_name(Role::Node));
             let mut stream = connector.connect(name.map_err(io::Error::other)?, socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
@@ -106,7 +102,8 @@ impl Listener for TlsListener {
             let (socket, remote_address) = self.listener.accept().await?;
             let acceptor = self.acceptor.clone();
             let handshake = Box::pin(async move {
-                let mut stream = acceptor.accept(BufferedSocket::new(socket)?).await?;
+                socket.set_nodelay(true)?;
+                let mut stream = acceptor.accept(socket).await?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
                 split_stream(stream.into())
             });
@@ -115,77 +112,10 @@ impl Listener for TlsListener {
     }
 }
 
-fn split_stream(stream: TlsStream<BufferedSocket>) -> io::Result<Connection> {
+fn split_stream(stream: TlsStream<TcpStream>) -> io::Result<Connection> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| create_protocol_error("no peer certificate"))?;
     let peer = parse_identity(certificate)?;
     let (reader, writer) = tokio::io::split(stream);
     Ok(Connection { reader: Box::new(reader), writer: Box::new(writer), peer })
-}
-
-/// rustls asks for about 4 KiB per read, which would be one system call each. Unlike `BufReader`,
-/// this holds no buffer while the socket has no data, since a node has thousands of connections.
-struct BufferedSocket {
-    socket: TcpStream,
-    buffer: BytesMut,
-}
-
-impl BufferedSocket {
-    fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        Ok(Self { socket, buffer: BytesMut::new() })
-    }
-
-    fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        ready!(self.socket.poll_read_ready(context))?;
-        self.buffer.reserve(READ_BUFFER_LENGTH);
-        pin!(self.socket.read_buf(&mut self.buffer)).poll(context)
-    }
-}
-
-impl AsyncRead for BufferedSocket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        output: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.buffer.is_empty() && self.poll_fill(context)?.is_pending() {
-            self.buffer = BytesMut::new();
-            return Poll::Pending;
-        }
-        let length = self.buffer.len().min(output.remaining());
-        output.put_slice(&self.buffer[..length]);
-        self.buffer.advance(length);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for BufferedSocket {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
-    }
 }

@@ -47,6 +47,9 @@ impl DaemonOptions {
     /// Sets the process up and runs `task` on the main thread.
     pub fn run_daemon(&self, task: impl AsyncFnOnce(Runtime) -> Result<()>) -> Result<()> {
         self.install_logger()?;
+        // With huge pages every thread's heap grows in steps of 2 MiB (journal/allocator.md).
+        rustix::thread::disable_transparent_huge_pages(true)
+            .context("cannot disable huge pages")?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
             .context("cannot raise the limit of open files")?;

@@ -35,23 +35,15 @@ pub struct NodeRecord {
     pub is_draining: bool,
 }
 
-/// What the controller knows of a placement group besides its map entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupRecord {
-    /// Groups of one cohort were created together and so hold similar amounts of data.
-    pub cohort: u32,
-    /// Bit `s` is set if slot `s` has fragments that none of its holders, past or present, stores.
-    pub damaged_slot_mask: u32,
-}
-
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterState {
     /// The number of applied changes.
     pub sequence: u64,
     pub map: ClusterMap,
     pub node_records: BTreeMap<NodeId, NodeRecord>,
-    /// Parallel to `map.placement_groups`.
-    pub group_records: Vec<GroupRecord>,
+    /// The cohort of each placement group. The groups of a cohort were created together, and so
+    /// hold similar amounts of data.
+    pub cohorts: Vec<u32>,
 }
 
 /// The map fields that are neither nodes nor placement groups.
@@ -71,7 +63,8 @@ pub struct Change {
     header: Option<Header>,
     nodes: Vec<Arc<Node>>,
     node_records: Vec<(NodeId, NodeRecord)>,
-    groups: Vec<(Arc<PlacementGroup>, GroupRecord)>,
+    /// Each with its cohort.
+    groups: Vec<(Arc<PlacementGroup>, u32)>,
 }
 
 impl Change {
@@ -107,11 +100,9 @@ impl ClusterState {
 
     /// Counts the slots of a group that have fragments on no node for which `is_live` holds.
     pub fn count_lost_slots(&self, group_index: usize, is_live: impl Fn(NodeId) -> bool) -> usize {
-        let damaged_slot_mask = self.group_records[group_index].damaged_slot_mask;
-        let slots = self.map.placement_groups[group_index].slots.iter().enumerate();
-        slots
-            .filter(|(index, slot)| {
-                damaged_slot_mask >> index & 1 == 1
+        (self.map.placement_groups[group_index].slots.iter())
+            .filter(|slot| {
+                slot.has_lost_fragments
                     || !is_live(slot.holder)
                     || !slot.previous_holders.iter().all(|node| is_live(*node))
             })
@@ -132,15 +123,10 @@ impl ClusterState {
     /// Returns the commands that turn this state into `draft`. Node changes come last, so that a
     /// rollback is recorded as handled only once all the node's slots are marked.
     pub fn compute_changes(&self, draft: &Self) -> Vec<Change> {
-        let mut groups = Vec::new();
-        for (index, group) in draft.map.placement_groups.iter().enumerate() {
-            let record = draft.group_records[index];
-            if self.map.placement_groups.get(index) != Some(group)
-                || self.group_records[index] != record
-            {
-                groups.push((group.clone(), record));
-            }
-        }
+        let groups: Vec<_> = (draft.map.placement_groups.iter().enumerate())
+            .filter(|(index, group)| self.map.placement_groups.get(*index) != Some(group))
+            .map(|(index, group)| (group.clone(), draft.cohorts[index]))
+            .collect();
         let mut changes: Vec<Change> = (groups.chunks(MAX_GROUPS_PER_CHANGE))
             .map(|chunk| Change { groups: chunk.to_vec(), ..Change::default() })
             .collect();
@@ -180,14 +166,13 @@ impl ClusterState {
     }
 
     /// New groups arrive in index order.
-    fn set_group(&mut self, group: Arc<PlacementGroup>, record: GroupRecord) {
+    fn set_group(&mut self, group: Arc<PlacementGroup>, cohort: u32) {
         let index = group.id.0 as usize;
-        if index < self.group_records.len() {
+        if index < self.cohorts.len() {
             self.map.placement_groups[index] = group;
-            self.group_records[index] = record;
         } else {
             self.map.placement_groups.push(group);
-            self.group_records.push(record);
+            self.cohorts.push(cohort);
         }
     }
 
@@ -210,10 +195,10 @@ impl ClusterState {
             store.put(build_key(NODE_RECORD_PREFIX, id.0), encode(&(id, record)));
             self.node_records.insert(id, record);
         }
-        for (mut group, record) in change.groups {
+        for (mut group, cohort) in change.groups {
             Arc::make_mut(&mut group).version = version;
-            store.put(build_key(GROUP_PREFIX, group.id.0.into()), encode(&(&group, record)));
-            self.set_group(group, record);
+            store.put(build_key(GROUP_PREFIX, group.id.0.into()), encode(&(&group, cohort)));
+            self.set_group(group, cohort);
         }
     }
 }
@@ -249,8 +234,8 @@ impl StateMachine for ControllerMachine {
         let nodes = load_values::<Arc<Node>>(store, NODE_PREFIX)?;
         state.map.nodes = nodes.into_iter().map(|node| (node.id, node)).collect();
         state.node_records = load_values(store, NODE_RECORD_PREFIX)?.into_iter().collect();
-        for (group, record) in load_values(store, GROUP_PREFIX)? {
-            state.set_group(group, record);
+        for (group, cohort) in load_values(store, GROUP_PREFIX)? {
+            state.set_group(group, cohort);
         }
         Ok(Self { state: Arc::new(state) })
     }

@@ -52,6 +52,8 @@ pub struct Slot {
     pub is_complete: bool,
     /// Nodes that can hold fragments that `holder` lacks, newest first. Empty once complete.
     pub previous_holders: Vec<NodeId>,
+    /// A holder, past or present, has lost fragments of the slot. False once complete.
+    pub has_lost_fragments: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -121,5 +121,7 @@ pub enum Administer {
     /// Raises the shard count.
     SetShardCount(u16),
     RevokeCertificate(u64),
+    /// Removes a storage node that is down even if that loses data, so that its groups can rebuild.
+    AbandonNode(NodeId),
 }
 define_request!(4, Administer => (), Role::ADMIN);

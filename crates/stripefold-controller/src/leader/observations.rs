@@ -94,6 +94,10 @@ impl Observations {
         node.is_up && !self.is_live(node) && self.get_silence(node.id) < DOWN_TIMEOUT
     }
 
+    pub fn is_live_or_awaited(&self, node: &Node) -> bool {
+        self.is_live(node) || self.is_awaited(node)
+    }
+
     /// Returns for each Raft group the report with the highest term, and its sender.
     pub fn collect_leader_reports(
         &self,

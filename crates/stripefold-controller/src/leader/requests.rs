@@ -122,7 +122,14 @@ impl Leader {
     async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {
         self.group.confirm_leadership().await?;
         let settings = self.cluster.get_settings();
-        self.edit_state(|draft| administration::administer(draft, settings, &request)).await?;
+        let administer = |draft: &mut ClusterState| {
+            let observations = self.observations.lock();
+            let is_live = |node: &Arc<Node>| observations.is_live_or_awaited(node);
+            administration::administer(draft, settings, &request, |state, id| {
+                state.map.nodes.get(&id).is_some_and(is_live)
+            })
+        };
+        self.edit_state(administer).await?;
         tracing::info!(?request, "applied an operator's request");
         Ok(())
     }
@@ -165,9 +172,12 @@ impl Leader {
             let (start_time, state) = (runtime.now(), self.get_state());
             let nodes: Vec<_> = {
                 let observations = self.observations.lock();
-                let is_probed =
-                    |node: &&Arc<Node>| observations.is_live(node) || observations.is_awaited(node);
-                state.map.nodes.values().filter(is_probed).collect()
+                state
+                    .map
+                    .nodes
+                    .values()
+                    .filter(|node| observations.is_live_or_awaited(node))
+                    .collect()
             };
             let answers = join_all(nodes.iter().map(|node| self.probe_node(node))).await;
             let failures =

@@ -12,10 +12,12 @@ use crate::state::ClusterState;
 const MAX_SHARD_COUNT: u16 = 1024;
 const MAX_REVOKED_CERTIFICATE_COUNT: usize = 10_000;
 
+/// `is_live` is the leader's own view, which can be ahead of the map.
 pub fn administer(
     state: &mut ClusterState,
     settings: &Settings,
     request: &Administer,
+    is_live: impl Fn(&ClusterState, NodeId) -> bool,
 ) -> Result<()> {
     match *request {
         Administer::DrainNode(id) => {
@@ -26,9 +28,13 @@ pub fn administer(
             find_member(state, id)?;
             set_draining(state, id, false);
         }
-        Administer::RemoveNode(id) if state.has_membership(id, Membership::Removed) => {}
-        Administer::RemoveNode(id) => {
-            check_removal(state, find_member(state, id)?)?;
+        Administer::RemoveNode(id) | Administer::AbandonNode(id)
+            if state.has_membership(id, Membership::Removed) => {}
+        Administer::RemoveNode(id) | Administer::AbandonNode(id) => {
+            let is_loss_accepted = matches!(request, Administer::AbandonNode(_));
+            check_removal(state, find_member(state, id)?, is_loss_accepted, |id| {
+                is_live(state, id)
+            })?;
             mark_removed(state, id);
         }
         Administer::SetShardCount(shard_count) => {
@@ -90,15 +96,20 @@ fn check_drain(state: &ClusterState, settings: &Settings, node: &Node) -> Result
     Ok(())
 }
 
-fn check_removal(state: &ClusterState, node: &Node) -> Result<()> {
+fn check_removal(
+    state: &ClusterState,
+    node: &Node,
+    is_loss_accepted: bool,
+    is_up: impl Fn(NodeId) -> bool + Copy,
+) -> Result<()> {
     let assignment_count = state.count_assignments().get(&node.id).copied().unwrap_or(0);
-    if node.is_up && assignment_count > 0 {
+    if is_up(node.id) && assignment_count > 0 {
         return Err(Error::Invalid(format!(
             "{:?} still has {assignment_count} assignments: drain it first",
             node.name
         )));
     }
-    let is_up = |id| state.is_up(id);
+
     let is_last_source = state.map.placement_groups.iter().enumerate().any(|(index, group)| {
         let mut slots = group.slots.iter();
         slots.any(|slot| slot.holder == node.id || slot.previous_holders.contains(&node.id))
@@ -108,7 +119,7 @@ fn check_removal(state: &ClusterState, node: &Node) -> Result<()> {
         replicas.contains(&node.id)
             && 2 * replicas.iter().filter(|id| is_up(**id)).count() <= replicas.len()
     });
-    if is_last_source || is_needed_for_quorum {
+    if (is_last_source && !is_loss_accepted) || is_needed_for_quorum {
         return Err(Error::Invalid(format!(
             "{:?} has data that the live nodes cannot rebuild: start it or another failed node",
             node.name

@@ -12,7 +12,7 @@ use stripefold_protocol::{
 
 use super::Random;
 use super::layout::Layout;
-use crate::state::{ClusterState, GroupRecord};
+use crate::state::ClusterState;
 
 const NARROW_CODE: ErasureCode = ErasureCode { data_count: 4, parity_count: 2 };
 const WIDE_CODE: ErasureCode = ErasureCode { data_count: 8, parity_count: 3 };
@@ -66,7 +66,7 @@ pub fn create_groups(
 ) {
     let current_code = get_current_code(state);
     // This follows the creation in a separate change, so that some group is always writable.
-    for index in 0..state.group_records.len() {
+    for index in 0..state.map.placement_groups.len() {
         let group = &state.map.placement_groups[index];
         if group.is_writable && Some(group.code) != current_code {
             state.edit_group(index).is_writable = false;
@@ -149,15 +149,19 @@ fn add_cohort(
         for domain in domains {
             let entry = node_queues[domain.index].pop();
             let node = &layout.nodes[entry.index];
-            slots.push(Slot { holder: node.id, is_complete: true, previous_holders: Vec::new() });
+            slots.push(Slot {
+                holder: node.id,
+                is_complete: true,
+                previous_holders: Vec::new(),
+                has_lost_fragments: false,
+            });
             node_queues[domain.index].push(entry.index, entry.pick_count + 1, node.weight, random);
             let weight = domain_weights[domain.index];
             domain_queue.push(domain.index, domain.pick_count + 1, weight, random);
         }
-        let id = PlacementGroupId(state.group_records.len() as u32);
+        let id = PlacementGroupId(state.map.placement_groups.len() as u32);
         let group = PlacementGroup { id, epoch: 1, version: 0, code, is_writable: true, slots };
         state.map.placement_groups.push(Arc::new(group));
-        let cohort = layout.cohort_count as u32;
-        state.group_records.push(GroupRecord { cohort, damaged_slot_mask: 0 });
+        state.cohorts.push(layout.cohort_count as u32);
     }
 }

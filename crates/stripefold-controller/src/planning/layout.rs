@@ -48,8 +48,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn build(state: &ClusterState) -> Self {
-        let cohort_count =
-            state.group_records.last().map_or(0, |record| record.cohort as usize + 1);
+        let cohort_count = state.cohorts.last().map_or(0, |cohort| *cohort as usize + 1);
         let mut domains = FxHashMap::default();
         let mut nodes = Vec::new();
         for node in state.iterate_nodes(NodeKind::Storage) {
@@ -67,10 +66,10 @@ impl Layout {
             });
         }
         let indexes: FxHashMap<_, _> = nodes.iter().map(|node| node.id).zip(0..).collect();
-        for (group, record) in state.map.placement_groups.iter().zip(&state.group_records) {
+        for (group, cohort) in state.map.placement_groups.iter().zip(&state.cohorts) {
             for slot in &group.slots {
                 let holder: &mut LayoutNode = &mut nodes[indexes[&slot.holder]];
-                holder.slot_counts[record.cohort as usize] += 1;
+                holder.slot_counts[*cohort as usize] += 1;
                 holder.incoming_count += u32::from(!slot.is_complete);
                 for previous_holder in &slot.previous_holders {
                     nodes[indexes[previous_holder]].outgoing_count += 1;

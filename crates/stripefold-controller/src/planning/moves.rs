@@ -51,7 +51,7 @@ impl Planner<'_> {
     }
 
     fn get_cohort(&self, group_index: usize) -> usize {
-        self.state.group_records[group_index].cohort as usize
+        self.state.cohorts[group_index] as usize
     }
 
     fn get_holder(&self, (group_index, slot_index): SlotPosition) -> &LayoutNode {
@@ -169,7 +169,7 @@ impl Planner<'_> {
     /// Moves slots off draining nodes and out of failure domains that they share within a group.
     fn evacuate_slots(&mut self) {
         let move_limit = self.move_limit;
-        for group_index in 0..self.state.group_records.len() {
+        for group_index in 0..self.state.map.placement_groups.len() {
             let slots = &self.get_group(group_index).slots;
             let holders: Vec<_> =
                 slots.iter().map(|slot| self.layout.get_node(slot.holder)).collect();

@@ -18,15 +18,15 @@ pub fn assign_slot(state: &mut ClusterState, group_index: usize, slot_index: usi
 
 /// The new epoch invalidates any completion that was based on the lost fragments.
 fn mark_damaged(state: &mut ClusterState, group_index: usize, slot_index: usize) {
-    state.group_records[group_index].damaged_slot_mask |= 1 << slot_index;
     let group = state.edit_group(group_index);
     group.epoch += 1;
-    group.slots[slot_index].is_complete = false;
+    let slot = &mut group.slots[slot_index];
+    (slot.is_complete, slot.has_lost_fragments) = (false, true);
 }
 
 /// Marks every slot for which `node` counts as a source.
 pub fn mark_rolled_back(state: &mut ClusterState, node: NodeId) {
-    for group_index in 0..state.group_records.len() {
+    for group_index in 0..state.map.placement_groups.len() {
         let slots = &state.map.placement_groups[group_index].slots;
         let slot_index = slots
             .iter()
@@ -51,9 +51,9 @@ pub fn check_assignment(
 pub fn complete_slot(state: &mut ClusterState, node: NodeId, assignment: &SlotAssignment) {
     if check_assignment(state, node, assignment) == Some(false) {
         let group_index = assignment.group.0 as usize;
-        state.group_records[group_index].damaged_slot_mask &= !(1 << assignment.slot);
+
         let slot = &mut state.edit_group(group_index).slots[usize::from(assignment.slot)];
-        slot.is_complete = true;
+        (slot.is_complete, slot.has_lost_fragments) = (true, false);
         slot.previous_holders.clear();
     }
 }

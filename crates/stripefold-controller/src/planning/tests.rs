@@ -216,7 +216,7 @@ fn a_lost_failure_domain_is_rebuilt_in_shared_domains_until_it_returns() {
     farm.converge(4);
     let is_up = |id| farm.state.is_up(id);
     assert!(
-        (0..farm.state.group_records.len())
+        (0..farm.state.map.placement_groups.len())
             .all(|index| farm.state.count_lost_slots(index, is_up) == 0)
     );
     for number in [0, 6, 12] {
@@ -256,11 +256,13 @@ fn no_node_is_a_source_of_two_slots_under_random_membership_changes() {
                 &mut farm.state,
                 &Settings::default(),
                 &Administer::DrainNode(id),
+                |_, _| true,
             )),
             3 => drop(administration::administer(
                 &mut farm.state,
                 &Settings::default(),
                 &Administer::ResumeNode(id),
+                |_, _| true,
             )),
             4 | 5 => drop(nodes::admit_node(
                 &mut farm.state,

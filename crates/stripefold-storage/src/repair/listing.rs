@@ -80,9 +80,8 @@ impl<'a> GroupListing<'a> {
     fn check_coverage(&self) -> Result<()> {
         let mut absent_sources = list_sources(&self.group);
         absent_sources.retain(|source| !self.sources.contains(source));
-        // An incomplete slot without previous holders has lost fragments from its holder's disk.
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
-            (!slot.is_complete && slot.previous_holders.is_empty())
+            slot.has_lost_fragments
                 || absent_sources.iter().any(|source| source.slot.index == *index)
         });
         let missed_count = missed_slots.count();

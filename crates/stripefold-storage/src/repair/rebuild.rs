@@ -86,8 +86,7 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
 fn count_damaged_slots(map: &ClusterMap, group: &PlacementGroup) -> usize {
     let is_up = |id: &NodeId| map.nodes.get(id).is_some_and(|node| node.is_up);
     let is_readable = |slot: &&stripefold_protocol::Slot| {
-        let has_copy = !slot.previous_holders.is_empty() && slot.previous_holders.iter().all(is_up);
-        is_up(&slot.holder) && (slot.is_complete || has_copy)
+        !slot.has_lost_fragments && is_up(&slot.holder) && slot.previous_holders.iter().all(is_up)
     };
     group.slots.len() - group.slots.iter().filter(is_readable).count()
 }

@@ -89,6 +89,9 @@ enum OnlineCommand {
     Remove {
         /// Name or id
         node: String,
+        /// Remove a dead storage node even so; fsck then names the files that are lost
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Add metadata shards
     AddShards {
@@ -142,9 +145,11 @@ impl OnlineCommand {
                 administer(Administer::ResumeNode(id)).await?;
                 print_line!("Resumed node {id}");
             }
-            Self::Remove { node } => {
+            Self::Remove { node, accept_data_loss } => {
                 let id = find_node(&status.nodes, &node)?;
-                administer(Administer::RemoveNode(id)).await?;
+                let remove =
+                    if accept_data_loss { Administer::AbandonNode } else { Administer::RemoveNode };
+                administer(remove(id)).await?;
                 print_line!("Removed node {id}");
             }
             Self::AddShards { count } => {

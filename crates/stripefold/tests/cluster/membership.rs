@@ -78,10 +78,15 @@ impl Load {
         Self { stop_sender, thread }
     }
 
+    /// Returns the number of files written.
+    fn stop(self) -> u64 {
+        drop(self.stop_sender);
+        self.thread.join().unwrap()
+    }
+
     /// Proves the redundancy: every file is read on the other mount without `killed_names`.
     fn stop_and_check(self, cluster: &TestCluster, killed_names: &[&str]) {
-        drop(self.stop_sender);
-        let file_count = self.thread.join().unwrap();
+        let file_count = self.stop();
         cluster.wait_for_health(Health::Ok);
         cluster.local.kill_processes(killed_names).unwrap();
         check_files(&cluster.get_mountpoint(1), file_count);
@@ -285,9 +290,7 @@ fn metadata_nodes_and_shards_are_added_and_a_founder_is_removed() {
 #[test]
 fn storage_nodes_keep_their_data_when_all_metadata_disks_are_empty() {
     let cluster = configure_cluster().with_storage_nodes(6).start();
-    let load = Load::start(&cluster);
-    drop(load.stop_sender);
-    let file_count = load.thread.join().unwrap();
+    let file_count = Load::start(&cluster).stop();
     let names = ["metadata-0", "metadata-1", "metadata-2"];
     let directories = names.map(|name| cluster.get_process(name).data_directory);
     cluster.local.kill_processes(&names).unwrap();
@@ -345,4 +348,25 @@ fn a_full_cluster_refuses_writes_but_deletes_and_rebuilds() {
         "{new_file_count} files fit, and {file_count} at first"
     );
     check_files(&cluster.get_mountpoint(1), new_file_count);
+}
+
+#[test]
+fn a_cluster_recovers_from_three_lost_disks_once_the_loss_is_accepted() {
+    let cluster = configure_cluster().with_storage_nodes(9).start();
+    let file_count = Load::start(&cluster).stop();
+    let names = ["storage-0", "storage-1", "storage-2"];
+    cluster.local.kill_processes(&names).unwrap();
+    wait_until("the nodes are out", || {
+        cluster.get_status().nodes.iter().filter(|node| node.membership == "out").count() == 3
+    });
+    assert_eq!(cluster.get_status().health, Health::Unavailable);
+    let refusal = run_failing_command(&mut administer(&cluster, &["remove", names[0]]));
+    assert!(refusal.contains("cannot rebuild"), "{refusal}");
+    for name in names {
+        run_command(&mut administer(&cluster, &["remove", name, "--accept-data-loss"]));
+    }
+    let mountpoint = cluster.get_mountpoint(0);
+    (0..file_count).for_each(|number| fs::remove_file(get_file_path(&mountpoint, number)).unwrap());
+    cluster.wait_for_health(Health::Ok);
+    Load::start(&cluster).stop_and_check(&cluster, &["storage-3", "storage-4"]);
 }

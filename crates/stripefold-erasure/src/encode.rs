@@ -28,6 +28,15 @@ pub struct EncodedStripe {
 impl EncodedStripe {
     /// Fails if `stripe` is invalid or its length is not that of `data`.
     pub fn encode(stripe: &Stripe, data: Bytes) -> Result<Self> {
+        Self::encode_with_buffer(stripe, data, Vec::new())
+    }
+
+    /// Like [`Self::encode`], but stores the parity in `parity_buffer`, which can be recycled.
+    pub fn encode_with_buffer(
+        stripe: &Stripe,
+        data: Bytes,
+        mut parity_buffer: impl AsMut<Vec<u8>> + AsRef<[u8]> + Send + 'static,
+    ) -> Result<Self> {
         stripe.validate()?;
         if data.len() != stripe.length as usize {
             let length = data.len();
@@ -35,7 +44,8 @@ impl EncodedStripe {
         }
         let fragment_length = stripe.get_fragment_length() as usize;
         let row_length = get_row_length(stripe);
-        let mut parity = vec![0; fragment_length * usize::from(stripe.parity_count)];
+        let parity = parity_buffer.as_mut();
+        parity.resize(fragment_length * usize::from(stripe.parity_count), 0);
         let mut checksums = vec![0; row_length * stripe.get_block_count() as usize];
         for start in (0..fragment_length).step_by(CHUNK_LENGTH) {
             let end = fragment_length.min(start + CHUNK_LENGTH);
@@ -60,7 +70,12 @@ impl EncodedStripe {
                 }
             }
         }
-        Ok(Self { stripe: *stripe, checksums: checksums.into(), data, parity: parity.into() })
+        Ok(Self {
+            stripe: *stripe,
+            checksums: checksums.into(),
+            data,
+            parity: Bytes::from_owner(parity_buffer),
+        })
     }
 
     /// The payload of `WriteFragment`, without a copy. Requires `fragment_index < k + m`.

@@ -10,6 +10,7 @@ use stripefold_protocol::{ExtentData, Result};
 use tokio::sync::oneshot;
 
 use super::budget::Charge;
+use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
@@ -58,7 +59,7 @@ impl Change {
 }
 
 pub(super) enum Buffer {
-    Open(Vec<u8>),
+    Open(PooledBuffer),
     Sealed(Bytes),
 }
 
@@ -79,11 +80,11 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub fn new(fence: Option<Arc<Session>>, start_time: Instant, buffer: Vec<u8>) -> Self {
+    pub fn new(fence: Option<Arc<Session>>, start_time: Instant) -> Self {
         Self {
             changes: Vec::new(),
             attributes: AttributeChanges::default(),
-            buffer: Buffer::Open(buffer),
+            buffer: Buffer::Open(PooledBuffer::default()),
             charge: Charge::default(),
             fence,
             start_time,
@@ -103,7 +104,7 @@ impl Batch {
 
     pub fn get_bytes(&self) -> &[u8] {
         match &self.buffer {
-            Buffer::Open(bytes) => bytes,
+            Buffer::Open(bytes) => bytes.as_ref(),
             Buffer::Sealed(bytes) => bytes,
         }
     }
@@ -111,18 +112,14 @@ impl Batch {
     /// Copies only from an open batch.
     pub fn slice(&self, range: Range<usize>) -> Bytes {
         match &self.buffer {
-            Buffer::Open(bytes) => Bytes::copy_from_slice(&bytes[range]),
+            Buffer::Open(bytes) => Bytes::copy_from_slice(&bytes.as_ref()[range]),
             Buffer::Sealed(bytes) => bytes.slice(range),
         }
     }
 
     pub fn seal(&mut self) -> Bytes {
         if let Buffer::Open(bytes) = &mut self.buffer {
-            // The budget counts only the length.
-            if bytes.capacity() > 2 * bytes.len() {
-                bytes.shrink_to_fit();
-            }
-            self.buffer = Buffer::Sealed(std::mem::take(bytes).into());
+            self.buffer = Buffer::Sealed(Bytes::from_owner(std::mem::take(bytes)));
         }
         self.slice(0..self.get_bytes().len())
     }
@@ -133,15 +130,16 @@ impl Batch {
     }
 
     /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
-    pub fn add_data(&mut self, offset: Option<u64>, data: &[u8]) {
+    pub fn add_data(&mut self, offset: Option<u64>, data: &[u8], pool: &Arc<BufferPool>) {
         let Buffer::Open(buffer) = &mut self.buffer else { unreachable!("the batch is sealed") };
         self.attributes.mtime = None;
         if let Some(index) = offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
         {
-            return buffer[index..index + data.len()].copy_from_slice(data);
+            return buffer.as_mut()[index..index + data.len()].copy_from_slice(data);
         }
-        let added = buffer.len()..buffer.len() + data.len();
-        buffer.extend_from_slice(data);
+        let added = buffer.as_ref().len()..buffer.as_ref().len() + data.len();
+        pool.prepare(buffer, added.end);
+        buffer.as_mut().extend_from_slice(data);
         // The bytes of the last change are at the end of the buffer.
         match (self.changes.last_mut(), offset) {
             (Some(Change::Append { bytes, .. }), None) => bytes.end = added.end,

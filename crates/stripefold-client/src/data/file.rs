@@ -31,8 +31,6 @@ pub(super) struct FileState {
     /// This client's wall clock at the last uncommitted change.
     pub change_time: Timestamp,
     pub fence: Option<Arc<Session>>,
-    /// True if the last batch was filled, so that the next one probably needs its full capacity.
-    pub is_streaming: bool,
     /// How often acknowledged changes were lost, and the latest cause.
     pub failure_count: u64,
     pub last_failure: Option<Error>,
@@ -60,7 +58,6 @@ impl File {
                 batches: VecDeque::new(),
                 change_time: Timestamp::default(),
                 fence: None,
-                is_streaming: false,
                 failure_count: 0,
                 last_failure: None,
                 pages: PageCache::default(),
@@ -93,10 +90,7 @@ impl File {
             runtime.spawn(self.clone().commit_batches());
         }
         if !state.batches.back().is_some_and(Batch::is_open) {
-            let capacity =
-                usize::from(state.is_streaming) * self.context.write_budget.batch_capacity;
-            let buffer = Vec::with_capacity(capacity);
-            state.batches.push_back(Batch::new(state.fence.clone(), runtime.now(), buffer));
+            state.batches.push_back(Batch::new(state.fence.clone(), runtime.now()));
         }
         state.change_time = runtime.read_wall_clock();
         state.batches.back_mut().expect("an open batch exists")
@@ -106,7 +100,6 @@ impl File {
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let data = batch.seal();
-        state.is_streaming = data.len() > self.context.write_budget.batch_capacity / 2;
         if data.len() as u64 > self.context.get_settings().inline_limit.as_u64() {
             let upload = self.clone().upload(batch.fence.clone(), data);
             batch.upload = Some(self.context.runtime.spawn_scoped(upload));

@@ -156,7 +156,7 @@ impl OpenFile {
         let batch = file.open_batch(&mut state);
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
-        batch.add_data(offset, data);
+        batch.add_data(offset, data, &file.context.batch_buffers);
         if batch.is_full(budget.batch_capacity) {
             file.seal_batch(&mut state);
         }

@@ -2,6 +2,7 @@
 
 mod batch;
 mod budget;
+mod buffer_pool;
 mod commit;
 mod compaction;
 mod extents;
@@ -25,6 +26,7 @@ use stripefold_protocol::{Inode, InodeId, Result, Settings};
 use tokio::sync::Semaphore;
 
 use self::budget::WriteBudget;
+use self::buffer_pool::BufferPool;
 use self::compaction::Compactor;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
@@ -46,6 +48,8 @@ struct Context {
     nodes: Arc<StorageNodes>,
     files: Striped<FxHashMap<InodeId, Weak<File>>>,
     write_budget: WriteBudget,
+    batch_buffers: Arc<BufferPool>,
+    parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
     prefetches: Prefetches,
     compactor: Compactor,
@@ -54,13 +58,17 @@ struct Context {
 impl Files {
     pub fn new(metadata: Arc<Metadata>) -> Self {
         let cluster = metadata.get_cluster().clone();
-        let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64();
+        let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64() as usize;
+        let write_budget = WriteBudget::new(write_buffer_size);
+        let batch_capacity = write_budget.batch_capacity;
         Self(Arc::new(Context {
             runtime: cluster.get_runtime().clone(),
             metadata,
             nodes: StorageNodes::new(cluster),
             files: Striped::default(),
-            write_budget: WriteBudget::new(write_buffer_size as usize),
+            write_budget,
+            batch_buffers: BufferPool::new(batch_capacity, write_buffer_size / batch_capacity),
+            parity_buffers: BufferPool::new(batch_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
             upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
             prefetches: Prefetches::default(),
             compactor: Compactor::default(),

@@ -15,6 +15,7 @@ use stripefold_protocol::storage::WriteFragment;
 use stripefold_protocol::{Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe};
 
 use super::Context;
+use super::buffer_pool::PooledBuffer;
 use super::hedge::RequestClass;
 use super::nodes::{Call, StorageNodes};
 use super::placement::{Placement, choose_placement};
@@ -103,7 +104,7 @@ pub(super) async fn store_data(
                     attempts.push(Attempt { id, late_nodes: Vec::new() });
                     let report_late = move |node| drop(late_sender.unbounded_send((id, node)));
                     let result =
-                        write_stripes(nodes, session, data, placement, deadline, report_late);
+                        write_stripes(context, session, data, placement, deadline, report_late);
                     results.push(result.map(move |result| (id, result)));
                 }
                 Err(error @ Error::Posix(Errno::NoSpace)) if excluded_nodes.is_empty() => {
@@ -150,21 +151,27 @@ pub(super) async fn store_data(
 
 /// One attempt. It needs several stripes if k is too small for fragments of a valid length.
 async fn write_stripes(
-    nodes: &Arc<StorageNodes>,
+    context: &Context,
     session: &Arc<Session>,
     data: &Bytes,
     placement: Placement,
     deadline: Instant,
     report_late: impl Fn(NodeId) + Copy,
 ) -> Result<StoredData, (NodeId, Error)> {
+    let nodes = &context.nodes;
     let max_length = usize::from(placement.get_data_count()) * MAX_FRAGMENT_LENGTH as usize;
     let (mut stripes, mut reservations, mut writes) = (Vec::new(), Vec::new(), Vec::new());
     for chunk in data.chunks(max_length) {
         let reservation = session.reserve_stripe();
         let stripe = placement.describe_stripe(reservation.get_id(), chunk.len() as u32);
-        let encoded = EncodedStripe::encode(&stripe, data.slice_ref(chunk))
+        let fragment_length = stripe.get_fragment_length() as usize;
+        let mut parity = PooledBuffer::default();
+        context
+            .parity_buffers
+            .prepare(&mut parity, fragment_length * usize::from(stripe.parity_count));
+        let encoded = EncodedStripe::encode_with_buffer(&stripe, data.slice_ref(chunk), parity)
             .map_err(|error| (NodeId::default(), error))?;
-        let class = RequestClass::for_write(stripe.get_fragment_length() as usize);
+        let class = RequestClass::for_write(fragment_length);
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
             let group_epoch = placement.group.epoch;

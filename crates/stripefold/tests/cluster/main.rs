@@ -3,6 +3,7 @@
 mod admin;
 mod bench;
 mod build;
+mod caching;
 mod commands;
 mod durability;
 #[allow(dead_code)]

@@ -6,5 +6,5 @@ mod faults;
 mod features;
 mod locks;
 mod signals;
-mod support;
+pub mod support;
 mod tools;

@@ -143,3 +143,27 @@ fn idle_groups_cost_no_syncs_and_little_traffic() {
         assert!(bytes_per_second < 20_000, "{bytes_per_second} bytes per second");
     });
 }
+
+/// Node 2 campaigns all the time, and node 1 wrongly takes the leader for dead.
+#[test]
+fn a_follower_that_suspects_its_leader_still_honors_the_lease() {
+    for seed in 0..30 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+            let (network, machines) = (world.get_network(), &cluster.machines);
+            cluster.check_convergence(GROUP).await;
+            network.partition_machines(&machines[..1], &machines[2..]);
+            world
+                .sleep(world.generate_duration(Duration::from_secs(1)..=Duration::from_secs(2)))
+                .await;
+            network.block_link(&machines[0], &machines[1]);
+            while cluster.write(1, GROUP, 8).await.is_err()
+                && cluster.write(2, GROUP, 8).await.is_err()
+            {
+                network.reset_connections(&machines[0]);
+                world.sleep(Duration::from_millis(1)).await;
+            }
+            assert!(cluster.read(0, GROUP).await.is_err());
+        });
+    }
+}

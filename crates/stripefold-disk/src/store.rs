@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use futures::future::BoxFuture;
+use rustix::io::Errno;
 use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -103,10 +104,27 @@ impl KeyValueReader for FjallSnapshot {
     }
 }
 
-/// Damaged content has the kind `InvalidData`.
+/// Damaged content has the kind `InvalidData`. fjall reports some damage with unrelated codes, such
+/// as `EINVAL` for a seek to a corrupt offset, so only the errors of the environment are listed.
 fn convert_error(error: fjall::Error) -> io::Error {
+    const ENVIRONMENT_ERRORS: [Errno; 9] = [
+        Errno::IO,
+        Errno::NOSPC,
+        Errno::DQUOT,
+        Errno::ROFS,
+        Errno::ACCESS,
+        Errno::PERM,
+        Errno::MFILE,
+        Errno::NFILE,
+        Errno::NOMEM,
+    ];
     match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
+            if Errno::from_io_error(&error)
+                .is_some_and(|code| ENVIRONMENT_ERRORS.contains(&code)) =>
+        {
+            error
+        }
         fjall::Error::Locked | fjall::Error::Poisoned => io::Error::other(error),
         _ => io::Error::new(io::ErrorKind::InvalidData, error),
     }

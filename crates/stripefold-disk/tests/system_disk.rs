@@ -63,6 +63,17 @@ fn store_is_ordered_persistent_and_removable() {
 }
 
 #[test]
+fn store_with_a_missing_file_is_invalid_data() {
+    for file_name in ["store/version", "store/keyspaces/0/current"] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open(directory.path()).unwrap();
+        drop(disk.open_store("store").unwrap());
+        disk.remove_file(file_name).unwrap();
+        assert_eq!(disk.open_store("store").err().unwrap().kind(), ErrorKind::InvalidData);
+    }
+}
+
+#[test]
 fn record_file_detects_every_damaged_byte() {
     let directory = tempfile::tempdir().unwrap();
     let disk = SystemDisk::open(directory.path()).unwrap();

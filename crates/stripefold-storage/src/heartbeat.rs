@@ -34,7 +34,11 @@ pub struct Reports {
 impl Reports {
     /// The report is repeated until the map reflects it, or until the group leaves `epoch`.
     pub fn report_slot(&self, slot: SlotId, epoch: u64, is_complete: bool) {
-        self.slots.lock().insert(slot, (epoch, is_complete));
+        // A comparison that began before a rebuild must not cancel the report of that rebuild.
+        let mut slots = self.slots.lock();
+        if slots.get(&slot).is_none_or(|(reported_epoch, _)| *reported_epoch <= epoch) {
+            slots.insert(slot, (epoch, is_complete));
+        }
         self.has_news.notify_one();
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{pending, select_all};
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::StripeState;
-use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result};
+use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
 use super::fetch::restore_fragments;
 use super::listing::{GroupListing, ListedFragment};
@@ -17,6 +17,7 @@ use crate::node::Node;
 use crate::store::{Fragment, Reader, SlotId};
 
 const SLOT_CONCURRENCY: usize = 2;
+const RETRY_CONCURRENCY: usize = 2;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// With more unrestored fragments than this, the next attempt lists the group again.
@@ -85,41 +86,40 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
 
 fn count_damaged_slots(map: &ClusterMap, group: &PlacementGroup) -> usize {
     let is_up = |id: &NodeId| map.nodes.get(id).is_some_and(|node| node.is_up);
-    let is_readable = |slot: &&stripefold_protocol::Slot| {
+    let is_readable = |slot: &&Slot| {
         !slot.has_lost_fragments && is_up(&slot.holder) && slot.previous_holders.iter().all(is_up)
     };
     group.slots.len() - group.slots.iter().filter(is_readable).count()
 }
 
-/// Runs the most damaged jobs that are due. Returns the time at which another one becomes due.
+/// Starts the most damaged jobs that are due. Returns the time at which another one becomes due.
 fn schedule_jobs(node: &Arc<Node>, jobs: &mut BTreeMap<SlotId, Job>) -> Option<Instant> {
     let now = node.runtime.now();
-    let mut candidates = Vec::new();
-    let mut retry_time: Option<Instant> = None;
+    let (mut running_jobs, mut due_jobs, mut retry_times) = (Vec::new(), Vec::new(), Vec::new());
     for (slot, job) in jobs {
         match job.state {
-            JobState::WaitingUntil(time) if time > now => {
-                retry_time = Some(retry_time.map_or(time, |earliest| earliest.min(time)));
-            }
+            JobState::WaitingUntil(time) if time > now => retry_times.push(time),
+            JobState::WaitingUntil(_) => due_jobs.push((*slot, job)),
+            JobState::Running(_) => running_jobs.push(job),
             JobState::Done => {}
-            _ => candidates.push((*slot, job)),
         }
     }
-    // Only a job that is more damaged and has not failed before interrupts a running one.
-    candidates.sort_by_key(|(_, job)| {
-        let is_running = matches!(job.state, JobState::Running(_));
-        (job.attempt_count > 0, Reverse(job.damage), !is_running)
-    });
-    for (rank, (slot, job)) in candidates.into_iter().enumerate() {
-        let is_running = matches!(job.state, JobState::Running(_));
-        if rank >= SLOT_CONCURRENCY && is_running && job.attempt_count == 0 {
-            job.state = JobState::WaitingUntil(now);
-        } else if rank < SLOT_CONCURRENCY && !is_running {
-            let attempt = run_attempt(node.clone(), slot, job.group.clone(), job.remainder.take());
-            job.state = JobState::Running(node.runtime.spawn_scoped(attempt));
+    due_jobs.sort_by_key(|(_, job)| Reverse(job.damage));
+    for (slot, job) in due_jobs {
+        // A job that keeps failing must not keep interrupting others, so retries get extra room.
+        let is_retry = job.attempt_count > 0;
+        if running_jobs.len() >= SLOT_CONCURRENCY + usize::from(is_retry) * RETRY_CONCURRENCY {
+            running_jobs.sort_by_key(|running| Reverse(running.damage));
+            match running_jobs.pop_if(|running| !is_retry && running.damage < job.damage) {
+                Some(interrupted) => interrupted.state = JobState::WaitingUntil(now),
+                None => continue,
+            }
         }
+        let attempt = run_attempt(node.clone(), slot, job.group.clone(), job.remainder.take());
+        job.state = JobState::Running(node.runtime.spawn_scoped(attempt));
+        running_jobs.push(job);
     }
-    retry_time
+    retry_times.into_iter().min()
 }
 
 async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<Vec<Fragment>>) {

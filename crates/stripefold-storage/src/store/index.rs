@@ -281,9 +281,7 @@ impl Index {
 /// Tells damaged content from a failing disk.
 pub fn convert_store_error(error: io::Error) -> Error {
     match error.kind() {
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => {
-            Error::Corrupt(format!("fragment index: {error}"))
-        }
+        io::ErrorKind::InvalidData => Error::Corrupt(format!("fragment index: {error}")),
         _ => error.into(),
     }
 }

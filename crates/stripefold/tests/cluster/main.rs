@@ -10,4 +10,5 @@ mod durability;
 mod harness;
 mod membership;
 mod posix;
+mod rebuild;
 mod random_writes;

@@ -21,6 +21,8 @@ const STEP_TIMEOUT_IN_REQUEST_TIMEOUTS: u32 = 5;
 pub(crate) struct Load {
     pub cluster: SimulatedCluster,
     pub workloads: Vec<(WorkloadKind, Arc<dyn Workload>)>,
+    pub worker_count: usize,
+    pub interruption_probability: f64,
     pub cluster_outages: Outages,
     pub is_stopping: AtomicBool,
     pub step_count: AtomicU64,
@@ -40,7 +42,7 @@ impl ClientMachine {
         Self { machine, outages: Outages::default(), mount: Arc::default() }
     }
 
-    /// Runs one worker per workload until the load stops, and mounts again after a crash.
+    /// Runs the workers until the load stops, and mounts again after a crash.
     pub async fn run_workers(self, load: Arc<Load>) {
         let world = load.cluster.get_world();
         while !load.is_stopping.load(Relaxed) {
@@ -48,7 +50,7 @@ impl ClientMachine {
             match load.cluster.start_mount(&self.machine).await {
                 Ok(mount) => {
                     *self.mount.lock() = Some(mount.clone());
-                    let workers = (0..load.workloads.len()).map(|index| {
+                    let workers = (0..load.workloads.len() * load.worker_count).map(|index| {
                         self.machine.spawn(self.clone().run_worker(
                             load.clone(),
                             mount.clone(),
@@ -66,12 +68,17 @@ impl ClientMachine {
         }
     }
 
-    async fn run_worker(self, load: Arc<Load>, mount: SimulatedMount, workload_index: usize) {
-        let (world, (kind, workload)) = (&mount.world, &load.workloads[workload_index]);
+    async fn run_worker(self, load: Arc<Load>, mount: SimulatedMount, index: usize) {
+        let (world, (kind, workload)) = (&mount.world, &load.workloads[index / load.worker_count]);
         let timeout =
             load.cluster.get_settings().request_timeout * STEP_TIMEOUT_IN_REQUEST_TIMEOUTS;
         while !load.is_stopping.load(Relaxed) {
             let start = world.now();
+            if world.generate_bool(load.interruption_probability) {
+                let delay = world.generate_duration(Duration::ZERO..=Duration::from_millis(5));
+                drop(world.get_runtime().run_with_timeout(delay, workload.run_step(&mount)).await);
+                continue;
+            }
             let step = world.get_runtime().run_with_timeout(timeout, workload.run_step(&mount));
             let Ok(result) = step.await else {
                 panic!("[bounded time] a step of {kind:?} from {start:?} took over {timeout:?}");

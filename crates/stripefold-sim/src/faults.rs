@@ -45,7 +45,7 @@ pub enum FaultKind {
     ClientCrash,
     ClientPause,
     ClientPartition,
-    /// Adds nodes and shards, and drains and removes storage nodes.
+    /// Adds shards, and adds, drains and removes nodes.
     Membership,
     /// Beyond promise 4: all nodes lose power at once.
     TotalPowerLoss,
@@ -424,12 +424,19 @@ impl FaultInjector {
         let storage_nodes = self.list_nodes(&[NodeKind::Storage]);
         let width = cluster.get_settings().erasure_code.map_or(6, |code| code.get_width());
         let shard_count = cluster.get_admin().get_map().shard_count;
-        match world.generate_in_range(0..6) {
+        let metadata_nodes = self.list_nodes(&[NodeKind::Metadata]);
+        match world.generate_in_range(0..7) {
+            // The founders stay, because a new client knows only their addresses.
+            6 if metadata_nodes.len()
+                > cluster.get_admin().get_config().metadata_addresses.len() =>
+            {
+                self.drain_node(&metadata_nodes[metadata_nodes.len() - 1]).await
+            }
             0 if shard_count < 6 => {
                 let result = cluster.administer(Administer::SetShardCount(shard_count + 1)).await;
                 tracing::info!(?result, "added a shard");
             }
-            1 if self.list_nodes(&[NodeKind::Metadata]).len() < 6 => {
+            1 if metadata_nodes.len() < 6 => {
                 cluster.add_node(NodeKind::Metadata);
             }
             2 | 3 if storage_nodes.len() < width + 3 => {

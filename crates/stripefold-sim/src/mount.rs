@@ -34,7 +34,7 @@ pub struct OpenHandle {
     pub handle: FileHandle,
     pub inode: InodeId,
     client: Option<Client>,
-    page_change: Option<LocalChange>,
+    changes: Option<[LocalChange; 2]>,
 }
 
 impl OpenHandle {
@@ -50,10 +50,10 @@ impl OpenHandle {
 impl Drop for OpenHandle {
     fn drop(&mut self) {
         if let Some(client) = self.client.take() {
-            let (handle, page_change) = (self.handle, self.page_change.take());
+            let (handle, changes) = (self.handle, self.changes.take());
             client.get_runtime().clone().spawn(async move {
                 let _ = client.release(handle).await;
-                drop(page_change);
+                drop(changes);
             });
         }
     }
@@ -98,7 +98,7 @@ impl SimulatedMount {
         Ok(inode)
     }
 
-    /// Uses the kernel's cache, which models only [`Self::begin_attribute_change`] as local changes.
+    /// Uses the kernel's cache, which ignores this mount's own changes of link counts and times.
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Arc<Inode>> {
         let key = CacheKey::Attributes(inode);
         if let Some(CachedValue::Attributes(attributes)) = self.kernel.get_value(&key) {
@@ -170,8 +170,9 @@ impl SimulatedMount {
     }
 
     fn wrap_handle(&self, handle: FileHandle, inode: InodeId, is_writable: bool) -> OpenHandle {
-        let page_change = is_writable.then(|| self.kernel.begin_change(CacheKey::Pages(inode)));
-        OpenHandle { handle, inode, client: Some(self.client.clone()), page_change }
+        let keys = [CacheKey::Pages(inode), CacheKey::Attributes(inode)];
+        let changes = is_writable.then(|| keys.map(|key| self.kernel.begin_change(key)));
+        OpenHandle { handle, inode, client: Some(self.client.clone()), changes }
     }
 
     /// Fails with `Exists` if the name is present.
@@ -183,6 +184,7 @@ impl SimulatedMount {
     }
 
     pub async fn open_file(&self, inode: InodeId, options: OpenOptions) -> Result<OpenHandle> {
+        let _truncation = options.should_truncate.then(|| self.begin_attribute_change(inode));
         let reply = self.client.open(inode, options).await?;
         if !reply.is_page_cache_current {
             drop(self.kernel.begin_change(CacheKey::Pages(inode)));

@@ -25,6 +25,10 @@ pub(crate) struct Plan {
     pub cluster: ClusterOptions,
     pub mount_count: usize,
     pub workloads: Vec<WorkloadKind>,
+    /// For each mount and workload.
+    pub worker_count: usize,
+    /// The probability that a step is dropped midway, as when a signal kills its process.
+    pub interruption_probability: f64,
     pub faults: Vec<FaultKind>,
     /// How long workloads and faults run.
     pub duration: Duration,
@@ -84,6 +88,8 @@ impl Plan {
             mount_count: world.generate_in_range(2..=4),
             workloads: overrides.workloads.clone().unwrap_or(workloads),
             faults: overrides.faults.clone().unwrap_or(faults),
+            worker_count: *world.choose_item(&[1, 1, 1, 1, 3]),
+            interruption_probability: *world.choose_item(&[0.0, 0.0, 0.05]),
             duration: choose_seconds(&[6, 12, 20]),
             max_network_latency: Duration::from_micros(*world.choose_item(&[250, 250, 5000])),
             max_sync_latency: Duration::from_millis(*world.choose_item(&[1, 1, 20])),

@@ -103,6 +103,8 @@ async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
     Arc::new(Load {
         cluster: cluster.clone(),
         workloads,
+        worker_count: plan.worker_count,
+        interruption_probability: plan.interruption_probability,
         cluster_outages: Default::default(),
         is_stopping: Default::default(),
         step_count: Default::default(),

@@ -94,6 +94,8 @@ impl Files {
     ) -> Result<()> {
         let start = mount.world.now();
         if let Some(inode) = mount.lookup(&self.get_location(index)).await? {
+            let size = mount.get_attributes(inode).await?.size as usize;
+            check_length(inode, size, &history.lock().list_permitted_values(start));
             let content = mount.read_file(inode).await?;
             check_content(inode, &content, &history.lock().list_permitted_values(start));
         } else {
@@ -147,18 +149,23 @@ async fn change_content(
     }
 }
 
-/// A read that overlaps writes can mix their ranges, but each byte comes from one of `versions`.
-pub(super) fn check_content(inode: InodeId, content: &[u8], versions: &[&Option<Vec<u8>>]) {
-    let versions: Vec<&[u8]> = versions.iter().filter_map(|version| version.as_deref()).collect();
-    if versions.contains(&content) {
-        return;
-    }
-    let lengths: Vec<_> = versions.iter().map(|version| version.len()).collect();
-    let length = content.len();
+/// Returns the lengths of `versions`.
+fn check_length(inode: InodeId, length: usize, versions: &[&Option<Vec<u8>>]) -> Vec<usize> {
+    let lengths: Vec<_> = versions.iter().copied().flatten().map(Vec::len).collect();
     assert!(
         lengths.iter().any(|l| *l <= length) && lengths.iter().any(|l| *l >= length),
         "[close-to-open] inode {inode} has length {length}, expected {lengths:?}"
     );
+    lengths
+}
+
+/// A read that overlaps writes can mix their ranges, but each byte comes from one of `versions`.
+pub(super) fn check_content(inode: InodeId, content: &[u8], versions: &[&Option<Vec<u8>>]) {
+    let (length, lengths) = (content.len(), check_length(inode, content.len(), versions));
+    let versions: Vec<&[u8]> = versions.iter().filter_map(|version| version.as_deref()).collect();
+    if versions.contains(&content) {
+        return;
+    }
     for (offset, byte) in content.iter().enumerate() {
         assert!(
             versions.iter().any(|version| version.get(offset).unwrap_or(&0) == byte),

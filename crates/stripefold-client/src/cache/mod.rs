@@ -18,7 +18,7 @@ use futures::future::Shared;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
-use stripefold_protocol::{InodeId, SessionId, ShardId};
+use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::inodes::CachedInode;
@@ -81,6 +81,9 @@ pub(crate) struct ShardCache {
     generation: u64,
     units: FxHashMap<LeaseKey, Unit>,
     inodes: FxHashMap<InodeId, CachedInode>,
+    /// Counts the own mutations in flight per name. Other clients can already build on their
+    /// result, and no revocation tells this cache, so it does not answer for these names.
+    changing_names: FxHashMap<(InodeId, Name), u32>,
     /// The log index of the newest own mutation.
     own_index: u64,
     /// `own_index` when items were last dropped. An older reply may predate an own mutation that
@@ -149,6 +152,7 @@ impl ShardCache {
             generation: 0,
             units: FxHashMap::default(),
             inodes: FxHashMap::default(),
+            changing_names: FxHashMap::default(),
             own_index: 0,
             min_index: 0,
             grant_count: 0,

@@ -1,6 +1,6 @@
 //! Cached names, absent names and complete listings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,6 +117,9 @@ impl ShardCache {
 
     /// The valid state of `name`, which is `Some(None)` if the name is absent.
     pub fn find_name(&mut self, partition: Partition, name: &Name) -> Option<Option<Entry>> {
+        if self.changing_names.contains_key(&(partition.directory, name.clone())) {
+            return None;
+        }
         let key = LeaseKey::Contents(partition.directory);
         let (unit, unchanged_since) = self.find_leased_unit(key)?;
         match unit.names.items.get(&create_item_key(partition.directory, name)) {
@@ -188,6 +191,21 @@ impl ShardCache {
         let unit = self.ensure_unit(LeaseKey::Contents(directory));
         let item = CachedName { index, entry };
         unit.names.insert(create_item_key(directory, name), item, &mut unit.charge);
+    }
+
+    pub fn begin_name_change(&mut self, directory: InodeId, name: &Name) {
+        *self.changing_names.entry((directory, name.clone())).or_default() += 1;
+    }
+
+    pub fn end_name_change(&mut self, directory: InodeId, name: &Name) {
+        if let hash_map::Entry::Occupied(mut count) =
+            self.changing_names.entry((directory, name.clone()))
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {

@@ -256,7 +256,7 @@ impl Client {
         Continuation::new(self.get_runtime(), update.acquire_lock(request), revert).await.map(drop)
     }
 
-    /// Releases all locks of each owner that has a lock that `is_selected` accepts.
+    /// Releases the locks that `is_selected` accepts.
     pub(super) async fn release_locks(
         &self,
         handle: &Arc<OpenHandle>,
@@ -265,7 +265,7 @@ impl Client {
         self.unlock_range(handle, is_selected, 0, u64::MAX).await
     }
 
-    /// Commits the file, then unlocks `start..=end` for the owners of the selected locks.
+    /// Commits the file, then unlocks the selected locks within `start..=end`.
     async fn unlock_range(
         &self,
         handle: &Arc<OpenHandle>,
@@ -282,6 +282,16 @@ impl Client {
             let mut commit_result = Ok(());
             while let Some(held) = update.locks.held.iter().copied().find(&is_selected) {
                 commit_result = commit_result.and(client.0.files.commit(handle.inode.id).await);
+                // A release arrives late, so the owner can have new locks through another handle.
+                let has_other_locks = update.locks.held.iter().any(|other| {
+                    other.get_owner() == held.get_owner()
+                        && !is_selected(other)
+                        && other.clip(start, end).is_some()
+                });
+                let (start, end) = match has_other_locks {
+                    true => (start.max(held.lock.start), end.min(held.lock.end)),
+                    false => (start, end),
+                };
                 update.weaken_lock(create_unlock(held, start, end)).await?;
             }
             commit_result

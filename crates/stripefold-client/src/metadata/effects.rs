@@ -54,39 +54,16 @@ impl Metadata {
         operation: &Operation,
         error: &Error,
     ) {
-        use Errno::{Exists, NotFound};
-        match (operation, error) {
-            (_, Error::DirectorySplit { directory, partitions }) => {
-                self.record_split(*directory, partitions);
+        let [source, target] = list_changed_names(shard, operation);
+        let (changed_name, is_present) = match error {
+            Error::DirectorySplit { directory, partitions } => {
+                return self.record_split(*directory, partitions);
             }
-            (
-                Operation::Create { directory, name, .. } | Operation::Link { directory, name, .. },
-                Error::Posix(Exists),
-            ) => self.abandon_contradicted_lease(shard, *directory, name, true),
-            (Operation::Rename(rename), Error::Posix(Exists)) => {
-                let (directory, name) = (rename.target_directory, &rename.target_name);
-                self.abandon_contradicted_lease(rename.target_shard, directory, name, true);
-            }
-            (
-                Operation::Unlink { directory, name }
-                | Operation::RemoveDirectory { directory, name },
-                Error::Posix(NotFound),
-            ) => self.abandon_contradicted_lease(shard, *directory, name, false),
-            (Operation::Rename(rename), Error::Posix(NotFound)) => {
-                let (directory, name) = (rename.source_directory, &rename.source_name);
-                self.abandon_contradicted_lease(shard, directory, name, false);
-            }
-            _ => {}
-        }
-    }
-
-    fn abandon_contradicted_lease(
-        self: &Arc<Self>,
-        shard: ShardId,
-        directory: InodeId,
-        name: &Name,
-        is_present: bool,
-    ) {
+            Error::Posix(Errno::Exists) => (target, true),
+            Error::Posix(Errno::NotFound) => (source, false),
+            _ => return,
+        };
+        let Some((shard, directory, name)) = changed_name else { return };
         self.access_cache(shard, |cache| {
             if cache.guess_entry(directory, name).is_some() != is_present {
                 cache.abandon_lease(LeaseKey::Contents(directory));
@@ -109,6 +86,27 @@ impl Metadata {
             self.access_cache(shard, |cache| cache.abandon_lease(key));
         }
         effects.inodes.iter().for_each(|inode| self.page_cache.discard_version(inode.id));
+    }
+}
+
+/// The name that `operation` in `shard` removes and the name that it adds, each with its shard and
+/// directory.
+pub(super) fn list_changed_names(
+    shard: ShardId,
+    operation: &Operation,
+) -> [Option<(ShardId, InodeId, &Name)>; 2] {
+    match operation {
+        Operation::Create { directory, name, .. } | Operation::Link { directory, name, .. } => {
+            [None, Some((shard, *directory, name))]
+        }
+        Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
+            [Some((shard, *directory, name)), None]
+        }
+        Operation::Rename(rename) => [
+            Some((shard, rename.source_directory, &rename.source_name)),
+            Some((rename.target_shard, rename.target_directory, &rename.target_name)),
+        ],
+        _ => [None, None],
     }
 }
 

@@ -22,12 +22,12 @@ impl Metadata {
                 self.close_idle_session(shard.id);
                 let session = shard.session.get_session();
                 if let Some(session) =
-                    session.filter(|session| session.take_watermark_demand(previous_time))
+                    session.filter(|session| session.should_advance_watermarks(previous_time))
                 {
                     let metadata = self.clone();
                     self.spawn_background(async move {
                         let operation = Operation::AdvanceWatermarks;
-                        // After a failure the session demands it again.
+                        // A later round repeats it after a failure.
                         drop(metadata.mutate_in_session(&session, operation, Vec::new()).await);
                     });
                 }

@@ -8,6 +8,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
 use stripefold_protocol::{CacheId, Error, ExtentData, Result, ShardId, Timestamp};
 
+use super::effects::list_changed_names;
 use super::{Backoff, Metadata, Session, StripeReservation};
 use crate::continuation::Continuation;
 
@@ -105,10 +106,14 @@ impl Metadata {
             observed_time: Timestamp(self.observed_time.load(Ordering::Relaxed).into()),
             operation: operation.clone(),
         };
+        let changed_names = list_changed_names(handle.shard, operation);
+        for (shard, directory, name) in changed_names.into_iter().flatten() {
+            self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
+        }
         let result = self.cluster.call_leader(handle.shard, &request, deadline).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
-        match result {
+        let result = match result {
             Ok(effects) => {
                 self.apply_effects(operation, &effects, request_time);
                 Ok(effects)
@@ -123,7 +128,11 @@ impl Metadata {
                 self.apply_refusal(handle.shard, operation, &error);
                 Err(error)
             }
+        };
+        for (shard, directory, name) in changed_names.into_iter().flatten() {
+            self.access_cache(shard, |cache| cache.end_name_change(directory, name));
         }
+        result
     }
 
     fn give_up_mutation(

@@ -10,13 +10,15 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     GetInodes, KeepAlive, LONG_POLL_DURATION, PollRevocations, Revocation, SessionHandle,
 };
-use stripefold_protocol::{Error, NodeId, Request, Result};
+use stripefold_protocol::{Address, Error, NodeId, Request, Result};
 use tokio::sync::Notify;
 
 use super::{Backoff, Metadata, Session};
 
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
+/// How often a renewal that is unanswered checks whether its node is silent.
+const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Limits the rate of retries at a node that leads a shard but refuses its session.
 const REASSIGNMENT_DELAY: Duration = Duration::from_millis(20);
 
@@ -83,6 +85,25 @@ impl Metadata {
         self.cluster.get_leader_hint(session.shard.into()).ok_or(Error::NotLeader { leader: None })
     }
 
+    /// Notices a silent node early. Its successor's revocations wait until the sessions have moved.
+    async fn wait_for_other_leader(&self, node: NodeId, session: SessionHandle) -> NodeId {
+        loop {
+            self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL).await;
+            if self
+                .find_address(node)
+                .is_some_and(|address| self.cluster.get_rpc().is_suspected(&address))
+                && let Ok(leader) = self.find_leader(session, self.create_deadline()).await
+                && leader != node
+            {
+                return leader;
+            }
+        }
+    }
+
+    fn find_address(&self, node: NodeId) -> Option<Address> {
+        self.cluster.get_map().nodes.get(&node).map(|node| node.address.clone())
+    }
+
     /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
     /// outcome unknown, so a session that may have expired is tested before it is used.
     pub(super) async fn verify_session(
@@ -138,7 +159,14 @@ impl Metadata {
             };
             let (request_time, interval) =
                 (self.get_runtime().now(), lease_term / RENEWALS_PER_TERM);
-            let results = self.call_node(node, &request, request.sessions.len(), interval).await;
+            let session_count = request.sessions.len();
+            let results = tokio::select! {
+                biased;
+                results = self.call_node(node, &request, session_count, interval) => results,
+                leader = self.wait_for_other_leader(node, request.sessions[0]) => {
+                    vec![Err(Error::NotLeader { leader: Some(leader) }); session_count]
+                }
+            };
             for (handle, result) in request.sessions.into_iter().zip(results) {
                 match result {
                     Ok(revocations) => self.apply_renewal(handle, &revocations, request_time),
@@ -184,8 +212,7 @@ impl Metadata {
         session_count: usize,
         timeout: Duration,
     ) -> SessionResults {
-        let address = self.cluster.get_map().nodes.get(&node).map(|node| node.address.clone());
-        let result = match address {
+        let result = match self.find_address(node) {
             Some(address) => self.cluster.get_rpc().call(&address, request, timeout).await,
             None => Err(Error::WrongNode),
         };

@@ -41,11 +41,6 @@ pub(crate) struct Session {
 struct SessionState {
     mutations: Sequences,
     stripes: Sequences,
-    /// One more than the largest stripe sequence that was dropped without a commit.
-    abandoned_stripe_end: u64,
-    logged_stripe_watermark: u64,
-    /// Set from giving up a mutation until the next attempt to log `completed_below`.
-    has_unfenced_mutation: bool,
     term_end: Instant,
     last_mutation_time: Instant,
 }
@@ -55,6 +50,10 @@ struct SessionState {
 struct Sequences {
     next: u64,
     pending: BTreeSet<u64>,
+    /// One more than the largest number that was given up.
+    abandoned_end: u64,
+    /// The largest watermark that the shard has logged.
+    logged_watermark: u64,
 }
 
 impl Sequences {
@@ -66,6 +65,22 @@ impl Sequences {
 
     fn get_watermark(&self) -> u64 {
         self.pending.first().copied().unwrap_or(self.next)
+    }
+
+    fn release(&mut self, number: u64, is_abandoned: bool) {
+        self.pending.remove(&number);
+        if is_abandoned {
+            self.abandoned_end = self.abandoned_end.max(number + 1);
+        }
+    }
+
+    fn record_logged(&mut self, watermark: u64) {
+        self.logged_watermark = self.logged_watermark.max(watermark);
+    }
+
+    /// True if the shard does not know yet that an abandoned number will never be used.
+    fn has_unlogged_abandonment(&self) -> bool {
+        self.logged_watermark < self.abandoned_end.min(self.get_watermark())
     }
 }
 
@@ -124,24 +139,22 @@ impl Session {
 
     pub(super) fn end_mutation(&self, numbers: MutationNumbers, is_answered: bool) {
         let mut state = self.state.lock();
-        state.mutations.pending.remove(&numbers.sequence);
+        state.mutations.release(numbers.sequence, !is_answered);
         if is_answered {
-            state.logged_stripe_watermark =
-                state.logged_stripe_watermark.max(numbers.stripe_watermark);
-        } else {
-            state.has_unfenced_mutation = true;
+            state.mutations.record_logged(numbers.completed_below);
+            state.stripes.record_logged(numbers.stripe_watermark);
         }
     }
 
     /// True if a mutation without an effect would let the shard sweep abandoned stripes or refuse a
     /// mutation that was given up, and none was sent since `idle_since`.
-    pub(super) fn take_watermark_demand(&self, idle_since: Instant) -> bool {
-        let mut state = self.state.lock();
-        let useful_watermark = state.abandoned_stripe_end.min(state.stripes.get_watermark());
+    pub(super) fn should_advance_watermarks(&self, idle_since: Instant) -> bool {
+        let state = self.state.lock();
         state.last_mutation_time <= idle_since
+            && state.term_end > idle_since
             && state.mutations.pending.is_empty()
-            && (std::mem::take(&mut state.has_unfenced_mutation)
-                || state.logged_stripe_watermark < useful_watermark)
+            && (state.mutations.has_unlogged_abandonment()
+                || state.stripes.has_unlogged_abandonment())
     }
 }
 
@@ -164,11 +177,7 @@ impl StripeReservation {
 
 impl Drop for StripeReservation {
     fn drop(&mut self) {
-        let mut state = self.session.state.lock();
-        state.stripes.pending.remove(&self.id.sequence);
-        if !self.is_committed {
-            state.abandoned_stripe_end = state.abandoned_stripe_end.max(self.id.sequence + 1);
-        }
+        self.session.state.lock().stripes.release(self.id.sequence, !self.is_committed);
     }
 }
 

@@ -145,3 +145,18 @@ fn holder_that_lost_its_session_cannot_commit() {
         assert_eq!(b.read_file(inode).await.unwrap(), "c");
     });
 }
+
+#[test]
+fn release_keeps_the_locks_taken_through_another_handle() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (first, observer) = open_on_both(scenario).await;
+        let second = a.open_for_writing(first.inode).await.unwrap();
+        let lock = create_lock(&first, LockClass::Range, LockMode::Exclusive);
+        a.client.set_lock(first.handle, FileLock { end: 9, ..lock }, false).await.unwrap();
+        a.client.set_lock(second.handle, FileLock { start: 20, ..lock }, false).await.unwrap();
+        a.client.release(first.handle).await.unwrap();
+        let conflict = b.client.find_lock_conflict(observer.handle, lock).await.unwrap();
+        assert_eq!(conflict.map(|lock| lock.start), Some(20));
+    });
+}

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use stripefold_protocol::NodeKind;
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 
 use crate::*;
@@ -96,4 +97,26 @@ fn no_read_is_older_than_a_completed_write() {
             assert!(local_count.get() > 100, "the cache answered only {local_count:?} lookups");
         });
     }
+}
+
+#[test]
+fn own_mutation_in_flight_does_not_hide_what_others_built_on_it() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (location, network) =
+            (create_location(ROOT, "directory"), cluster.get_world().get_network());
+        a.get_attributes(ROOT).await.unwrap();
+        scenario.warm_name(&a.client, &location).await;
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            network.block_link(&node.machine, &a.machine);
+        }
+        let use_directory = async {
+            scenario.sleep(SETTLE_TIME).await;
+            let directory = b.lookup(&location).await.unwrap().unwrap();
+            b.write_file(&create_location(directory, "file"), b"data").await.unwrap();
+            network.heal_partitions();
+            assert_eq!(a.lookup(&location).await.unwrap(), Some(directory));
+        };
+        futures::join!(a.make_node(&location, FileKind::Directory), use_directory).0.unwrap();
+    });
 }

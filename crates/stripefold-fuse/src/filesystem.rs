@@ -444,6 +444,14 @@ impl Filesystem for RequestHandler {
         reply.error(Errno::ENOSYS);
     }
 
+    /// The kernel then copies with READ and WRITE. fuser's default would log.
+    fn copy_file_range(
+        &self, _: &Request, _: INodeNo, _: FileHandle, _: u64, _: INodeNo, _: FileHandle, _: u64,
+        _: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+    ) {
+        reply.error(Errno::ENOSYS);
+    }
+
     /// `isatty` arrives here, and fuser's default would log each call.
     fn ioctl(
         &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,

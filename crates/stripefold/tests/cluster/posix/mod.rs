@@ -2,6 +2,7 @@
 
 mod coherence;
 mod conformance;
+mod delayed_reply;
 mod faults;
 mod features;
 mod locks;

@@ -1,0 +1,58 @@
+//! An invalidation that races with a reply which the kernel has not applied yet.
+
+use std::fs::{self, File};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::AtFlags;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+use super::support::*;
+use crate::harness::TestCluster;
+
+const STARVATION_DURATION: Duration = Duration::from_millis(500);
+
+/// Keeps other threads off `cpus` for `STARVATION_DURATION`, and reports the start to `on_start`.
+fn occupy_cpu(cpus: &CpuSet, on_start: std::sync::mpsc::Sender<()>) {
+    sched_setaffinity(None, cpus).unwrap();
+    let parameters = libc::sched_param { sched_priority: 1 };
+    // SAFETY: `parameters` outlives the call, which changes only the calling thread.
+    if unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &parameters) } != 0 {
+        eprintln!("no real-time scheduling: the reply is unlikely to be delayed");
+    }
+    on_start.send(()).unwrap();
+    let start = Instant::now();
+    while start.elapsed() < STARVATION_DURATION {
+        std::hint::spin_loop();
+    }
+}
+
+#[test]
+fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("old"), "").unwrap();
+    let directory = File::open(&b).unwrap();
+    let stat = || rustix::fs::statat(&directory, "old", AtFlags::empty());
+    warm_caches(|| _ = stat().unwrap());
+    // The entry times out, and its next timeout is as long as the directory has been unchanged.
+    thread::sleep(Duration::from_secs(2));
+
+    let mut cpus = CpuSet::new();
+    cpus.set(sched_getcpu());
+    cluster.pause_process("mount-1");
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            sched_setaffinity(None, &cpus).unwrap();
+            let _either_result = stat();
+        });
+        thread::sleep(Duration::from_millis(200));
+        let (on_start, started) = std::sync::mpsc::channel();
+        scope.spawn(|| occupy_cpu(&cpus, on_start));
+        started.recv().unwrap();
+        cluster.resume_process("mount-1");
+        thread::sleep(STARVATION_DURATION / 5);
+        fs::rename(a.join("old"), a.join("new")).unwrap();
+    });
+    assert_errno(stat(), libc::ENOENT);
+}

@@ -16,12 +16,15 @@ use stripefold_protocol::{InodeId, Name};
 use tokio::sync::SetOnce;
 
 use crate::dispatch::Caller;
-use crate::procfs;
+use crate::procfs::{self, ThreadState};
 
 /// How long entry invalidation waits for the directory lock before it increments the epoch.
 const EPOCH_DELAY: Duration = Duration::from_millis(20);
 /// A reply of this age counts as applied, whatever the state of its thread.
-const MAX_APPLY_DELAY: Duration = Duration::from_secs(1);
+const MAX_APPLY_DELAY: Duration = Duration::from_secs(10);
+/// The same for a thread that is invisible, or blocked on a lock: that is rarely a page lock within
+/// the reply, and often a directory lock in its next call.
+const UNOBSERVED_APPLY_DELAY: Duration = Duration::from_millis(200);
 /// The CPU time within which a woken thread applies a reply, with a wide margin.
 const APPLY_CPU_NANOSECONDS: u64 = 1_000_000;
 const REPLY_SHARD_COUNT: usize = 64;
@@ -135,7 +138,10 @@ impl Invalidator {
         let mut replies = Vec::new();
         for shard in &self.0.sent_replies {
             let shard = shard.lock();
-            let affected = shard.values().filter(|reply| is_affected(reply.cached));
+            // Invisible threads share one record, which stands for all their replies.
+            let affected = shard
+                .values()
+                .filter(|reply| is_affected(reply.cached) || !reply.caller.is_visible());
             replies.extend(affected.map(|reply| (*reply, None)));
         }
         loop {
@@ -150,18 +156,25 @@ impl Invalidator {
     /// `initial_cpu_time` is the thread's CPU time at the first call.
     fn is_applied(&self, reply: &SentReply, initial_cpu_time: &mut Option<u64>) -> bool {
         let Caller { thread_id, request_id } = reply.caller;
-        if self.0.runtime.now() - reply.time >= MAX_APPLY_DELAY {
-            return true;
-        }
+        let age = self.0.runtime.now() - reply.time;
         if !reply.caller.is_visible() {
-            return false;
+            return age >= UNOBSERVED_APPLY_DELAY;
         }
         let last_reply = self.get_reply_shard(reply.caller).lock().get(&thread_id).copied();
-        last_reply.is_none_or(|last_reply| last_reply.caller.request_id != request_id)
-            || !procfs::is_running_or_blocked(thread_id)
-            || procfs::read_cpu_nanoseconds(thread_id).is_some_and(|cpu_time| {
-                cpu_time >= *initial_cpu_time.get_or_insert(cpu_time) + APPLY_CPU_NANOSECONDS
-            })
+        if age >= MAX_APPLY_DELAY
+            || last_reply.is_none_or(|last| last.caller.request_id != request_id)
+        {
+            return true;
+        }
+        match procfs::read_thread_state(thread_id) {
+            ThreadState::Runnable => {
+                procfs::read_cpu_nanoseconds(thread_id).is_some_and(|cpu_time| {
+                    cpu_time >= *initial_cpu_time.get_or_insert(cpu_time) + APPLY_CPU_NANOSECONDS
+                })
+            }
+            ThreadState::Blocked => age >= UNOBSERVED_APPLY_DELAY,
+            ThreadState::Inactive => true,
+        }
     }
 
     async fn increment_epoch_after_delay(&self) -> io::Result<()> {

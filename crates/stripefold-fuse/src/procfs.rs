@@ -34,11 +34,22 @@ fn parse_fatal_signals(status: &str) -> Option<u64> {
     Some(pending & !handled & !nonfatal)
 }
 
-/// False if the thread is in an interruptible sleep, stopped or gone.
-pub fn is_running_or_blocked(thread_id: u32) -> bool {
-    read_thread_file(thread_id, "stat").is_some_and(|stat| {
-        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'D']))
-    })
+#[derive(Debug, PartialEq, Eq)]
+pub enum ThreadState {
+    Runnable,
+    /// In an uninterruptible sleep.
+    Blocked,
+    /// In an interruptible sleep, stopped or gone.
+    Inactive,
+}
+
+pub fn read_thread_state(thread_id: u32) -> ThreadState {
+    let stat = read_thread_file(thread_id, "stat").unwrap_or_default();
+    match stat.rsplit_once(") ").and_then(|(_, fields)| fields.chars().next()) {
+        Some('R') => ThreadState::Runnable,
+        Some('D') => ThreadState::Blocked,
+        _ => ThreadState::Inactive,
+    }
 }
 
 pub fn read_cpu_nanoseconds(thread_id: u32) -> Option<u64> {
@@ -68,8 +79,8 @@ mod tests {
     fn current_thread_is_running() {
         // SAFETY: gettid has no preconditions.
         let thread_id = unsafe { libc::gettid() } as u32;
-        assert!(is_running_or_blocked(thread_id));
+        assert_eq!(read_thread_state(thread_id), ThreadState::Runnable);
         assert!(!has_fatal_signal(thread_id));
-        assert!(!is_running_or_blocked(u32::MAX));
+        assert_eq!(read_thread_state(u32::MAX), ThreadState::Inactive);
     }
 }

@@ -8,9 +8,9 @@ use rustix::fs::AtFlags;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 
-const STARVATION_DURATION: Duration = Duration::from_millis(500);
+const STARVATION_DURATION: Duration = Duration::from_millis(700);
 
 /// Keeps other threads off `cpus` for `STARVATION_DURATION`, and reports the start to `on_start`.
 fn occupy_cpu(cpus: &CpuSet, on_start: std::sync::mpsc::Sender<()>) {
@@ -34,9 +34,17 @@ fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
     save_file(a.join("old"), "").unwrap();
     let directory = File::open(&b).unwrap();
     let stat = || rustix::fs::statat(&directory, "old", AtFlags::empty());
-    warm_caches(|| _ = stat().unwrap());
+    let count_requests = || cluster.read_metric("mount-1", "stripefold_fuse_requests_total");
+    wait_until("the kernel caches the name", || {
+        stat().unwrap();
+        let request_count = count_requests();
+        stat().unwrap();
+        count_requests() == request_count
+    });
     // The entry times out, and its next timeout is as long as the directory has been unchanged.
     thread::sleep(Duration::from_secs(2));
+    // With current attributes of the directory, LOOKUP is the first request of the next `stat`.
+    directory.metadata().unwrap();
 
     let mut cpus = CpuSet::new();
     cpus.set(sched_getcpu());

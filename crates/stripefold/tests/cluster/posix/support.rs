@@ -44,8 +44,7 @@ pub fn assert_errno<T: Debug, E: Into<io::Error>>(result: Result<T, E>, expected
 pub fn close_file(file: File) -> io::Result<()> {
     use std::os::fd::IntoRawFd;
     // SAFETY: `file` owned the descriptor, which is not used again.
-    let result = unsafe { libc::close(file.into_raw_fd()) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    Ok(unsafe { rustix::io::try_close(file.into_raw_fd()) }?)
 }
 
 /// Creates or replaces the content of `path` and checks `close`.

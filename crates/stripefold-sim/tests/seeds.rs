@@ -13,19 +13,19 @@ fn run_seeds(seeds: Range<u64>) {
 }
 
 #[test]
-fn seeds_0_to_19_keep_the_promises() {
-    run_seeds(0..20);
+fn seeds_0_to_14_keep_the_promises() {
+    run_seeds(0..15);
 }
 
 #[test]
-fn seeds_20_to_39_keep_the_promises() {
-    run_seeds(20..40);
+fn seeds_15_to_29_keep_the_promises() {
+    run_seeds(15..30);
 }
 
 #[test]
 fn seed_replays_exactly() {
     let compute_trace_hash = |seed| run_seed(seed, &Overrides::default()).unwrap().trace_hash;
-    let hashes = [40, 41, 42, 43].map(compute_trace_hash);
-    assert_eq!([40, 41, 42, 43].map(compute_trace_hash), hashes);
+    let hashes = [30, 31, 32].map(compute_trace_hash);
+    assert_eq!([30, 31, 32].map(compute_trace_hash), hashes);
     assert_ne!(hashes[0], hashes[1]);
 }

@@ -2,14 +2,12 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use fuser::Request;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{BoxFuture, Runtime};
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -107,7 +105,7 @@ impl Call {
                 self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
             }
         };
-        poll_then_spawn(adapter.client.get_runtime(), Box::pin(task));
+        adapter.client.get_runtime().poll_then_spawn(task);
     }
 
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {
@@ -137,72 +135,6 @@ impl Call {
         }
         if let Err(error) = result {
             tracing::debug!(%error, "cannot invalidate after an interrupted request");
-        }
-    }
-}
-
-/// Polls `future` on this thread, and moves it to the runtime when it is first woken. A cache hit
-/// then wakes no other thread, and a miss wakes none until its reply arrives.
-fn poll_then_spawn(runtime: &Runtime, mut future: BoxFuture<'static, ()>) {
-    let task = Arc::new(DeferredTask { runtime: runtime.clone(), state: Mutex::default() });
-    let waker = Waker::from(task.clone());
-    if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
-        task.update(|state| state.future = Some(future));
-    }
-}
-
-struct DeferredTask {
-    runtime: Runtime,
-    state: Mutex<TaskState>,
-}
-
-#[derive(Default)]
-struct TaskState {
-    future: Option<BoxFuture<'static, ()>>,
-    is_woken: bool,
-}
-
-impl DeferredTask {
-    fn update(&self, change: impl FnOnce(&mut TaskState)) {
-        let mut state = self.state.lock();
-        change(&mut state);
-        if state.is_woken
-            && let Some(future) = state.future.take()
-        {
-            drop(state);
-            self.runtime.spawn(future);
-        }
-    }
-}
-
-impl Wake for DeferredTask {
-    fn wake(self: Arc<Self>) {
-        self.update(|state| state.is_woken = true);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::channel::oneshot;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn task_completes_whether_it_is_woken_during_or_after_the_first_poll() {
-        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
-        for yields_first in [false, true] {
-            let (input_sender, input) = oneshot::channel();
-            let (output_sender, output) = oneshot::channel();
-            let task = async move {
-                if yields_first {
-                    let waker = std::future::poll_fn(|context| context.waker().clone().into());
-                    Waker::wake(waker.await);
-                }
-                output_sender.send(input.await).unwrap();
-            };
-            poll_then_spawn(&runtime, Box::pin(task));
-            input_sender.send(7).unwrap();
-            assert_eq!(output.await, Ok(Ok(7)));
         }
     }
 }

@@ -4,6 +4,7 @@
 //! runs in the seeded simulator. To keep a simulation repeatable, that logic also uses
 //! `tokio::select!` only with `biased;` and never iterates a map with a randomly seeded hasher.
 
+mod deferred;
 mod disk;
 mod network;
 mod runtime;

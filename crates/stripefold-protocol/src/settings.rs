@@ -118,7 +118,7 @@ impl Default for Settings {
             min_rebuild_rate: ByteSize::mib(40),
 
             inline_limit: ByteSize::kib(1),
-            min_fragment_size: ByteSize::kib(32),
+            min_fragment_size: ByteSize::kib(16),
             write_buffer_size: ByteSize::mib(128),
             read_ahead_size: ByteSize::mib(64),
 

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, select};
+use futures::future::join_all;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
@@ -38,12 +38,25 @@ struct Commit {
 }
 
 impl File {
+    /// Wakes no thread before the first batch is ready. The caller can hold the state's lock.
+    pub(super) fn start_commit_task(self: &Arc<Self>) {
+        let (file, runtime) = (self.clone(), &self.context.runtime);
+        let seal_time = runtime.now() + MAX_OPEN_DURATION;
+        runtime.poll_then_spawn(async move {
+            file.wait_for_ready_batch(seal_time).await;
+            file.context.runtime.spawn(file.clone().commit_batches());
+        });
+    }
+
+    async fn wait_for_ready_batch(&self, deadline: Instant) {
+        let _ = self.context.runtime.run_until(deadline, self.batch_ready.notified()).await;
+    }
+
     /// Runs until the queue is empty.
-    pub(super) async fn commit_batches(self: Arc<Self>) {
+    async fn commit_batches(self: Arc<Self>) {
         loop {
             while let Some(seal_time) = self.seal_first_batch_if_due() {
-                let timer = self.context.runtime.sleep_until(seal_time);
-                select(std::pin::pin!(self.batch_sealed.notified()), timer).await;
+                self.wait_for_ready_batch(seal_time).await;
             }
             let result = match std::future::poll_fn(|task| self.poll_commit(task)).await {
                 Ok(mut commit) => self.send_commit(&mut commit).await.map(|ok| (commit, ok)),
@@ -74,7 +87,7 @@ impl File {
     }
 
     pub(super) async fn upload(
-        self: Arc<Self>,
+        &self,
         fence: Option<Arc<Session>>,
         data: Bytes,
     ) -> Result<StoredData> {

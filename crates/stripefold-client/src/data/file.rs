@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Inode, InodeId, Result, Timestamp};
@@ -14,11 +15,15 @@ use super::extents::PageCache;
 use super::readahead::StreamDetector;
 use crate::metadata::Session;
 
+/// Encoding and sending this much on the caller's thread is faster than waking another thread.
+const MAX_EAGER_UPLOAD_LENGTH: usize = 64 << 10;
+
 pub(super) struct File {
     pub id: InodeId,
     pub context: Arc<Context>,
     pub budget: Arc<Semaphore>,
-    pub batch_sealed: Notify,
+    /// Signals a batch that is sealed and whose upload has ended.
+    pub batch_ready: Notify,
     pub state: Mutex<FileState>,
 }
 
@@ -51,7 +56,7 @@ impl File {
         Self {
             id: inode.id,
             budget: context.write_budget.create_file_budget(),
-            batch_sealed: Notify::new(),
+            batch_ready: Notify::new(),
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),
@@ -87,7 +92,7 @@ impl File {
     pub fn open_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
         let runtime = &self.context.runtime;
         if state.batches.is_empty() {
-            runtime.spawn(self.clone().commit_batches());
+            self.start_commit_task();
         }
         if !state.batches.back().is_some_and(Batch::is_open) {
             state.batches.push_back(Batch::new(state.fence.clone(), runtime.now()));
@@ -100,11 +105,21 @@ impl File {
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let data = batch.seal();
-        if data.len() as u64 > self.context.get_settings().inline_limit.as_u64() {
-            let upload = self.clone().upload(batch.fence.clone(), data);
-            batch.upload = Some(self.context.runtime.spawn_scoped(upload));
+        if data.len() as u64 <= self.context.get_settings().inline_limit.as_u64() {
+            return self.batch_ready.notify_one();
         }
-        self.batch_sealed.notify_one();
+        let (file, fence, length) = (self.clone(), batch.fence.clone(), data.len());
+        let upload = async move {
+            let result = file.upload(fence, data).await;
+            file.batch_ready.notify_one();
+            result
+        };
+        let (upload, handle) = upload.remote_handle();
+        batch.upload = Some(handle);
+        match length {
+            ..=MAX_EAGER_UPLOAD_LENGTH => self.context.runtime.poll_then_spawn(upload),
+            _ => self.context.runtime.spawn(upload),
+        }
     }
 
     /// Starts to commit all changes so far, and returns the outcome. Sends nothing if there are none.

@@ -1,4 +1,4 @@
-//! Measures round trips and throughput over one TLS connection on loopback:
+//! Measures the memory, round trips and throughput of TLS connections on loopback:
 //! `cargo run --release -p stripefold-rpc --example loopback`.
 
 use std::error::Error;
@@ -17,6 +17,9 @@ use stripefold_rpc::{Router, RpcClient, Server, TlsNetwork};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const CLUSTER_ID: ClusterId = ClusterId(1);
+/// Needs twice as many file descriptors.
+const CONNECTION_COUNT: usize = 2000;
+const TIMEOUT: Duration = Duration::from_secs(10);
 const DURATION: Duration = Duration::from_secs(1);
 
 /// Returns the length of its payload.
@@ -32,12 +35,18 @@ fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is positive")
 }
 
+/// In KiB.
+fn read_resident_length() -> Result<usize, Box<dyn Error>> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let mut fields = status.split_whitespace().skip_while(|field| *field != "VmRSS:");
+    Ok(fields.nth(1).ok_or("no VmRSS")?.parse()?)
+}
+
 async fn run_caller(client: RpcClient, address: Address, payload: Bytes) -> Vec<Duration> {
     let (start, mut latencies) = (Instant::now(), Vec::new());
     while start.elapsed() < DURATION {
         let call_start = Instant::now();
-        let call =
-            client.call_with_payload(&address, &Measure, vec![payload.clone()], DURATION * 10);
+        let call = client.call_with_payload(&address, &Measure, vec![payload.clone()], TIMEOUT);
         assert_eq!(call.await.expect("the call succeeds").0, payload.len());
         latencies.push(call_start.elapsed());
     }
@@ -60,8 +69,19 @@ fn main() -> Result<(), Box<dyn Error>> {
         &address,
         router,
     ))?;
-    let client =
-        RpcClient::new(Runtime::from_tokio(client_tokio.handle().clone()), network, CLUSTER_ID);
+    let runtime = Runtime::from_tokio(client_tokio.handle().clone());
+    let create_client = || RpcClient::new(runtime.clone(), network.clone(), CLUSTER_ID);
+
+    let (initial_length, clients) =
+        (read_resident_length()?, [(); CONNECTION_COUNT].map(|()| create_client()));
+    for client in &clients {
+        let payload = vec![vec![7; 1 << 20].into()];
+        client_tokio.block_on(client.call_with_payload(&address, &Measure, payload, TIMEOUT))?;
+    }
+    let length = (read_resident_length()? - initial_length) / CONNECTION_COUNT;
+    println!("idle after a call of 1 MiB: {length} KiB per connection, for both ends");
+
+    let client = &clients[0];
 
     for (caller_count, length, is_external) in
         [(1, 0, true), (1, 0, false), (64, 0, false), (64, 16 << 10, false), (8, 1 << 20, false)]

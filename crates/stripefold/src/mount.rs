@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use stripefold_client::Client;
 use stripefold_fuse::MountOptions;
 use stripefold_protocol::Role;
@@ -45,6 +45,12 @@ impl MountArguments {
         let config = self.cluster.load_config()?;
         let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
         stripefold_fuse::check_fuse_available()?;
+        let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
+        ensure!(
+            self.mountpoint.metadata().with_context(describe_failure)?.is_dir(),
+            "{}: not a directory",
+            describe_failure()
+        );
         let defaults = MountOptions::default();
         let options = MountOptions {
             source: config.cluster_id.to_string(),
@@ -60,7 +66,7 @@ impl MountArguments {
                 .await
                 .context("cannot reach the cluster")?;
             let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
-                .with_context(|| format!("cannot mount on {}", self.mountpoint.display()))?;
+                .with_context(describe_failure)?;
             let result = tokio::select! {
                 result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
                 result = serve_until_signal() => {

@@ -105,6 +105,12 @@ impl NodeArguments {
         let network = self.cluster.create_network(Role::NODE)?;
         self.daemon.run_daemon(async |runtime| {
             tracing::info!(?kind, ?node, ?data_directory, cluster = %cluster.cluster_id, "starting");
+            if kind == NodeKind::Metadata && !cluster.metadata_addresses.contains(&node.advertised_address) {
+                tracing::info!(
+                    "the advertised address is not in metadata_addresses, so this node joins a \
+                     running cluster and does not take part in founding it"
+                );
+            }
             let disk = SystemDisk::open(&data_directory)?;
             let platform = NodePlatform { runtime, network, disk };
             // Everything acknowledged is durable, so the process exits without stopping the node.

@@ -110,18 +110,22 @@ pub(crate) fn format_lowercase(value: impl fmt::Debug) -> String {
     format!("{value:?}").to_lowercase()
 }
 
+fn create_empty_status() -> ClusterStatus {
+    ClusterStatus {
+        health: Health::Unavailable,
+        problems: Vec::new(),
+        warnings: Vec::new(),
+        map_version: 0,
+        usage: Default::default(),
+        incomplete_slot_count: 0,
+        rebuild_bytes_per_second: 0,
+        nodes: Vec::new(),
+    }
+}
+
 impl StatusReport {
     pub(crate) fn create_unavailable(problem: String) -> Self {
-        let status = ClusterStatus {
-            health: Health::Unavailable,
-            problems: vec![problem],
-            warnings: Vec::new(),
-            map_version: 0,
-            usage: Default::default(),
-            incomplete_slot_count: 0,
-            rebuild_bytes_per_second: 0,
-            nodes: Vec::new(),
-        };
+        let status = ClusterStatus { problems: vec![problem], ..create_empty_status() };
         Self::from_status(status, 0)
     }
 
@@ -239,4 +243,27 @@ pub(crate) fn write_table<const WIDTH: usize>(
         write!(output, "\n{}", cells.collect::<String>().trim_end())?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::controller::StorageUsage;
+
+    use super::*;
+
+    #[test]
+    fn time_remaining_is_shown_once_the_rate_is_known() {
+        for (rate, expected) in [
+            (0, "3 slots and 900.0 MiB remaining"),
+            (10 << 20, "3 slots and 900.0 MiB remaining, 10.0 MiB/s, about 1m 30s"),
+        ] {
+            let status = ClusterStatus {
+                usage: StorageUsage { rebuild_remaining_bytes: 900 << 20, ..Default::default() },
+                incomplete_slot_count: 3,
+                rebuild_bytes_per_second: rate,
+                ..create_empty_status()
+            };
+            assert_eq!(StatusReport::from_status(status, 2).rebuild.to_string(), expected);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -19,12 +20,14 @@ use rustix::process::{
 
 use crate::daemon::READY_MESSAGE;
 
-/// The pid, the start time and the boot id, which together are never reused.
-fn read_identity(pid: i32) -> Option<String> {
+/// The pid, the start time and the boot id together are never reused. The directory's inode keeps
+/// a copy of a state directory from claiming the processes of the original.
+fn read_identity(pid: i32, pid_file: &Path) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let start_time = status.rsplit_once(')')?.1.split_whitespace().nth(19)?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{pid}\n{start_time}\n{boot_id}"))
+    let inode = pid_file.parent()?.metadata().ok()?.ino();
+    Some(format!("{pid}\n{start_time}\n{inode}\n{boot_id}"))
 }
 
 pub struct Process {
@@ -53,7 +56,10 @@ impl Process {
                 Ok(child) => child,
                 Err(error) => return drop(result_sender.send(Err(error))),
             };
-            let result = fs::write(pid_file, read_identity(child.id() as i32).unwrap_or_default());
+            let result = fs::write(
+                &pid_file,
+                read_identity(child.id() as i32, &pid_file).unwrap_or_default(),
+            );
             if result.is_err() {
                 drop(child.kill());
             }
@@ -76,7 +82,7 @@ impl Process {
         // Opened before the comparison, so it refers to the process that is compared.
         let pidfd = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
         let process = Self { pid, pidfd };
-        (read_identity(pid)? == identity && !process.wait_for_exit(Duration::ZERO))
+        (read_identity(pid, pid_file)? == identity && !process.wait_for_exit(Duration::ZERO))
             .then_some(process)
     }
 

@@ -35,15 +35,13 @@ pub struct LaunchOptions {
     pub is_attached: bool,
     /// Further arguments, each with the name of its process.
     pub arguments: Vec<(String, OsString)>,
-    /// Environment variables, each with the name of its process.
-    pub environment: Vec<(String, OsString, OsString)>,
 }
 
 impl LaunchOptions {
     /// Runs this executable, in processes that outlive this one.
     pub fn detach() -> Result<Self> {
         let executable = std::env::current_exe()?;
-        Ok(Self { executable, is_attached: false, arguments: Vec::new(), environment: Vec::new() })
+        Ok(Self { executable, is_attached: false, arguments: Vec::new() })
     }
 }
 
@@ -262,8 +260,6 @@ impl LocalCluster {
         command.arg(&data_directory);
         let arguments = self.launch.arguments.iter().filter(|(process, _)| *process == name);
         command.args(arguments.map(|(_, argument)| argument));
-        let variables = self.launch.environment.iter().filter(|(process, ..)| *process == name);
-        command.envs(variables.map(|(_, key, value)| (key, value)));
         for directory in [data_directory, self.directory.join("logs"), self.directory.join("pids")]
         {
             fs::create_dir_all(&directory)

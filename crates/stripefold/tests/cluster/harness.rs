@@ -58,11 +58,6 @@ impl ClusterBuilder {
         self
     }
 
-    pub fn with_variable(mut self, process: &str, key: &str, value: impl Into<OsString>) -> Self {
-        self.launch.environment.push((process.to_owned(), key.into(), value.into()));
-        self
-    }
-
     /// After `lifetime` the cluster is killed, which fails a test that is blocked on a mount.
     pub fn with_lifetime(self, lifetime: Duration) -> Self {
         Self { lifetime, ..self }

@@ -6,9 +6,8 @@ mod build;
 mod caching;
 mod commands;
 mod durability;
-#[allow(dead_code)]
 mod harness;
 mod membership;
 mod posix;
-mod rebuild;
 mod random_writes;
+mod rebuild;

@@ -81,10 +81,11 @@ pub fn run_scenario(metadata_count: usize, storage_count: usize, scenario: impl 
     }
 }
 
-/// `STRIPEFOLD_SEED_COUNT` lengthens the search.
+/// `STRIPEFOLD_SEEDS=40..900` selects other seeds.
 pub fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
-    let count = std::env::var("STRIPEFOLD_SEED_COUNT").map(|text| text.parse().unwrap());
-    0..count.unwrap_or(default_count)
+    let Ok(range) = std::env::var("STRIPEFOLD_SEEDS") else { return 0..default_count };
+    let (start, end) = range.split_once("..").expect("STRIPEFOLD_SEEDS is not START..END");
+    start.parse().unwrap()..end.parse().unwrap()
 }
 
 pub fn get_address(machine: &Machine) -> Address {

@@ -54,3 +54,11 @@ and not balanced. That costs up to 2x in a rebuild that is limited by source dis
 - A node without a replica answered `NotLeader` with its own client's guess. When it had replaced the dead
   leader at the same address, the guess was that leader, so every caller came back to it forever. Only a
   replica gives a hint now.
+- The cached map was assumed to be harmless when stale. In seed 41 of the test with faults during moves,
+  all metadata nodes lost power 0.5 s after a new one had become a voter. It won the controller's election,
+  but no other node's cached map had its address, so none could ask it for a newer map. Writing the map
+  sooner only narrows that window, because a follower learns of a voter from the Raft log first. Nodes now
+  announce themselves to the nodes that they know.
+- Founding guarded only its own copy of the map. In seed 105 the background map poll of two nodes had
+  fetched version 1 from a coordinator that then lost its disk, and they ran that founding while their disks
+  held the successor's. Version 1 is no longer served to watchers.

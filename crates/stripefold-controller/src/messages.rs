@@ -97,3 +97,13 @@ pub struct ConfirmRemoval {
     pub node: NodeId,
 }
 define_request!(14, ConfirmRemoval => bool, Role::NODE);
+
+/// Sent to every metadata node that the sender knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceNode {
+    pub node: NodeId,
+    pub address: Address,
+    pub founding_id: u64,
+    pub map_version: u64,
+}
+define_request!(15, AnnounceNode => (), Role::NODE);

@@ -44,7 +44,7 @@ pub(super) async fn run(leader: &Leader) {
     loop {
         runtime.sleep(TICK_INTERVAL).await;
         if let Err(error) = control_loop.run_tick().await {
-            tracing::debug!(%error, "cannot change the cluster state");
+            tracing::debug!(%error, "control loop skipped a step");
         }
     }
 }

@@ -17,6 +17,7 @@ use super::map_cache::{read_map, write_map};
 use crate::messages::{FoundingState, GetFoundingState, NodeDescription};
 use crate::planning::replicas::add_groups;
 
+pub const FOUNDING_VERSION: u64 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -165,16 +166,16 @@ pub fn create_map(
     settings: &Settings,
     founding_id: u64,
 ) -> Result<ClusterMap> {
-    let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+    let mut map = ClusterMap { version: FOUNDING_VERSION, ..ClusterMap::default() };
     for founder in founders {
         let mut node = founder.into_node();
-        node.version = 1;
+        node.version = FOUNDING_VERSION;
         map.nodes.insert(node.id, Arc::new(node));
     }
     map.shard_count = settings.shard_count.unwrap_or((SHARDS_PER_NODE * map.nodes.len()) as u16);
     let group_count = usize::from(map.shard_count) + 1;
     add_groups(&mut map, settings, group_count)?;
     map.replica_plan.founding_id = founding_id;
-    map.replica_plan.version = 1;
+    map.replica_plan.version = FOUNDING_VERSION;
     Ok(map)
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,17 +14,20 @@ use stripefold_raft::{Group, RaftHost, StateMachine};
 use stripefold_rpc::{Router, RpcClient, Server};
 use tokio::sync::Notify;
 
+use super::discovery::Discovery;
 use super::identity::{IdentityDisk, run_disk_job};
 use super::map_cache::{follow_controller, wait_for_map_change, write_map};
 use super::replica::{AnyReplica, Replica};
 use super::{Member, MemberState};
-use crate::messages::{ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata};
+use crate::messages::{
+    AnnounceNode, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
+};
 use crate::planning::replicas::iterate_group_ids;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limits the writes of a large map. A stale copy only delays a restart until the controller answers.
+/// Limits the writes of a large map.
 const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -36,6 +40,9 @@ pub struct Incarnation<S> {
     member: Arc<MemberState<S>>,
     node_id: NodeId,
     host: RaftHost,
+    discovery: Discovery,
+    /// The controller accepted the last heartbeat.
+    is_connected: AtomicBool,
     replicas: Mutex<BTreeMap<RaftGroupId, LocalReplica>>,
     report_changed: Arc<Notify>,
 }
@@ -51,8 +58,17 @@ impl<S: StateMachine> Incarnation<S> {
         let rpc =
             RpcClient::new(platform.runtime.clone(), platform.network.clone(), config.cluster_id);
         let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
-        let (replicas, report_changed) = Default::default();
-        let incarnation = Arc::new(Self { member, node_id, host, replicas, report_changed });
+        let discovery = Discovery::new(member.cluster.clone(), host.clone());
+        let (is_connected, replicas, report_changed) = Default::default();
+        let incarnation = Arc::new(Self {
+            member,
+            node_id,
+            host,
+            discovery,
+            is_connected,
+            replicas,
+            report_changed,
+        });
         for group in incarnation.host.list_groups() {
             incarnation.open_replica(group, &[]).await?;
         }
@@ -61,6 +77,16 @@ impl<S: StateMachine> Incarnation<S> {
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         self.host.add_routes(router);
+        let incarnation = self.clone();
+        router.route(move |_, announcement: AnnounceNode| {
+            let incarnation = incarnation.clone();
+            async move {
+                if incarnation.is_connected.load(Ordering::Relaxed) {
+                    return Ok(());
+                }
+                incarnation.discovery.handle_announcement(announcement).await
+            }
+        });
         let incarnation = self.clone();
         router.route(move |_, _: ProbeMetadata| {
             std::future::ready(Ok((incarnation.node_id, incarnation.build_reports())))
@@ -77,24 +103,19 @@ impl<S: StateMachine> Incarnation<S> {
     pub async fn run(&self, server: &Server) -> Result<Infallible> {
         let MemberState { platform, cluster, founding, .. } = &*self.member;
         founding.obtain_map(platform, cluster, self.node_id).await?;
-        self.set_peers(&cluster.get_map());
+        self.discovery.update_peers();
         self.host.activate().await?;
+        let address = &self.member.config.advertised_address;
         tokio::select! {
             biased;
             error = self.host.wait_for_damage() => Err(error),
             result = self.follow_map(server) => result,
             result = self.send_heartbeats() => result,
+            result = self.discovery.send_announcements(self.node_id, address) => result,
             result = self.persist_maps() => result,
             result = self.remove_obsolete_data() => result,
             never = follow_controller(cluster) => match never {},
         }
-    }
-
-    fn set_peers(&self, map: &ClusterMap) {
-        let peers = map.nodes.values().filter(|node| {
-            node.kind == NodeKind::Metadata && node.membership != Membership::Removed
-        });
-        self.host.set_peers(peers.map(|node| (node.id, node.address.clone())).collect());
     }
 
     /// Opens each replica that the map assigns to this node.
@@ -103,7 +124,7 @@ impl<S: StateMachine> Incarnation<S> {
         loop {
             let map = wait_for_map_change(&self.member.cluster, version).await;
             version = map.version;
-            self.set_peers(&map);
+            self.discovery.update_peers();
             server.set_revoked_certificates(&map.revoked_certificates);
             for group in iterate_group_ids(&map) {
                 let replicas = map.get_replicas(group);
@@ -160,7 +181,9 @@ impl<S: StateMachine> Incarnation<S> {
         loop {
             heartbeat.led_groups = self.build_reports();
             let deadline = runtime.now() + HEARTBEAT_INTERVAL;
-            match cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await {
+            let result = cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await;
+            self.is_connected.store(result.is_ok(), Ordering::Relaxed);
+            match result {
                 Ok(HeartbeatVerdict::Accepted { .. }) => heartbeat.is_starting = false,
                 Ok(HeartbeatVerdict::Removed) => return Err(self.explain_removal().await),
                 Ok(HeartbeatVerdict::Foreign) => {

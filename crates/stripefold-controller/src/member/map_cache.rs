@@ -11,6 +11,7 @@ use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
 use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
 use stripefold_rpc::{ClusterClient, Router};
 
+use super::founding::FOUNDING_VERSION;
 use super::identity::run_disk_job;
 use crate::messages::{FollowClusterMap, MAP_POLL_DURATION};
 
@@ -49,11 +50,13 @@ pub fn add_map_route(cluster: &ClusterClient, router: &mut Router) {
     router.route(move |_, GetClusterMap { known_version, should_wait }| {
         let (cluster, last_update) = (cluster.clone(), last_update.clone());
         async move {
+            // The founding map can still be superseded, so it is not served.
+            let withheld_version = known_version.max(FOUNDING_VERSION);
             if should_wait {
-                wait_for_newer_map(&cluster, known_version).await;
+                wait_for_newer_map(&cluster, withheld_version).await;
             }
             let map = cluster.get_map();
-            if map.version <= known_version {
+            if map.version <= withheld_version {
                 return Ok(None);
             }
             let mut last_update = last_update.lock();
@@ -71,18 +74,19 @@ pub async fn follow_controller(cluster: &ClusterClient) -> Infallible {
     loop {
         let request = FollowClusterMap { known_version: cluster.get_map().version };
         let deadline = runtime.now() + 2 * MAP_POLL_DURATION;
-        match cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await {
-            Ok(Some(update)) => {
-                let mut map = ClusterMap::clone(&cluster.get_map());
-                if update.changes.replica_plan.founding_id == map.replica_plan.founding_id {
-                    map.apply_update(update);
-                    cluster.install_map(map);
-                } else {
-                    runtime.sleep(RETRY_DELAY).await;
-                }
-            }
-            Ok(None) => {}
-            Err(_) => runtime.sleep(RETRY_DELAY).await,
+        if let Ok(Some(update)) =
+            cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await
+        {
+            install_update(cluster, update);
+        }
+        if cluster.get_map().version == request.known_version {
+            runtime.sleep(RETRY_DELAY).await;
         }
     }
+}
+
+pub fn install_update(cluster: &ClusterClient, update: ClusterMapUpdate) {
+    let mut map = ClusterMap::clone(&cluster.get_map());
+    map.apply_update(update);
+    cluster.install_map(map);
 }

@@ -1,5 +1,6 @@
 //! The part of a metadata node that does not depend on the shard logic.
 
+mod discovery;
 pub(crate) mod founding;
 mod identity;
 mod incarnation;

@@ -1,0 +1,84 @@
+//! Lets metadata nodes with stale maps find each other.
+//!
+//! After a power loss the cached maps can lack a node that is already a voter, or even the
+//! controller's next leader. That node knows the older ones, so every node announces itself.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefold_protocol::controller::GetClusterMap;
+use stripefold_protocol::{Address, ClusterMap, Membership, NodeId, NodeKind, Result};
+use stripefold_raft::RaftHost;
+use stripefold_rpc::ClusterClient;
+
+use super::map_cache::install_update;
+use crate::messages::AnnounceNode;
+
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_ANNOUNCED_PEER_COUNT: usize = 64;
+
+pub struct Discovery {
+    cluster: ClusterClient,
+    host: RaftHost,
+    /// Nodes that announced themselves and that the map does not list yet.
+    announced_peers: Mutex<BTreeMap<NodeId, Address>>,
+}
+
+fn list_peers(map: &ClusterMap) -> BTreeMap<NodeId, Address> {
+    (map.nodes.values())
+        .filter(|node| node.kind == NodeKind::Metadata && node.membership != Membership::Removed)
+        .map(|node| (node.id, node.address.clone()))
+        .collect()
+}
+
+impl Discovery {
+    pub fn new(cluster: ClusterClient, host: RaftHost) -> Self {
+        Self { cluster, host, announced_peers: Mutex::default() }
+    }
+
+    /// Gives Raft the addresses of the current map and of the announcements.
+    pub fn update_peers(&self) {
+        let mut announced_peers = self.announced_peers.lock();
+        let map = self.cluster.get_map();
+        announced_peers.retain(|id, _| !map.nodes.contains_key(id));
+        self.host.set_peers(list_peers(&map).into_iter().chain(announced_peers.clone()).collect());
+    }
+
+    pub async fn send_announcements(&self, node: NodeId, address: &Address) -> Result<Infallible> {
+        let (runtime, rpc) = (self.cluster.get_runtime(), self.cluster.get_rpc());
+        loop {
+            let (map, start_time) = (self.cluster.get_map(), runtime.now());
+            let (founding_id, map_version) = (map.replica_plan.founding_id, map.version);
+            let request = AnnounceNode { node, address: address.clone(), founding_id, map_version };
+            let peers = list_peers(&map);
+            let addresses = peers.values().filter(|peer_address| *peer_address != address);
+            join_all(addresses.map(|peer| rpc.call(peer, &request, ANNOUNCEMENT_INTERVAL))).await;
+            runtime.sleep_until(start_time + ANNOUNCEMENT_INTERVAL).await;
+        }
+    }
+
+    /// For a node that cannot reach the controller.
+    pub async fn handle_announcement(&self, announcement: AnnounceNode) -> Result<()> {
+        let AnnounceNode { node, address, founding_id, map_version } = announcement;
+        let map = self.cluster.get_map();
+        if founding_id != map.replica_plan.founding_id {
+            return Ok(());
+        }
+        if !map.nodes.contains_key(&node)
+            && self.announced_peers.lock().len() < MAX_ANNOUNCED_PEER_COUNT
+        {
+            self.announced_peers.lock().insert(node, address.clone());
+            self.update_peers();
+        }
+        if map_version > map.version {
+            let request = GetClusterMap { known_version: map.version, should_wait: false };
+            let update = self.cluster.get_rpc().call(&address, &request, MAP_FETCH_TIMEOUT).await?;
+            update.into_iter().for_each(|update| install_update(&self.cluster, update));
+        }
+        Ok(())
+    }
+}

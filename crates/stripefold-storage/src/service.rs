@@ -93,7 +93,7 @@ impl Service {
         let node = &self.node;
         node.require_identity(request.node)?;
         let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
-        fragment.parse_payload(payload.clone())?.verify()?;
+        fragment.verify_payload(&payload)?;
         node.require_membership().await?;
         self.check_assignment(&fragment, request.group_epoch).await?;
 

@@ -117,7 +117,7 @@ fn decode_fragments(
         if let [(fragment, payload)] = sources
             && *fragment == target
         {
-            fragment.parse_payload(payload.clone()).and_then(|blocks| blocks.verify()).ok()?;
+            fragment.verify_payload(payload).ok()?;
             return Some((target, vec![payload.clone()]));
         }
         let mut decoder = Decoder::new(&target.stripe, 0..target.stripe.get_block_count());

@@ -91,3 +91,38 @@ impl Pacer {
         start
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stripefold_sim_platform::Simulation;
+
+    use super::*;
+
+    const MIN_RATE: u64 = 40 << 20;
+    const NORMAL_LATENCY: Duration = Duration::from_micros(500);
+
+    /// Returns the rate, as a multiple of the minimum, if clients see `latency` during a rebuild.
+    fn measure_rate_factor(latency: Option<Duration>) -> f64 {
+        Simulation::new(0).run(async |world| {
+            let runtime = world.get_runtime();
+            let pacer = Pacer::new(runtime.clone(), MIN_RATE);
+            (0..1000).for_each(|_| pacer.record_client_request(runtime.now(), NORMAL_LATENCY));
+            world.sleep(ACTIVITY_TIMEOUT).await;
+            let start = world.now();
+            for _ in 0..1000 {
+                pacer.wait_for_budget(Activity::Serving, 1 << 20).await;
+                for latency in [latency; 10].into_iter().flatten() {
+                    pacer.record_client_request(runtime.now(), latency);
+                }
+            }
+            (1000 << 20) as f64 / (world.now() - start).as_secs_f64() / MIN_RATE as f64
+        })
+    }
+
+    #[test]
+    fn rate_adapts_to_client_latency_above_its_minimum() {
+        assert_eq!(measure_rate_factor(None), f64::INFINITY);
+        assert!(measure_rate_factor(Some(NORMAL_LATENCY)) > 4.0);
+        assert!((0.95..1.05).contains(&measure_rate_factor(Some(NORMAL_LATENCY * 2))));
+    }
+}

@@ -11,7 +11,7 @@ use stripefold_protocol::{
 
 use super::pacer::Activity;
 use crate::node::{Node, find_slot};
-use crate::store::{Fragment, FragmentKey, Reader, SlotId, measure_parts};
+use crate::store::{Fragment, FragmentKey, Reader, SlotId};
 
 const LISTING_PAGE_LENGTH: usize = 2048;
 /// What one listed entry costs in the rate limit.
@@ -44,7 +44,8 @@ pub struct FragmentPage {
     pub slot_bytes: u64,
 }
 
-/// Returns the fragments that the node can read. Response payload: their payloads, unverified.
+/// Returns the fragments that the node can read.
+/// Response payload: their payloads, which can be corrupt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PullFragments {
     pub node: NodeId,
@@ -177,28 +178,43 @@ pub async fn serve_fragments(
     // The permit is held during the wait, which bounds the memory of responses that are not due.
     let _permit = node.repair_reads.acquire().await;
     let keys = stripes.into_iter().map(move |stripe| FragmentKey { slot, stripe });
-    let (fragments, payloads) =
-        node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
-    let restored_bytes = measure_parts(&payloads) / u64::from(amplification.max(1));
+    let reads = node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
+    reads.suspects.into_iter().for_each(|key| node.damage.add_suspect(key));
+    let restored_bytes = reads.length / u64::from(amplification.max(1));
     node.pacer.wait_for_budget(Activity::Serving, restored_bytes).await;
-    Ok((fragments, payloads))
+    Ok((reads.fragments, reads.payloads))
 }
 
-fn read_in_log_order(
-    reader: Reader<'_>,
-    keys: impl Iterator<Item = FragmentKey>,
-) -> Result<(Vec<Fragment>, Vec<Bytes>)> {
+#[derive(Default)]
+struct Reads {
+    fragments: Vec<Fragment>,
+    payloads: Vec<Bytes>,
+    length: u64,
+    suspects: Vec<FragmentKey>,
+}
+
+fn read_in_log_order(reader: Reader<'_>, keys: impl Iterator<Item = FragmentKey>) -> Result<Reads> {
     let mut positions = Vec::new();
     for key in keys {
         positions.extend(reader.index.get_entry(&key)?.map(|entry| (entry.position, key)));
     }
     positions.sort_unstable();
-    let mut length = 0;
-    let fragments = positions.iter().filter_map(|(_, key)| reader.read_fragment(key).ok());
-    let is_within_limit = |(_, payload): &(Fragment, Bytes)| {
-        let previous_length = length;
-        length += payload.len() as u64;
-        previous_length < MAX_PULL_BYTES
-    };
-    Ok(fragments.take_while(is_within_limit).unzip())
+    let mut reads = Reads::default();
+    for (_, key) in positions {
+        let Ok((fragment, payload)) = reader.read_fragment(&key) else {
+            reads.suspects.push(key);
+            continue;
+        };
+        // A corrupt fragment is sent all the same, because its other blocks can be needed.
+        if fragment.verify_payload(&payload).is_err() {
+            reads.suspects.push(key);
+        }
+        reads.length += payload.len() as u64;
+        reads.fragments.push(fragment);
+        reads.payloads.push(payload);
+        if reads.length >= MAX_PULL_BYTES {
+            break;
+        }
+    }
+    Ok(reads)
 }

@@ -6,6 +6,8 @@ mod record;
 mod recovery;
 mod space;
 mod summary;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::sync::Arc;

@@ -54,7 +54,7 @@ impl Reader<'_> {
     pub fn read_verified_payload(self, entry: &IndexEntry) -> Result<Bytes> {
         let record = self.segments.read_record(entry.position)?;
         let payload = record.slice(record.len().min(entry.get_payload_offset() as usize)..);
-        entry.fragment.parse_payload(payload.clone())?.verify()?;
+        entry.fragment.verify_payload(&payload)?;
         Ok(payload)
     }
 

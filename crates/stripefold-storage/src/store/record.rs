@@ -52,6 +52,10 @@ impl Fragment {
         BlockLayout::locate_all(&self.stripe).map_or(0, |layout| layout.get_payload_length() as u32)
     }
 
+    pub fn verify_payload(&self, payload: &Bytes) -> Result<()> {
+        self.parse_payload(payload.clone())?.verify()
+    }
+
     pub fn parse_payload(&self, payload: Bytes) -> Result<FragmentBlocks> {
         FragmentBlocks::parse_whole(&self.stripe, self.index, payload)
     }

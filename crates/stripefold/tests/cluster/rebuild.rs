@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -72,8 +73,8 @@ fn list_storage_nodes() -> impl Iterator<Item = String> {
     (0..8).map(|index| format!("storage-{index}"))
 }
 
-/// Writes `count` open files on mount 0 while all storage nodes are paused, so that none of the
-/// writes can complete. Runs `inject_fault` and then resumes the nodes.
+/// Writes two stripes to each of `count` files on mount 0 while all storage nodes are paused, so
+/// that none can complete. Runs `inject_fault` and then resumes the nodes.
 fn start_writes(
     cluster: &TestCluster,
     set: &FileSet,
@@ -83,14 +84,20 @@ fn start_writes(
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let mountpoint = cluster.get_mountpoint(0);
-    let create_file = |index| File::create(set.get_path(&mountpoint, index)).unwrap();
-    let files: Vec<_> = (0..count).map(create_file).collect();
-    list_storage_nodes().for_each(|name| cluster.pause_process(&name));
+    let files: Vec<_> = (0..count).map(|_| OnceLock::new()).collect();
     run_in_parallel(count, |index| {
-        (&files[index as usize]).write_all(&generate_bytes(index, set.length)).unwrap();
+        files[index as usize].set(File::create(set.get_path(&mountpoint, index)).unwrap()).unwrap();
     });
-    // The client sends buffered data within a second.
-    thread::sleep(Duration::from_millis(1500));
+    let files: Vec<File> = files.into_iter().filter_map(OnceLock::into_inner).collect();
+    list_storage_nodes().for_each(|name| cluster.pause_process(&name));
+    for range in [0..set.length / 2, set.length / 2..set.length] {
+        run_in_parallel(count, |index| {
+            let content = generate_bytes(index, set.length);
+            (&files[index as usize]).write_all(&content[range.clone()]).unwrap();
+        });
+        // Within a second the client sends a file's buffered data as a stripe.
+        thread::sleep(Duration::from_millis(1200));
+    }
     inject_fault();
     let running_nodes = list_storage_nodes().filter(|name| cluster.get_process(name).pid.is_some());
     running_nodes.for_each(|name| cluster.resume_process(&name));
@@ -109,9 +116,9 @@ fn delete_everything(cluster: &TestCluster) {
 
 #[test]
 fn storage_node_dies_with_writes_in_flight() {
-    let cluster = start_cluster(&["garbage_retention=2s"]);
+    let cluster = start_cluster(&["garbage_retention=2s", "request_timeout=60s"]);
     let (set, count) =
-        (FileSet::create(&cluster, "set", SMALL_FILE_LENGTH), select_size(500, 20_000));
+        (FileSet::create(&cluster, "set", SMALL_FILE_LENGTH), select_size(500, 10_000));
     let files = start_writes(&cluster, &set, count, || cluster.kill_process("storage-3"));
     run_in_parallel(count, |index| files[index as usize].sync_all().unwrap());
     drop(files);
@@ -123,7 +130,7 @@ fn storage_node_dies_with_writes_in_flight() {
 #[test]
 fn client_dies_with_writes_in_flight() {
     let cluster = start_cluster(&["garbage_retention=2s", "session_timeout=10s"]);
-    let (saved, count) = (FileSet::create(&cluster, "saved", 20_000), select_size(500, 20_000));
+    let (saved, count) = (FileSet::create(&cluster, "saved", 20_000), select_size(500, 10_000));
     run_in_parallel(count, |index| saved.write_file(&cluster.get_mountpoint(0), index));
     let unsaved = FileSet::create(&cluster, "unsaved", SMALL_FILE_LENGTH);
     drop(start_writes(&cluster, &unsaved, count, || cluster.kill_process("mount-0")));

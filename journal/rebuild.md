@@ -1,0 +1,35 @@
+# Rebuild, sweep and inventory on the storage node
+
+## Problem
+
+A node holds up to 100 million fragments, so no per-fragment state may live in memory or in the
+controller, and any step can be interrupted by a crash or a second failure.
+
+## Decisions
+
+**Unconfirmed fragments.** A flag per index entry would rewrite every entry once. A cursor over the
+log positions needs no write per fragment, and it covers rebuilt fragments with no special case. It
+needs the second index key, position to fragment, which compaction and scrub use as well.
+
+**The slot is part of the key.** With (group, stripe id) alone, a node that receives slot t of a group
+whose slot s it held before would take its old fragment for the new one.
+
+**Inventory by listing, not by digest.** A digest per pair of slots would make the comparison at start
+nearly free, but under load the digests always differ by the writes in flight, and the fallback is the
+listing. So there is only the listing, which the rebuild needs anyway.
+
+**Rate control.** A mean latency does not protect a p99: 25 writes of 1 MiB per second delay about 2% of
+the syncs and hardly move the mean. The node therefore estimates its normal p99 with multiplicative
+steps and adapts the rate to the share of requests above it. The floor counts restored bytes, so it
+means the same for a copy and for a decode from k sources.
+
+## Mistakes
+
+- The first scheduler ran retried slots last, so that a failing slot could not interrupt others. But
+  the first attempt often ends with a few stripes still in flight, which sent the most damaged group to
+  the end of the queue. Retries now keep their priority and get two extra tasks instead of interrupting.
+- "Incomplete and without previous holders" was taken to mean "has lost fragments". A rollback in the
+  middle of a move has both, so the map now says it explicitly.
+- Damaged fjall files were expected to give checksum errors. Damaging each file of a real index showed
+  `EEXIST` for a missing version file and `EINVAL` for a flipped bit, and the node refused to start
+  instead of rebuilding the index. Now every error that the environment cannot explain counts as damage.

@@ -9,6 +9,8 @@ mod names;
 mod refusals;
 mod split_directory;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};

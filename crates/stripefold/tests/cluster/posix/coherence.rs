@@ -5,6 +5,8 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -370,5 +372,44 @@ fn warm_tree_is_served_without_server_requests() {
         assert!(request_count > 0.0);
         (0..100).for_each(|_| access_tree());
         count_requests() == request_count
+    });
+}
+
+#[test]
+fn concurrent_readers_never_see_an_older_version_than_the_last_close() {
+    const DIRECTORY_COUNT: usize = 24;
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    // Every third version is longer than its predecessor.
+    let build_version = |version: usize| vec![version as u8; 6000 + version / 3 * 1000];
+    let closed_versions = [const { AtomicUsize::new(0) }; DIRECTORY_COUNT];
+    for index in 0..DIRECTORY_COUNT {
+        fs::create_dir(a.join(index.to_string())).unwrap();
+        save_file(a.join(format!("{index}/file")), build_version(0)).unwrap();
+    }
+    let written_index = AtomicUsize::new(0);
+    let read = |_, iteration: usize| {
+        // The next directory gets a lease before its change, and the current one is read during it.
+        let index = (written_index.load(SeqCst) + iteration % 3) % DIRECTORY_COUNT;
+        let closed_version = closed_versions[index].load(SeqCst);
+        let content = fs::read(b.join(format!("{index}/file"))).unwrap();
+        let oldest_version = usize::from(*content.iter().min().unwrap());
+        assert!(oldest_version >= closed_version, "read {oldest_version} after {closed_version}");
+        assert!(content.len() >= build_version(closed_version).len(), "read a stale size");
+    };
+    repeat_during(4, read, || {
+        for step in 0..DIRECTORY_COUNT * 6 {
+            let (index, version) = (step % DIRECTORY_COUNT, step / DIRECTORY_COUNT + 1);
+            let path = a.join(format!("{index}/file"));
+            written_index.store(index, SeqCst);
+            thread::sleep(Duration::from_millis(30));
+            let written_path = path.with_extension(if index % 3 == 0 { "next" } else { "" });
+            let mut file = open_read_write(&written_path);
+            file.write_all(&build_version(version)).unwrap();
+            close_file(file).unwrap();
+            fs::rename(written_path, path).unwrap();
+            closed_versions[index].store(version, SeqCst);
+            thread::sleep(Duration::from_millis(10));
+        }
     });
 }

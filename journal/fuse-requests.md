@@ -1,0 +1,40 @@
+# Requests per file operation
+
+## Problem
+
+Each FUSE request costs two thread wake-ups, so their number bounds the speed of a build. Counts below
+come from fuser's debug log on Linux 7.3.
+
+## Direct I/O for write-only handles: adopted
+
+The same writes through `O_WRONLY` (direct) and `O_RDWR` (page cache), alternated three times in a
+development build. The machine was heavily loaded, so these are CPU times, of the writer plus the FUSE
+threads.
+
+| Writes | Direct: requests, CPU | Page cache: requests, CPU |
+|---|---|---|
+| 3,000 of 10,000 bytes | 3,004, 52-56 ms | 5,992, 94-103 ms |
+| 96 of 1 MiB | 196-198, 49-75 ms | 100, 94-108 ms |
+
+The page cache splits a write at its first partial page. Direct I/O splits a 1 MiB write whose buffer
+is not page-aligned, and is cheaper all the same. The cost is that the first read of such a file on the
+writing mount misses the page cache; that was not measured. Appends need direct I/O in any case, since
+a split append is not atomic between mounts.
+
+## `ATOMIC_O_TRUNC`: removed
+
+It saves one SETATTR when an existing file is rewritten. pjdfstest's `open::etxtbsy` failed with it:
+for `O_RDONLY | O_TRUNC` the kernel sends OPEN before it checks that the file is not being executed, so
+the mount truncated a running program.
+
+## Cached listings: not built
+
+`FOPEN_CACHE_DIR` would cut a repeated listing from five requests to two. But a listing that the kernel
+serves from its cache sends no READDIRPLUS, which is what renews up to 128 names in one request. After
+the entries time out, `git status` or `find` would send one LOOKUP per file. This is reasoning from the
+kernel source, not a measurement.
+
+## A table of the kernel's inodes: not needed
+
+Inode ids are never reused, so FORGET frees nothing. Without lookup counts the adapter's memory does
+not depend on how many inodes the kernel holds, and a reply takes no per-inode lock.

@@ -1,0 +1,43 @@
+# Invalidating the kernel's names
+
+## Problem
+
+A mount may acknowledge a revocation only when its kernel no longer resolves the leased names. Entry
+notifications take the directory lock, and the kernel holds that lock during a create. Two mounts that
+create in one leased directory therefore wait for each other.
+
+## Options
+
+Measured on Linux 7.3 with two mounts on one loaded 32-core machine. Both mounts cache an absent name
+in a new directory and then create at once, ten times. On one mount a thread calls `getcwd` in a loop
+in another directory, and a tmpfs is mounted below a third.
+
+| Option | Both creates return after | `getcwd` failures | Submount |
+|---|---|---|---|
+| Increment the epoch when expiry is blocked for 20 ms | 32-50 ms | 34 of 1.5 million | detached |
+| Expire entries, else wait for the latest timeout under the lease | 3.3-4.5 s in 9 of 10 | 0 of 24 million | kept |
+| The same, waiting only for the names, whose timeout is the directory's unchanged time (200 ms at least) | 211-327 ms (4 rounds) | not run | kept |
+
+The third is the default. The first remains as `--epoch-invalidation`. A directory that has been
+unchanged for seconds still costs up to one lease term, once, if two mounts change it at once.
+
+## Wrong guesses
+
+- The plan was to use the epoch wherever the kernel has it, and fuser's documentation says that it
+  keeps submounts. `fuse_dentry_revalidate` treats an old epoch as an invalid dentry, so the VFS calls
+  `d_invalidate` on every path component. A build that gets `ENOENT` from `getcwd` because of a create
+  in an unrelated directory has received a wrong answer.
+- Holding an invalidation back until the racing reply has been written is not enough. Revalidation
+  takes no lock, and the requesting thread sets the timeout when it next runs. With that thread starved
+  for 700 ms, a renamed name stayed visible in 2 of 2 runs. The adapter now waits for evidence in
+  `/proc` that the thread has run; `posix/delayed_reply.rs` is the regression test. The first version
+  of that test passed without the fix, because its `stat` did not start with the racing LOOKUP or had
+  no lease yet.
+
+## Considered and not built
+
+- `inval_entry` in place of expiry is immune to the reply race, but unhashes the dentry: the same harm
+  as the epoch, and `/proc/self/exe` of a running compiler gains " (deleted)".
+- Invalidating only the directory's attributes, which never blocks, and holding the GETATTR of each
+  path walk until the expiry is done. The next create sends that GETATTR with the directory lock held,
+  and the request does not show it, so the cycle only moves into the mount.

@@ -23,6 +23,25 @@ the syncs and hardly move the mean. The node therefore estimates its normal p99 
 steps and adapts the rate to the share of requests above it. The floor counts restored bytes, so it
 means the same for a copy and for a decode from k sources.
 
+## Measurements
+
+Release build, 8 storage nodes on one disk, two of them killed, on a 32-core VM with a load average of
+75 to 88 from other work. The time runs from the first incomplete slot to health `ok`. The client load
+was `stripefold bench run create --rate N` on two mounts.
+
+| Data | Client load | Rebuilt | Per survivor | Client p99 before, during, after |
+|---|---|---|---|---|
+| 8 files of 256 MiB | 500 creates/s, near saturation | 851 MB in 3.0 s | 47 MB/s | 94, 965, 173 ms |
+| The same | 300 creates/s | 834 MB in 3.6 s | 38 MB/s | 55, 136, 3,204 ms |
+| 58,000 files of 2 KiB | none | 94 MB in 0.8 s | 20 MB/s, 9,000 fragments/s | |
+
+The rates match the floor of 40 MiB/s. The latencies show neither that the target of 1.5x is met nor
+that it is missed: without any rebuild, p99 varied by a factor of 58. They need a quiet machine.
+
+Extrapolated: 12 TB over 399 survivors is 30 GB each, 12 minutes at the floor. A source that belongs to
+twice the mean number of affected groups doubles that for its groups. 100 million fragments are
+250,000 per survivor, so the fragment rate is no limit.
+
 ## Mistakes
 
 - The first scheduler ran retried slots last, so that a failing slot could not interrupt others. But

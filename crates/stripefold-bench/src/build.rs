@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{Write, stdout};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -40,15 +41,16 @@ pub fn run_build(arguments: &BuildArguments) -> Result<()> {
     let [extracted, built, verified] =
         [0, 1, 2].map(|index| arguments.mounts[index % arguments.mounts.len()].join(name));
 
-    println!("step          seconds  reference    ratio");
+    writeln!(stdout(), "step          seconds  reference    ratio")?;
     let mut steps = Vec::new();
     let mut run_step = |step, command: &[&OsStr], reference: &Path, directory: &Path| {
         let reference_seconds = time_command(command, reference)?;
         let seconds = time_command(command, directory)?;
-        println!(
+        writeln!(
+            stdout(),
             "{step:<12} {seconds:>8.2} {reference_seconds:>10.2} {:>8.2}",
             seconds / reference_seconds
-        );
+        )?;
         steps.push(StepReport { step, seconds, reference_seconds });
         anyhow::Ok(())
     };
@@ -81,7 +83,7 @@ pub fn run_build(arguments: &BuildArguments) -> Result<()> {
     let count = compare_trees(reference.path(), &verified, |path| {
         sources.contains(path) || has_compared_suffix(path)
     })?;
-    println!("{count} files equal the reference");
+    writeln!(stdout(), "{count} files equal the reference")?;
     write_json(arguments.output.as_deref(), &steps)
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io::{Write, stdout};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -211,11 +212,13 @@ impl Report {
         Self { seed, generator_count, generators: [generator_index].into(), phases: Vec::new() }
     }
 
-    pub(crate) fn print_heading(&self) {
-        println!("seed {}", self.seed);
-        println!(
+    pub(crate) fn print_heading(&self) -> Result<()> {
+        writeln!(stdout(), "seed {}", self.seed)?;
+        writeln!(
+            stdout(),
             "workload      seconds      ops/s    MiB/s    p50 ms    p99 ms  p99.9 ms  stall ms  stalled"
-        );
+        )?;
+        Ok(())
     }
 
     pub(crate) fn write_json(&self, path: Option<&Path>) -> Result<()> {
@@ -281,8 +284,10 @@ pub fn merge_reports(arguments: &MergeArguments) -> Result<Report> {
         merge_file().with_context(|| format!("cannot merge {path:?}"))?;
     }
     let report = merged.context("no results to merge")?;
-    report.print_heading();
-    report.phases.iter().for_each(|phase| println!("{phase}"));
+    report.print_heading()?;
+    for phase in &report.phases {
+        writeln!(stdout(), "{phase}")?;
+    }
     report.write_json(arguments.output.as_deref())?;
     report.check_errors()?;
     let (found_count, expected_count) = (report.generators.len(), report.generator_count);

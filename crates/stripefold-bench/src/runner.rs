@@ -1,6 +1,7 @@
 //! Runs the stages of a benchmark on all workers of one generator.
 
 use std::collections::BTreeSet;
+use std::io::{Write, stdout};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -85,14 +86,14 @@ impl<F: FileSystem> Generator<F> {
         }
         let mut report =
             Report::new(plan.seed, arguments.generator_index, arguments.generator_count);
-        report.print_heading();
+        report.print_heading()?;
         let mut planned_start = arguments.start_time.as_deref().copied();
         for &workload in &arguments.workloads {
             let phase = self.run_phase(workload, planned_start).await?;
             planned_start = arguments
                 .phase_interval
                 .map(|interval| planned_start.unwrap_or(phase.start_time) + *interval);
-            println!("{phase}");
+            writeln!(stdout(), "{phase}")?;
             report.phases.push(phase);
             report.write_json(arguments.output.as_deref())?;
             report.check_errors()?;

@@ -19,7 +19,7 @@ use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
 use crate::log_record::{ReplayedGroup, ReplayedLog};
 use crate::log_writer::{LogQueue, run_log_writer};
-use crate::message::Heartbeat;
+
 use crate::node::{Counters, Node, Timing, run_on_thread};
 use crate::replica::Replica;
 use crate::state_store::{Checkpoint, StateStore};
@@ -39,7 +39,7 @@ pub struct RaftHost(Arc<HostState>);
 
 struct HostState {
     node: Arc<Node>,
-    peer_tasks: Mutex<BTreeMap<NodeId, [Task; 2]>>,
+    peer_tasks: Mutex<BTreeMap<NodeId, Vec<Task>>>,
     /// Serializes the creation and removal of each group.
     group_locks: Mutex<BTreeMap<RaftGroupId, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -102,9 +102,8 @@ impl RaftHost {
     pub async fn activate(&self) -> Result<()> {
         let node = &self.0.node;
         let peers: Vec<_> = node.peers.read().values().cloned().collect();
-        let timeout = node.timing.election_timeout;
-        join_all(peers.iter().map(|peer| peer.exchange(node, Vec::<Heartbeat>::new(), timeout)))
-            .await;
+
+        join_all(peers.iter().map(|peer| peer.query_witness(node))).await;
         node.lifecycle.check_running()?;
 
         node.lifecycle.activate();

@@ -46,7 +46,7 @@ pub(crate) struct Peer {
 
 impl Peer {
     /// The peer is served until the returned tasks are dropped.
-    pub fn start(node: &Arc<Node>, id: NodeId, address: Address) -> (Arc<Self>, [Task; 2]) {
+    pub fn start(node: &Arc<Node>, id: NodeId, address: Address) -> (Arc<Self>, Vec<Task>) {
         let peer = Arc::new(Self {
             id,
             address,
@@ -56,7 +56,10 @@ impl Peer {
             heartbeat_wakeup: Notify::new(),
         });
         let Node { runtime, lifecycle, .. } = &**node;
-        let tasks = [
+        let tasks = vec![
+            runtime.spawn_scoped(
+                lifecycle.supervise(peer.clone().query_witness_until_answered(node.clone())),
+            ),
             runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_messages(node.clone()))),
             runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_heartbeats(node.clone()))),
         ];
@@ -96,6 +99,19 @@ impl Peer {
         }
         check_header(node, &response.header)?;
         response.body.ok_or(Error::Busy)
+    }
+
+    /// Exchanges the log counters and nothing else.
+    pub async fn query_witness(&self, node: &Node) -> Result<()> {
+        self.exchange(node, Vec::<Heartbeat>::new(), node.timing.election_timeout).await.map(drop)
+    }
+
+    /// Two followers have no other reason to talk, but one can be the other's only witness.
+    async fn query_witness_until_answered(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
+        while self.query_witness(&node).await.is_err() {
+            node.runtime.sleep(node.timing.election_timeout * 2).await;
+        }
+        Ok(())
     }
 
     async fn send_messages(self: Arc<Self>, node: Arc<Node>) -> Result<()> {

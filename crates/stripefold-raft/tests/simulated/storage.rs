@@ -1,9 +1,11 @@
 //! Log truncation, catching up, snapshots and limits.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use futures::future::join_all;
-use stripefold_protocol::{Error, RaftGroupId, Settings};
+use stripefold_protocol::{Error, RaftGroupId, Role, Settings};
 use stripefold_raft::{MAX_COMMAND_LENGTH, MembershipChange};
 use stripefold_sim_platform::{CrashKind, Simulation};
 
@@ -68,6 +70,16 @@ fn a_snapshot_survives_a_power_loss_at_each_disk_operation() {
             cluster.start_node(2);
             cluster.write_many(GROUP, 1, 100).await;
             cluster.check_convergence(GROUP).await;
+            world.sleep(Duration::from_secs(1)).await;
+            let store =
+                cluster.machines[2].start(Role::Node).disk.open_store("raft-state").unwrap();
+            let mut prefixes = BTreeSet::new();
+            let mut collect_prefix = |key: &[u8], _: &[u8]| {
+                prefixes.insert(key[..8].to_vec());
+                ControlFlow::Continue(())
+            };
+            store.scan(&[], &[u8::MAX], &mut collect_prefix).unwrap();
+            assert_eq!(prefixes.len(), 2, "expected the checkpoint and one generation");
         });
     }
 }
@@ -111,6 +123,24 @@ fn overload_and_oversized_commands_are_refused() {
         cluster.write(0, GROUP, MAX_COMMAND_LENGTH).await.unwrap();
         let results = join_all((0..30).map(|_| cluster.write(0, GROUP, 1 << 20))).await;
         assert!(results.contains(&Ok(())) && results.contains(&Err(Error::Busy)), "{results:?}");
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn commits_wait_for_full_disks_and_then_continue() {
+    Simulation::new(6).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        let set_capacity = |bytes| {
+            cluster.machines.iter().for_each(|machine| machine.get_disk().set_capacity(bytes))
+        };
+        set_capacity(0);
+        let write = cluster.write(0, GROUP, 100_000);
+        assert!(
+            world.get_runtime().run_with_timeout(Duration::from_secs(10), write).await.is_err()
+        );
+        set_capacity(1 << 30);
+        cluster.write_many(GROUP, 1, 100).await;
         cluster.check_convergence(GROUP).await;
     });
 }

@@ -43,6 +43,10 @@ are upper bounds. The layouts are those of `planning/tests.rs`.
 The busiest source is in 22 of the 400 groups, against a mean of 10.5, because pairs of nodes are random
 and not balanced. That costs up to 2x in a rebuild that is limited by source disks.
 
+One simulator run had 7 metadata nodes with 256 shards, and 400 stand-in storage nodes that started 10 ms
+apart. The cluster was healthy after 10 s of virtual time, with no slot moved. Idle, the metadata nodes sent
+150 kB/s in total. One node's death and rebuild took 13 map versions and 54 MB to all watchers together.
+
 ## What went wrong
 
 - Planning an already balanced cluster took 120 to 215 ms, mostly to shuffle all slots for the donor

@@ -16,7 +16,7 @@ use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::harness::{TestCluster, wait_until};
-use crate::posix::support::{list_names, repeat_during, run_script, save_file};
+use crate::posix::support::{list_names, repeat_during, run_script, save_file, warm_caches};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
@@ -130,6 +130,25 @@ fn create_storm_continues_when_a_metadata_node_is_killed_or_paused() {
         cluster.wait_for_health(stripefold_protocol::controller::Health::Ok);
         measure_stall("node paused", &|| cluster.pause_process(METADATA_NODES[1]));
         cluster.resume_process(METADATA_NODES[1]);
+    });
+}
+
+#[test]
+fn cached_name_does_not_survive_its_move_to_a_hot_directory() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "for d in {0..9}; do mkdir $d; touch $d/file; done");
+    run_create_storm(&cluster, |create_count, _| {
+        wait_for_creates(create_count, 500);
+        for index in 0..10 {
+            let source = a.join(format!("{index}/file"));
+            warm_caches(|| assert!(source.exists()));
+            let start = Instant::now();
+            fs::rename(source, a.join("hot/moved")).unwrap();
+            println!("renamed in {:?}", start.elapsed());
+            fs::remove_file(b.join("hot/moved")).unwrap();
+            assert!(!a.join("hot/moved").exists());
+        }
     });
 }
 

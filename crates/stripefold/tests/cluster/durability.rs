@@ -1,10 +1,7 @@
 //! Saved data across crashes, and errors in place of wrong bytes.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -12,18 +9,11 @@ use rustix::io::Errno;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::{TestCluster, generate_bytes, run_command, run_failing_command, wait_until};
+use crate::posix::support::save_file;
 
 const WRITER_COUNT: usize = 8;
 /// One stripe of code 4+2.
 const FILE_LENGTH: usize = 1 << 20;
-
-/// Unlike `fs::write`, reports the error of `close`.
-fn save_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(contents)?;
-    // SAFETY: `into_raw_fd` transfers the ownership of an open descriptor.
-    Ok(unsafe { rustix::io::try_close(file.into_raw_fd()) }?)
-}
 
 /// Covers inline data, narrow and full stripes, and files of several stripes.
 fn generate_contents(writer: usize, index: usize) -> Vec<u8> {

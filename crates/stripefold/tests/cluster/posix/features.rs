@@ -212,7 +212,7 @@ fn permissions_apply_to_each_user() {
 #[test]
 #[ignore = "makes 65,000 durable changes in sequence"]
 fn link_count_is_limited() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::configure().with_lifetime(Duration::from_secs(1800)).start();
     let mount = cluster.get_mountpoint(0);
     save_file(mount.join("file"), "").unwrap();
     let link = |index: u32| fs::hard_link(mount.join("file"), mount.join(index.to_string()));

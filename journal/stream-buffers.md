@@ -28,3 +28,12 @@ task, and `close` spawned the upload and woke the commit task, which then only w
 Now the commit task starts when a batch is ready, and the closing thread encodes and sends an upload of
 up to 64 KiB itself. Context switches of the mount per file fell from 21.4, 21.0 and 21.2 to 18.3, 18.5
 and 18.2. The change in latency was within the noise of the machine.
+
+## What limits streams
+
+In one further run a single stream wrote 418 MiB/s (627 with parity) and was read from another mount at
+716 MiB/s. Fragment writes took 31 ms on average, and `dd` with `fdatasync` reached 380 MiB/s on the
+same shared disk seconds later, so the disk was the limit. The distance to the FUSE limit has to be
+measured on an idle machine. A file keeps at most 32 MiB in flight, which at 2 GB/s requires an upload
+and a commit within 16 ms: `MAX_CONCURRENT_LARGE_UPLOADS` and the file's share of the write buffer are
+the first values to try there.

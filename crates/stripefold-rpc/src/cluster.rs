@@ -92,10 +92,15 @@ impl ClusterClient {
     /// Has no timeout.
     pub async fn wait_for_map_version(&self, version: u64) -> Arc<ClusterMap> {
         self.require_map_version(version);
+        self.wait_for_map(|map| map.version >= version).await
+    }
+
+    /// Does not search for a newer map, and has no timeout.
+    pub async fn wait_for_map(&self, condition: impl Fn(&ClusterMap) -> bool) -> Arc<ClusterMap> {
         loop {
             let map_change = self.state.map_change.notified();
             let map = self.get_map();
-            if map.version >= version {
+            if condition(&map) {
                 return map;
             }
             map_change.await;

@@ -15,7 +15,7 @@ use stripefold_protocol::controller::ClusterStatus;
 use stripefold_protocol::{Error, NodeId, Result, encode};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
-use tokio::sync::{MutexGuard, watch};
+use tokio::sync::{MutexGuard, Notify};
 
 use self::observations::Observations;
 use crate::state::{ClusterState, ControllerMachine};
@@ -27,7 +27,8 @@ const EDIT_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Controller {
     cluster: ClusterClient,
-    leader: watch::Sender<Option<Arc<Leader>>>,
+    leader: Arc<Mutex<Option<Arc<Leader>>>>,
+    resignation: Arc<Notify>,
     /// According to the local replica. Hints from a node without one could form a cycle.
     known_leader: Arc<Mutex<Option<NodeId>>>,
 }
@@ -47,7 +48,12 @@ struct Leader {
 
 impl Controller {
     pub fn new(cluster: ClusterClient) -> Self {
-        Self { cluster, leader: watch::Sender::new(None), known_leader: Arc::default() }
+        Self {
+            cluster,
+            leader: Arc::default(),
+            resignation: Arc::default(),
+            known_leader: Arc::default(),
+        }
     }
 
     pub fn add_routes(&self, router: &mut Router) {
@@ -55,7 +61,7 @@ impl Controller {
     }
 
     fn get_leader(&self) -> Result<Arc<Leader>> {
-        self.leader.borrow().clone().ok_or_else(|| self.describe_redirection())
+        self.leader.lock().clone().ok_or_else(|| self.describe_redirection())
     }
 
     fn describe_redirection(&self) -> Error {
@@ -63,8 +69,9 @@ impl Controller {
     }
 
     fn resign(&self, known_leader: Option<NodeId>) {
-        self.leader.send_replace(None);
+        *self.leader.lock() = None;
         *self.known_leader.lock() = known_leader;
+        self.resignation.notify_waiters();
         status::export_metrics(None);
     }
 
@@ -79,7 +86,7 @@ impl Controller {
                 if leadership.is_serving {
                     let leader = Arc::new(Leader::new(self.cluster.clone(), group.clone()));
                     leader.publish_first_map().await;
-                    self.leader.send_replace(Some(leader.clone()));
+                    *self.leader.lock() = Some(leader.clone());
                     control_loop::run(&leader).await;
                 }
                 std::future::pending().await

@@ -32,10 +32,11 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     router.route(move |_, request: FollowClusterMap| {
         let controller = controller.clone();
         async move {
-            let mut leader = controller.leader.subscribe();
+            let resignation = controller.resignation.notified();
+            controller.get_leader()?;
             tokio::select! {
                 biased;
-                _ = leader.wait_for(Option::is_none) => Err(controller.describe_redirection()),
+                () = resignation => Err(controller.describe_redirection()),
                 map = wait_for_newer_map(&controller.cluster, request.known_version) => {
                     Ok(map.map(|map| map.create_update(request.known_version)))
                 }

@@ -30,8 +30,7 @@ pub async fn write_map(platform: &NodePlatform, map: Arc<ClusterMap>) -> Result<
 
 /// Unlike `wait_for_map_version`, this does not make the client search for the next version.
 pub async fn wait_for_map_change(cluster: &ClusterClient, known_version: u64) -> Arc<ClusterMap> {
-    drop(cluster.watch_map().wait_for(|map| map.version > known_version).await);
-    cluster.get_map()
+    cluster.wait_for_map(|map| map.version > known_version).await
 }
 
 /// Returns `None` if no version after `known_version` arrives within the poll duration.

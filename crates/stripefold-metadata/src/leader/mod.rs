@@ -16,7 +16,7 @@ use stripefold_protocol::metadata::{FileLock, FindLockConflict, LONG_POLL_DURATI
 use stripefold_protocol::{Error, Result, ShardId, Timestamp, encode};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, SetOnce, watch};
 
 use self::contention::ContentionTracker;
 use self::sessions::SessionTimers;
@@ -37,6 +37,8 @@ pub struct Leader {
     term: u64,
     group: Group<ShardState>,
     leadership: watch::Receiver<Leadership>,
+    /// Unlike `leadership`, it wakes the handlers of one connection in a deterministic order.
+    term_ended: SetOnce<()>,
     cluster: ClusterClient,
     runtime: Runtime,
     timers: Mutex<SessionTimers>,
@@ -57,6 +59,7 @@ impl Leader {
             shard,
             term,
             leadership: group.watch_leadership(),
+            term_ended: SetOnce::new(),
             group,
             runtime: cluster.get_runtime().clone(),
             cluster,
@@ -66,6 +69,7 @@ impl Leader {
             entry_unlocked: Notify::new(),
             file_lock_released: Notify::new(),
         });
+        leader.runtime.spawn(leader.clone().detect_term_end());
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().collect_garbage());
@@ -80,19 +84,21 @@ impl Leader {
         leadership.is_serving && leadership.term == self.term
     }
 
+    async fn detect_term_end(self: Arc<Self>) {
+        drop(self.leadership.clone().wait_for(|state| !self.is_own_term(state)).await);
+        let _ = self.term_ended.set(());
+    }
+
     fn create_not_leader_error(&self) -> Error {
         Error::NotLeader { leader: self.leadership.borrow().leader }
     }
 
     /// Runs `future` until it completes or this node's term as leader ends.
     pub async fn run_while_leading<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        let mut leadership = self.leadership.clone();
         tokio::select! {
             biased;
             value = future => Ok(value),
-            () = async { drop(leadership.wait_for(|state| !self.is_own_term(state)).await) } => {
-                Err(self.create_not_leader_error())
-            }
+            () = self.term_ended.wait() => Err(self.create_not_leader_error()),
         }
     }
 

@@ -76,6 +76,11 @@ impl File {
                         tracing::error!(inode = %self.id, offset = position, %error, "read failed");
                         return Err(error);
                     }
+                    // The map can lack the stripe's group or holders if its source is silent.
+                    if error != Error::Busy {
+                        let cluster = &self.context.nodes.cluster;
+                        cluster.require_map_version(cluster.get_map().version + 1);
+                    }
                     backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
                     if matches!(error, Error::FragmentNotFound | Error::Unavailable(_)) {

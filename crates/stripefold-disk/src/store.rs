@@ -2,11 +2,15 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use fjall::{
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
+};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
 
@@ -20,6 +24,8 @@ const OPEN_TABLE_LIMIT: usize = 256;
 pub(crate) struct FjallStore {
     database: Database,
     keyspace: Keyspace,
+    /// The memtables that fjall still uses. fjall does not export their type.
+    memtables: Mutex<Vec<Arc<dyn Send + Sync>>>,
 }
 
 struct FjallSnapshot {
@@ -46,7 +52,22 @@ impl FjallStore {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
-        Ok(Self { database, keyspace })
+        Ok(Self { database, keyspace, memtables: Mutex::default() })
+    }
+
+    /// fjall drops a flushed memtable under a lock that every read needs, which stalls reads for
+    /// 100 ms or more. Holding the last reference moves that work to another thread.
+    fn retain_active_memtable(&self) {
+        let active: Arc<dyn Send + Sync> = self.keyspace.tree.active_memtable();
+        let mut memtables = self.memtables.lock();
+        if memtables.last().is_some_and(|last| Arc::ptr_eq(last, &active)) {
+            return;
+        }
+        memtables.push(active);
+        let unused: Vec<_> =
+            memtables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
+        // If the thread cannot start, the memtables are dropped here.
+        drop(std::thread::Builder::new().spawn(move || drop(unused)));
     }
 
     fn open_snapshot(&self) -> FjallSnapshot {
@@ -66,6 +87,7 @@ impl KeyValueReader for FjallStore {
 
 impl KeyValueStore for FjallStore {
     fn write(&self, batch: WriteBatch) -> io::Result<()> {
+        self.retain_active_memtable();
         let mut transaction = self.database.batch();
         for (key, value) in batch {
             match value {

@@ -41,7 +41,7 @@ fn closed_files_survive_sigkill_of_every_process() {
                 let save_next_file = move || {
                     let index = saved_count.load(Ordering::SeqCst);
                     let path = get_path(writer, writer, index);
-                    save_file(&path.with_extension("partial"), &generate_contents(writer, index))?;
+                    save_file(path.with_extension("partial"), generate_contents(writer, index))?;
                     fs::rename(path.with_extension("partial"), path)
                 };
                 scope.spawn(move || {
@@ -148,7 +148,7 @@ fn read_fails_with_two_corrupt_fragments_until_a_third_holder_returns() {
 #[test]
 fn read_fails_with_three_corrupt_fragments_and_fsck_names_the_file() {
     let (cluster, contents, holders) = start_with_one_stripe();
-    save_file(&cluster.get_mountpoint(0).join("intact"), &generate_bytes(2, FILE_LENGTH)).unwrap();
+    save_file(cluster.get_mountpoint(0).join("intact"), generate_bytes(2, FILE_LENGTH)).unwrap();
     (0..3).for_each(|index| corrupt_fragment(&cluster, &holders[index], &contents, index));
     let description = run_command(&mut cluster.create_command(&["admin", "inspect", "file"]));
     assert_eq!(description.matches(": corrupt").count(), 3, "{description}");

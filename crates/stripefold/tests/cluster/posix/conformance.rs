@@ -60,7 +60,7 @@ fn fsx_finds_no_mismatch() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "takes up to half an hour"]
 fn million_fsx_operations_find_no_mismatch_under_faults() {
     let cluster = TestCluster::configure()
         .with_setting("garbage_retention=10s")

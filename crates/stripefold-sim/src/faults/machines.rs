@@ -69,6 +69,23 @@ impl FaultInjector {
         }
     }
 
+    /// Only after a pause does a deposed leader not know that its term has ended.
+    async fn create_stale_leader(&self, node: &SimulatedNode, client: &ClientMachine) {
+        let (network, _outage) =
+            (self.world.get_network(), client.outages.begin_outage(&self.world));
+        let mut others = self.list_machines();
+        others.retain(|other| other.get_name() != client.machine.get_name());
+        network.partition_machines(std::slice::from_ref(&node.machine), &others);
+        node.machine.pause();
+        client.machine.pause();
+        self.world.sleep(SECOND).await;
+        self.wait_during_fault().await;
+        node.machine.resume();
+        client.machine.resume();
+        self.sleep_up_to(SECOND).await;
+        network.reconnect_machine(&node.machine);
+    }
+
     async fn crash_node(&self, node: &SimulatedNode) {
         let (machine, crash_kind) = (&node.machine, *self.world.choose_item(&CRASH_KINDS));
         for _ in 0..self.world.generate_in_range(0..3) {
@@ -92,6 +109,11 @@ impl FaultInjector {
             FaultKind::Crash => self.crash_node(node).await,
             FaultKind::Pause => self.pause_machine(&node.machine).await,
             FaultKind::Partition => self.partition_node(node).await,
+            FaultKind::StaleLeader => {
+                let client = world.choose_item(&self.clients);
+                self.run_exclusively(kind, &client.machine, self.create_stale_leader(node, client))
+                    .await;
+            }
             FaultKind::DiskStall => {
                 let duration = world.generate_duration(Duration::ZERO..=SECOND * 4);
                 disk.stall_syncs(duration);

@@ -31,6 +31,8 @@ pub enum FaultKind {
     Pause,
     /// Cuts some or all links of a node, in one or both directions.
     Partition,
+    /// A metadata node and a client pause together and resume cut off from the other nodes.
+    StaleLeader,
     DiskStall,
     /// One sync fails, or every disk operation does.
     FailedSync,
@@ -201,7 +203,8 @@ impl FaultInjector {
                 return self.inject_outage(kind).await;
             }
             _ => {
-                let is_metadata = kind != FaultKind::FullDisk && world.generate_bool(0.5);
+                let is_metadata = kind == FaultKind::StaleLeader
+                    || (kind != FaultKind::FullDisk && world.generate_bool(0.5));
                 let (node_kind, permits) = match is_metadata {
                     true => (NodeKind::Metadata, &self.metadata_permits),
                     false => (NodeKind::Storage, &self.storage_permits),

@@ -33,10 +33,17 @@ was `stripefold bench run create --rate N` on two mounts.
 |---|---|---|---|---|
 | 8 files of 256 MiB | 500 creates/s, near saturation | 851 MB in 3.0 s | 47 MB/s | 94, 965, 173 ms |
 | The same | 300 creates/s | 834 MB in 3.6 s | 38 MB/s | 55, 136, 3,204 ms |
+| The same, on 12 reserved cores, disk still shared | 300 creates/s | 876 MB in 3.1 s | 47 MB/s | 164, 31, 20 ms |
+| The same | 300 creates/s | 887 MB in 3.2 s | 46 MB/s | 22, 29, 26 ms |
+| The same | 300 creates/s | 859 MB in 3.1 s | 46 MB/s | 68, 38, 21 ms |
 | 58,000 files of 2 KiB | none | 94 MB in 0.8 s | 20 MB/s, 9,000 fragments/s | |
 
-The rates match the floor of 40 MiB/s. The latencies show neither that the target of 1.5x is met nor
-that it is missed: without any rebuild, p99 varied by a factor of 58. They need a quiet machine.
+The rates match the floor of 40 MiB/s. On reserved cores, p99 during the rebuild was 1.6, 1.3 and 1.8
+times the better of the two samples without one, each of only 750 requests. So the target of 1.5x is not
+shown. All eight nodes share one disk here, which carries the rebuild traffic of all of them.
+
+With `STRIPEFOLD_FULL_SIZE=1`, a debug build had a million files of 200 bytes fully redundant 11.5 s
+after two disks were destroyed, detection included, and read all back with two more nodes stopped.
 
 Extrapolated: 12 TB over 399 survivors is 30 GB each, 12 minutes at the floor. A source that belongs to
 twice the mean number of affected groups doubles that for its groups. 100 million fragments are

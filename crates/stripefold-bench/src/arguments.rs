@@ -30,6 +30,8 @@ pub enum Workload {
     StatAbsent,
     /// 50% stat, 35% failed lookups, 10% header reads and 5% creates
     Mix,
+    /// Read a cached header that one worker replaces every 5 s
+    HeaderChange,
     /// Append blocks to a log, with an fsync after each
     Append,
     /// Read and overwrite blocks of a file
@@ -112,12 +114,9 @@ pub struct RunArguments {
     /// The number of generators. They need the same seed and options
     #[arg(long, default_value_t = 1, help_heading = "Several generators")]
     pub generator_count: u32,
-    /// When the first phase starts, in UTC, such as 2027-01-06T12:00:00Z
+    /// The earliest start of the first phase, in UTC, such as 2027-01-06T12:00:00Z
     #[arg(long, help_heading = "Several generators")]
     pub start_time: Option<Timestamp>,
-    /// The time from the start of one phase to the start of the next [default: no pause]
-    #[arg(long, help_heading = "Several generators")]
-    pub phase_interval: Option<Duration>,
 }
 
 impl RunArguments {
@@ -134,11 +133,7 @@ impl RunArguments {
         );
         ensure!((0.0..=10.0).contains(&self.skew), "--skew {} must be from 0 to 10", self.skew);
         let max_duration = std::time::Duration::from_secs(7 * 24 * 3600);
-        ensure!(
-            *self.duration <= max_duration
-                && self.phase_interval.is_none_or(|interval| *interval <= max_duration),
-            "--duration and --phase-interval must be at most 7 days"
-        );
+        ensure!(*self.duration <= max_duration, "--duration must be at most 7 days");
         ensure!(
             (file_size..=ByteSize::gib(1)).contains(&self.max_file_size.unwrap_or(file_size)),
             "--file-size must be at most --max-file-size, and both at most 1 GiB"

@@ -1,6 +1,7 @@
 //! Seeded, verified workloads for mounted directories and for the client library.
 
 mod arguments;
+mod barrier;
 mod build;
 mod content;
 mod file_system;

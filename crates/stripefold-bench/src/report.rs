@@ -1,6 +1,6 @@
 //! Measurements, their JSON form and their merging.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{Write, stdout};
 use std::path::Path;
@@ -44,10 +44,23 @@ impl TryFrom<Vec<(u64, u64)>> for Latencies {
 }
 
 /// The operations that completed in one second of a phase.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub operation_count: u64,
     pub max_latency_microseconds: u64,
+    /// Operation counts by latency in microseconds, rounded down by at most 6%.
+    pub latency_counts: BTreeMap<u64, u64>,
+}
+
+impl Second {
+    fn add_latency(&mut self, microseconds: u64, count: u64) {
+        let dropped_bit_count = microseconds.max(1).ilog2().saturating_sub(4);
+        let bin = microseconds >> dropped_bit_count << dropped_bit_count;
+        let total = self.latency_counts.entry(bin).or_default();
+        *total = total.saturating_add(count);
+        self.operation_count = self.operation_count.saturating_add(count);
+        self.max_latency_microseconds = self.max_latency_microseconds.max(microseconds);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,9 +88,7 @@ impl Measurements {
         self.byte_count += byte_count;
         self.longest_stall = self.longest_stall.max(stall);
         self.record_latency(latency);
-        let second =
-            Second { operation_count: 1, max_latency_microseconds: latency.as_micros() as u64 };
-        self.add_to_timeline(elapsed.as_secs() as usize, second);
+        self.get_second(elapsed.as_secs() as usize).add_latency(latency.as_micros() as u64, 1);
     }
 
     pub(crate) fn record_unsent(&mut self, delay: Duration) {
@@ -89,12 +100,9 @@ impl Measurements {
         self.latencies.0.record(latency.as_nanos() as u64).expect("the histogram grows as needed");
     }
 
-    fn add_to_timeline(&mut self, index: usize, second: Second) {
-        self.timeline.resize(self.timeline.len().max(index + 1), Second::default());
-        let total = &mut self.timeline[index];
-        total.operation_count = total.operation_count.saturating_add(second.operation_count);
-        total.max_latency_microseconds =
-            total.max_latency_microseconds.max(second.max_latency_microseconds);
+    fn get_second(&mut self, index: usize) -> &mut Second {
+        self.timeline.resize_with(self.timeline.len().max(index + 1), Second::default);
+        &mut self.timeline[index]
     }
 
     pub(crate) fn add(&mut self, other: &Self) -> Result<()> {
@@ -103,7 +111,9 @@ impl Measurements {
         self.byte_count = self.byte_count.saturating_add(other.byte_count);
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         for (index, second) in other.timeline.iter().enumerate() {
-            self.add_to_timeline(index, *second);
+            let total = self.get_second(index);
+            second.latency_counts.iter().for_each(|(bin, count)| total.add_latency(*bin, *count));
+            total.add_latency(second.max_latency_microseconds, 0);
         }
         Ok(self.latencies.0.add(&other.latencies.0)?)
     }

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, try_join_all};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::barrier::Barrier;
 use crate::report::{Measurements, PhaseReport, Report};
 use crate::worker::{Pacer, Worker};
 use crate::workloads::{KeyDomain, Plan, Stage};
@@ -28,6 +29,14 @@ pub async fn run_workloads<F: FileSystem>(
     ensure!(!clients.is_empty(), "a benchmark needs at least one mount or client");
     let mut generator = Generator::new(Arc::new(Plan::new(arguments)), clients);
     let result = generator.run_phases().await;
+    if result.is_err() && generator.plan.arguments.generator_count > 1 {
+        // If this fails too, the other generators time out.
+        drop(
+            Barrier { plan: &generator.plan, client: &*generator.clients[0] }
+                .announce_failure()
+                .await,
+        );
+    }
     let shutdown = try_join_all(generator.clients.iter().map(|client| client.shut_down())).await;
     let report = result?;
     shutdown.context("cannot close the sessions")?;
@@ -52,9 +61,9 @@ struct StageOutcome {
 impl<F: FileSystem> Generator<F> {
     fn new(plan: Arc<Plan>, clients: Vec<F>) -> Self {
         let clients: Vec<_> = clients.into_iter().map(Arc::new).collect();
-        let RunArguments { workers: worker_count, generator_index, .. } = plan.arguments;
+        let worker_count = plan.arguments.workers;
         let create_worker = |index: usize| {
-            let id = u64::from(generator_index) * u64::from(worker_count) + index as u64;
+            let id = plan.get_first_worker_id() + index as u64;
             let key = plan.derive_key(KeyDomain::Choices, id, 0);
             Worker {
                 plan: plan.clone(),
@@ -79,20 +88,21 @@ impl<F: FileSystem> Generator<F> {
     async fn run_phases(&mut self) -> Result<Report> {
         let (plan, client) = (self.plan.clone(), self.clients[0].clone());
         let arguments = &plan.arguments;
-        plan.create_directories(&*client).await?;
+        let barrier = Barrier { plan: &plan, client: &*client };
+        match arguments.generator_index {
+            0 => plan.create_directories(&*client).await?,
+            _ => barrier.wait_until_prepared().await?,
+        }
         self.run_unmeasured_stage(Stage::Prepare).await?;
-        if arguments.generator_index == 0 {
-            plan.mark_prepared(&*client).await?;
+        if arguments.generator_index == 0 && arguments.generator_count > 1 {
+            barrier.announce_prepared().await?;
         }
         let mut report =
             Report::new(plan.seed, arguments.generator_index, arguments.generator_count);
         report.print_heading()?;
-        let mut planned_start = arguments.start_time.as_deref().copied();
-        for &workload in &arguments.workloads {
-            let phase = self.run_phase(workload, planned_start).await?;
-            planned_start = arguments
-                .phase_interval
-                .map(|interval| planned_start.unwrap_or(phase.start_time) + *interval);
+        for (phase_index, &workload) in arguments.workloads.iter().enumerate() {
+            self.run_unmeasured_stage(Stage::WarmUp(workload)).await?;
+            let phase = self.run_phase(workload, phase_index, &barrier).await?;
             writeln!(stdout(), "{phase}")?;
             report.phases.push(phase);
             report.write_json(arguments.output.as_deref())?;
@@ -111,15 +121,15 @@ impl<F: FileSystem> Generator<F> {
     async fn run_phase(
         &mut self,
         workload: Workload,
-        planned_start: Option<SystemTime>,
+        phase_index: usize,
+        barrier: &Barrier<'_, F>,
     ) -> Result<PhaseReport> {
-        self.run_unmeasured_stage(Stage::WarmUp(workload)).await?;
-        let earliest_start = SystemTime::now() + START_DELAY;
-        let start_time = planned_start.unwrap_or(earliest_start).max(earliest_start);
-        if let Some(delay) =
-            planned_start.and_then(|planned| start_time.duration_since(planned).ok())
-            && delay > START_DELAY
-        {
+        let planned_start = barrier.agree_on_start_time(&format!("phase{phase_index}")).await?;
+        let earliest_start = self.plan.arguments.start_time.as_deref().copied();
+        let planned_start = earliest_start.unwrap_or(planned_start).max(planned_start);
+        let start_time = planned_start.max(SystemTime::now() + START_DELAY);
+        let delay = start_time.duration_since(planned_start)?;
+        if delay > 2 * START_DELAY {
             eprintln!("warning: {} starts {delay:.1?} late", workload.get_name());
         }
         let start =
@@ -127,6 +137,10 @@ impl<F: FileSystem> Generator<F> {
         let mut outcome = self.run_stage(Stage::Measure(workload), start).await?;
         let elapsed = start.elapsed();
         if outcome.errors.is_empty() {
+            if workload == Workload::Unlink {
+                // The listings would slow down the generators that are still deleting.
+                barrier.agree_on_start_time(&format!("verify{phase_index}")).await?;
+            }
             outcome.errors = self.run_stage(Stage::Verify(workload), Instant::now()).await?.errors;
         }
         Ok(PhaseReport {

@@ -35,6 +35,7 @@ enum Defect {
     MissingEntry,
     RepeatedEntry,
     IgnoredUnlink,
+    StaleRename,
     SlowStat,
 }
 
@@ -76,6 +77,9 @@ impl FileSystem for DefectiveDirectory {
     }
 
     async fn rename_file(&self, source: &str, target: &str) -> Result<()> {
+        if self.1 == Defect::StaleRename && self.0.get_size(target).await?.is_some() {
+            return self.0.remove_file(source).await;
+        }
         self.0.rename_file(source, target).await
     }
 
@@ -131,7 +135,7 @@ async fn run_small_workloads(defect: Defect, workloads: &str) -> anyhow::Result<
 #[tokio::test]
 async fn all_workloads_pass_on_a_local_directory() {
     let workloads = "create create-rename mix read-cold read-warm list unlink stat stat-absent append \
-        random-io stream-write stream-read shared-read --file-size 0 --max-file-size 100KiB";
+        header-change random-io stream-write stream-read shared-read --file-size 0 --max-file-size 100KiB";
     run_small_workloads(Defect::None, workloads).await.unwrap();
 }
 
@@ -148,6 +152,7 @@ async fn each_defect_is_detected() {
         (Defect::MissingEntry, "create list", "lacks 1 files"),
         (Defect::RepeatedEntry, "create list", "unexpectedly"),
         (Defect::IgnoredUnlink, "create unlink", "unexpectedly"),
+        (Defect::StaleRename, "header-change header-change", "read header version 0"),
         (Defect::None, "read-cold", "must follow create"),
         (Defect::None, "append --block-size 5", "multiple of 8"),
     ];

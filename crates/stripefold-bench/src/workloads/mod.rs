@@ -1,19 +1,15 @@
 //! The files of a run, and what each worker does in each stage.
 
+mod header_change;
 mod headers;
 mod large_files;
 mod outputs;
-
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::content::ContentKey;
 use crate::worker::{FileDescription, Worker};
 use crate::{FileSystem, RunArguments, Workload};
-
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(600);
-const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Names, sizes and contents follow from the seed, so every generator can verify every file.
 pub struct Plan {
@@ -63,6 +59,11 @@ impl Plan {
         ContentKey(self.seed).derive_key(domain as u64).derive_key(owner).derive_key(number)
     }
 
+    /// Leaves room for the largest `--workers`, which can differ between generators.
+    pub fn get_first_worker_id(&self) -> u64 {
+        u64::from(self.arguments.generator_index) << 16
+    }
+
     fn has_any_workload(&self, workloads: &[Workload]) -> bool {
         self.arguments.workloads.iter().any(|workload| workloads.contains(workload))
     }
@@ -75,23 +76,8 @@ impl Plan {
         (low * (high / low).powf(fraction)) as u64 - 1
     }
 
-    fn get_marker_path(&self) -> String {
-        format!("{}/prepared", self.root)
-    }
-
-    /// Generator 0 creates what all generators share. The others wait for it.
     pub async fn create_directories(&self, client: &impl FileSystem) -> Result<()> {
         let root = &self.root;
-        if self.arguments.generator_index > 0 {
-            let deadline = Instant::now() + PREPARATION_TIMEOUT;
-            for path in [root, &self.get_marker_path()] {
-                while client.get_size(path).await?.is_none() {
-                    ensure!(Instant::now() < deadline, "generator 0 has not created {path}");
-                    tokio::time::sleep(PREPARATION_POLL_INTERVAL).await;
-                }
-            }
-            return Ok(());
-        }
         ensure!(client.get_size(root).await?.is_none(), "{root} exists: use another --seed");
         let mut paths = vec![root.clone(), format!("{root}/large")];
         paths.extend(
@@ -105,10 +91,6 @@ impl Plan {
                 .with_context(|| format!("cannot create {path}"))?;
         }
         Ok(())
-    }
-
-    pub async fn mark_prepared(&self, client: &impl FileSystem) -> Result<()> {
-        Ok(client.create_directory(&self.get_marker_path()).await?)
     }
 
     pub async fn remove_files(&self, client: &impl FileSystem) -> Result<()> {
@@ -140,12 +122,14 @@ impl<F: FileSystem> Worker<F> {
         match stage {
             Stage::Prepare => {
                 self.prepare_headers().await?;
+                self.prepare_changing_header().await?;
                 self.prepare_large_files().await
             }
             Stage::WarmUp(Workload::ReadWarm) => self.read_warm_set().await,
             Stage::WarmUp(Workload::Stat | Workload::StatAbsent | Workload::Mix) => {
                 self.visit_headers().await
             }
+            Stage::WarmUp(Workload::HeaderChange) => self.read_changing_header().await,
             Stage::Measure(workload) => match workload {
                 Workload::Create => self.create_outputs(false).await,
                 Workload::CreateRename => self.create_outputs(true).await,
@@ -156,6 +140,7 @@ impl<F: FileSystem> Worker<F> {
                 Workload::Stat => self.access_headers(headers::STAT_ONLY).await,
                 Workload::StatAbsent => self.access_headers(headers::ABSENT_ONLY).await,
                 Workload::Mix => self.access_headers(headers::BUILD_MIX).await,
+                Workload::HeaderChange => self.access_changing_header().await,
                 Workload::Append => self.append_to_log().await,
                 Workload::RandomIo => self.access_random_blocks().await,
                 Workload::StreamWrite => self.write_stream().await,
@@ -173,6 +158,6 @@ impl<F: FileSystem> Worker<F> {
     /// This worker's share of `0..count`, among the workers of its generator.
     fn select_share(&self, count: usize) -> impl Iterator<Item = usize> + use<F> {
         let worker_count = self.plan.arguments.workers as usize;
-        (self.id as usize % worker_count..count).step_by(worker_count)
+        ((self.id - self.plan.get_first_worker_id()) as usize..count).step_by(worker_count)
     }
 }

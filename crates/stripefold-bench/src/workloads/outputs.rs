@@ -101,7 +101,7 @@ impl<F: FileSystem> Worker<F> {
     /// Each directory must hold each existing output of this generator exactly once, and no other.
     pub(super) async fn list_outputs(&mut self, output_ranges: &[Range<u64>]) -> Result<()> {
         let plan = self.plan.clone();
-        let first_worker = u64::from(plan.arguments.generator_index) * output_ranges.len() as u64;
+        let first_worker = plan.get_first_worker_id();
         let workers = first_worker..first_worker + output_ranges.len() as u64;
         for index in self.select_share(plan.arguments.directories as usize) {
             let directory = plan.get_output_directory(index as u64);

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_client::{AllocateMode, OpenOptions};
-use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{InodeId, Result};
 
-use super::{ObjectPool, Workload, generate_content, generate_length};
+use super::{ObjectPool, PooledWorkload, generate_content, generate_length};
 use crate::register::Register;
 use crate::{Location, OpenHandle, SimulatedMount, create_location};
 
@@ -54,8 +53,17 @@ impl Files {
         }
         mount.open_file(inode, OpenOptions { is_writable: true, should_truncate }).await
     }
+}
 
-    async fn modify_file(&self, mount: &SimulatedMount) -> Result<()> {
+impl PooledWorkload for Files {
+    type History = FileHistory;
+    const WRITE_PROBABILITY: f64 = 0.4;
+
+    fn get_pool(&self) -> &ObjectPool<FileHistory> {
+        &self.files
+    }
+
+    async fn modify_object(&self, mount: &SimulatedMount) -> Result<()> {
         let world = &mount.world;
         let (index, history) = self.files.acquire_object(world);
         let file = self.open_or_create(mount, index, &history).await?;
@@ -86,7 +94,7 @@ impl Files {
         Ok(())
     }
 
-    async fn verify_file(
+    async fn verify_object(
         &self,
         mount: &SimulatedMount,
         index: usize,
@@ -172,25 +180,5 @@ pub(super) fn check_content(inode: InodeId, content: &[u8], versions: &[&Option<
             "[wrong bytes] inode {inode} has {byte:#x} at offset {offset} of {length}, which is in \
              none of the permitted versions, of lengths {lengths:?}"
         );
-    }
-}
-
-impl Workload for Files {
-    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            match self.files.choose_object(&mount.world, 0.4) {
-                Some((index, history)) => self.verify_file(mount, index, &history).await,
-                None => self.modify_file(mount).await,
-            }
-        })
-    }
-
-    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            for (index, history) in self.files.list_objects() {
-                self.verify_file(mount, index, &history).await?;
-            }
-            Ok(())
-        })
     }
 }

@@ -117,3 +117,38 @@ impl<T: Default> ObjectPool<T> {
         should_read.then(|| world.choose_item(&objects).clone())
     }
 }
+
+/// A workload whose steps modify or verify one object of a pool.
+trait PooledWorkload: Send + Sync {
+    type History: Default + Send;
+    const WRITE_PROBABILITY: f64;
+
+    fn get_pool(&self) -> &ObjectPool<Self::History>;
+    fn modify_object(&self, mount: &SimulatedMount) -> impl Future<Output = Result<()>> + Send;
+    fn verify_object(
+        &self,
+        mount: &SimulatedMount,
+        index: usize,
+        history: &Mutex<Self::History>,
+    ) -> impl Future<Output = Result<()>> + Send;
+}
+
+impl<W: PooledWorkload> Workload for W {
+    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            match self.get_pool().choose_object(&mount.world, W::WRITE_PROBABILITY) {
+                Some((index, history)) => self.verify_object(mount, index, &history).await,
+                None => self.modify_object(mount).await,
+            }
+        })
+    }
+
+    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            for (index, history) in self.get_pool().list_objects() {
+                self.verify_object(mount, index, &history).await?;
+            }
+            Ok(())
+        })
+    }
+}

@@ -3,11 +3,10 @@
 
 use parking_lot::Mutex;
 use stripefold_client::OpenOptions;
-use stripefold_platform::BoxFuture;
 use stripefold_protocol::{FileKind, InodeId, Result};
 
 use super::files::{FileHistory, check_content};
-use super::{ObjectPool, Workload, generate_content, generate_length};
+use super::{ObjectPool, PooledWorkload, generate_content, generate_length};
 use crate::{SimulatedMount, create_location};
 
 const REGION_LENGTH: usize = 10_000;
@@ -22,8 +21,17 @@ impl Regions {
         let inode = mount.make_node(&create_location(root, "regions"), FileKind::Regular).await?;
         Ok(Self { inode, regions: ObjectPool::new() })
     }
+}
 
-    async fn modify_region(&self, mount: &SimulatedMount) -> Result<()> {
+impl PooledWorkload for Regions {
+    type History = FileHistory;
+    const WRITE_PROBABILITY: f64 = 0.6;
+
+    fn get_pool(&self) -> &ObjectPool<FileHistory> {
+        &self.regions
+    }
+
+    async fn modify_object(&self, mount: &SimulatedMount) -> Result<()> {
         let world = &mount.world;
         let (index, history) = self.regions.acquire_object(world);
         let file = mount.open_for_writing(self.inode).await?;
@@ -42,7 +50,7 @@ impl Regions {
         Ok(())
     }
 
-    async fn verify_region(
+    async fn verify_object(
         &self,
         mount: &SimulatedMount,
         index: usize,
@@ -60,25 +68,5 @@ impl Regions {
             .for_each(|version| *version = &zeros);
         check_content(self.inode, &content, &versions);
         Ok(())
-    }
-}
-
-impl Workload for Regions {
-    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            match self.regions.choose_object(&mount.world, 0.6) {
-                Some((index, history)) => self.verify_region(mount, index, &history).await,
-                None => self.modify_region(mount).await,
-            }
-        })
-    }
-
-    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            for (index, history) in self.regions.list_objects() {
-                self.verify_region(mount, index, &history).await?;
-            }
-            Ok(())
-        })
     }
 }

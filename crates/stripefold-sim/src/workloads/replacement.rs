@@ -2,11 +2,10 @@
 
 use parking_lot::Mutex;
 use stripefold_client::OpenOptions;
-use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
-use super::{ObjectPool, Workload, generate_content, generate_length};
+use super::{ObjectPool, PooledWorkload, generate_content, generate_length};
 use crate::register::Register;
 use crate::{Location, SimulatedMount, create_location};
 
@@ -28,8 +27,17 @@ impl Replacement {
     fn get_location(&self, index: usize) -> Location {
         create_location(self.root, format!("target-{index}"))
     }
+}
 
-    async fn replace_target(&self, mount: &SimulatedMount) -> Result<()> {
+impl PooledWorkload for Replacement {
+    type History = TargetHistory;
+    const WRITE_PROBABILITY: f64 = 0.25;
+
+    fn get_pool(&self) -> &ObjectPool<TargetHistory> {
+        &self.targets
+    }
+
+    async fn modify_object(&self, mount: &SimulatedMount) -> Result<()> {
         let world = &mount.world;
         let (index, history) = self.targets.acquire_object(world);
         let directory = *world.choose_item(&[self.root, self.staging_directory]);
@@ -49,7 +57,7 @@ impl Replacement {
         Ok(())
     }
 
-    async fn verify_target(
+    async fn verify_object(
         &self,
         mount: &SimulatedMount,
         index: usize,
@@ -85,25 +93,5 @@ impl Replacement {
             content.len()
         );
         Ok(())
-    }
-}
-
-impl Workload for Replacement {
-    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            match self.targets.choose_object(&mount.world, 0.25) {
-                Some((index, history)) => self.verify_target(mount, index, &history).await,
-                None => self.replace_target(mount).await,
-            }
-        })
-    }
-
-    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            for (index, history) in self.targets.list_objects() {
-                self.verify_target(mount, index, &history).await?;
-            }
-            Ok(())
-        })
     }
 }

@@ -1,0 +1,44 @@
+# The simulator
+
+## Problem
+
+The promises concern rare interleavings of crashes, partitions and retries. A test on real processes takes seconds for one interleaving and cannot repeat a failure.
+
+## Options
+
+No alternative was built; these were decided by reading.
+
+| Question | Choice | Why not the others |
+|---|---|---|
+| Executor | Our own, which picks from a *sorted* list of runnable tasks | With a wake-order queue, `tokio::sync::watch` makes runs differ: it wakes waiters in an order that comes from an unseeded generator. Seeding that needs `tokio_unstable` for the whole workspace. |
+| History check | One writer at a time per object, any number of readers, plus conservation checks under contention | A linearizability checker has the wrong model: until a revocation completes, one client may see the new value and another the old. |
+| Unknown outcomes | The effect stays permitted forever, and the object gets no more writes | A later write could be overtaken by the unknown one, and the set of permitted states would grow exponentially. |
+| Deliberate bugs | Patches that a script applies to a copy | Feature flags would put test branches in the logic. |
+
+## Cost
+
+A seed first took about 1.0 s of CPU, on a machine with other load. The profile was flat: the simulated platform was 11% and no function was above 8%. mimalloc made no measurable difference. So the only lever was to simulate less.
+
+Steps at random times rarely overlapped each other or a fault, because a step takes a few milliseconds. Steps and faults now start in bursts every 200 ms. With that, shorter runs and fewer workloads per seed, a seed took 0.43 s. Interrupted calls and several processes per mount, added later, use up part of that gain.
+
+## Bugs found
+
+| Frequency | Symptom | Cause | Fix |
+|---|---|---|---|
+| About 8 in 100 seeds | After a metadata disk was replaced, callers got `NotLeader` forever | The new identity had no replica and answered with its own cached hint: the old identity, at its own address | A node without a replica gives no hint (the controller's own tests found this at the same time) |
+| 3 in 100 | Health stayed `degraded` in an idle cluster | After a failed send, a follower stays in raft-rs's probe state until the next entry, and did not count as caught up | A follower with the whole log counts |
+| 1 in 400 | `ENOSPC` with two full disks and one reset connection | The client took its own brief suspicion of a third node as final | Only the map's verdict counts for `ENOSPC` |
+| 1 in 120 | A seed did not replay | The handlers of one connection share a task, and several waited on one `watch` channel | They wait on `Notify` or `SetOnce` |
+| 2 in about 15,000 | `EIO` on a read with one storage node down | The client's map poll waited on a paused metadata node, so its map lacked a new placement group | A failed read asks other nodes for the map; `tests/stale_map.rs` |
+| 1 in about 15,000 | A cross-shard rename timed out | Two leaders could not reach each other, and each kept its quorum through the third node | Another replica relays the step; `tests/partial_partition.rs` |
+
+No seed has lost data or returned a wrong answer on unmodified code. That is why the deliberate bugs matter: they show that the checks can fail.
+
+Not fixed: a client that cannot reach a leader, while the leader's followers can, gets `EIO` for that shard. Nothing relays client requests. The fault schedule counts this as a fault of the client.
+
+## Wrong guesses
+
+- Sorting the runnable tasks was thought to be enough for replay. It does not fix the order inside one `FuturesUnordered`. Three replayed seeds did not show that; 120 did.
+- Random pauses and partitions were thought to expose stale leaders easily. With leadership confirmation removed, only 3 of 458 seeds failed, because a cut-off leader steps down before its successor is elected. The `stale-leader` fault builds the case directly.
+- A node with a flipped bit counted as repaired once its fragments verified. A flip in its identity file shows only at the next start, so the fault now ends with a restart.
+- The first "commit before all fragments" patch also ignored write errors. It lost whole stripes and so did not test the redundancy check.

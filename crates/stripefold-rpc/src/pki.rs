@@ -7,7 +7,7 @@ use std::io;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -24,6 +24,11 @@ pub(crate) fn get_role_dns_name(role: Role) -> &'static str {
     }
 }
 
+/// The default curve of rcgen, P-384, makes a handshake many times slower (journal/scale.md).
+fn generate_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
+}
+
 pub struct CertificateAuthority {
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
@@ -35,7 +40,7 @@ impl CertificateAuthority {
         parameters.distinguished_name.push(DnType::CommonName, format!("Stripefold {cluster_id}"));
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = generate_key()?;
         let certificate_pem = parameters.self_signed(&key).map_err(io::Error::other)?.pem();
         Ok(Self { certificate_pem, issuer: Issuer::new(parameters, key) })
     }
@@ -67,7 +72,7 @@ impl CertificateAuthority {
         if role == Role::Node {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer).map_err(io::Error::other)?;
         Credentials::from_pem(&(certificate.pem() + &self.certificate_pem + &key.serialize_pem()))
     }

@@ -14,6 +14,7 @@ mod workloads;
 
 pub use arguments::{BuildArguments, MergeArguments, RunArguments, Workload};
 pub use build::run_build;
+pub use content::ContentKey;
 pub use file_system::{FileSystem, OpenMode};
 pub use library::connect_clients;
 pub use mounted::MountedDirectory;

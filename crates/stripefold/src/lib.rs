@@ -16,6 +16,7 @@ pub mod status;
 mod admin;
 mod bench;
 mod daemon;
+mod history;
 mod init;
 mod interrupt;
 mod mount;
@@ -48,6 +49,9 @@ pub enum Command {
     /// Measure this or any other file system with verified workloads
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Record what mounts return under faults, and check it against the promises
+    #[command(subcommand)]
+    History(history::HistoryCommand),
 }
 
 impl Command {
@@ -62,6 +66,7 @@ impl Command {
             Self::Status(arguments) => arguments.run(),
             Self::Admin(arguments) => arguments.run(),
             Self::Bench(command) => command.run(),
+            Self::History(command) => command.run(),
         }
     }
 }

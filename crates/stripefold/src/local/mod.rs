@@ -1,6 +1,7 @@
 //! `stripefold local`: a whole cluster on one machine, made of the production commands.
 
 mod cluster;
+mod faults;
 mod layout;
 mod process;
 
@@ -53,6 +54,13 @@ pub enum LocalCommand {
         #[arg(ignore_case = true)]
         role: ProcessRole,
     },
+    /// Kill, pause and restore processes in seeded rounds, within the limits of the promises
+    Faults {
+        #[command(flatten)]
+        state: StateOptions,
+        #[command(flatten)]
+        options: faults::FaultOptions,
+    },
     /// Stop every process and remove the mounts; the data is kept
     Down {
         #[command(flatten)]
@@ -67,6 +75,7 @@ impl LocalCommand {
         | Self::Status { state, .. }
         | Self::Start { state, .. }
         | Self::Add { state, .. }
+        | Self::Faults { state, .. }
         | Self::Down { state }) = &self;
         let cluster = LocalCluster::new(&state.state_directory, LaunchOptions::detach()?)?;
         match self {
@@ -80,6 +89,7 @@ impl LocalCommand {
             Self::Status { .. } => print_line!("{}", cluster.get_status()?),
             Self::Start { name, .. } => cluster.start_process(&name)?,
             Self::Add { role, .. } => print_line!("{}", cluster.add_process(role)?),
+            Self::Faults { options, .. } => options.run(&cluster)?,
             Self::Down { .. } => cluster.stop_all()?,
         }
         Ok(())

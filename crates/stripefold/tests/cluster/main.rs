@@ -7,6 +7,7 @@ mod caching;
 mod commands;
 mod durability;
 mod harness;
+mod history;
 mod membership;
 mod posix;
 mod random_writes;

@@ -365,9 +365,10 @@ impl Filesystem for RequestHandler {
         reply.ok();
     }
 
-    /// A change of a directory is durable when it returns.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.client.sync_directory(to_id(inode)).await
+        });
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {

@@ -10,7 +10,7 @@ use stripefold_rpc::Router;
 use crate::leader::{Leader, RELAY_TIMEOUT};
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, PushSummaries, RelayStep};
-use crate::state::Command;
+use crate::state::{Command, Reply};
 
 struct Routes<'a> {
     shards: &'a Arc<Shards>,
@@ -82,6 +82,16 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             leader.propose(Command::ReleaseLeases { session: session.id, leases }).await.map(drop)
         },
     );
+    routes.add(
+        |request: &ReserveInodeNumbers| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            match leader.propose(Command::ReserveInodeNumbers).await?.reply {
+                Reply::InodeNumbers(numbers) => Ok(numbers),
+                _ => Err(Error::Busy),
+            }
+        },
+    );
     let shards = routes.shards.clone();
     routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
     let shards = routes.shards.clone();
@@ -145,11 +155,15 @@ async fn poll_revocations(
 fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
-        |leader, _, request| async move {
-            let entry = leader
-                .query(|reader| reader.look_up(request.directory, request.name.clone()))
-                .await?;
-            leader.expose_entries(request.directory, entry).await
+        |leader, _, Lookup { directory, name, cache, .. }| async move {
+            let entry = leader.query(|reader| {
+                let entry = reader.look_up(directory, name.clone())?;
+                if entry.value.is_none() {
+                    leader.check_no_deferred_creates(reader, directory, cache)?;
+                }
+                Ok(entry)
+            });
+            leader.expose_entries(directory, entry.await?).await
         },
     );
     routes.add(
@@ -170,9 +184,12 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &ReadDirectory| request.shard,
         |leader, _, request| async move {
-            let directory = request.directory;
-            let page = leader.query_in_pool(move |reader| reader.read_directory(&request)).await?;
-            leader.expose_entries(directory, page).await
+            let (directory, pool_leader) = (request.directory, leader.clone());
+            let page = leader.query_in_pool(move |reader| {
+                pool_leader.check_no_deferred_creates(reader, directory, request.cache)?;
+                reader.read_directory(&request)
+            });
+            leader.expose_entries(directory, page.await?).await
         },
     );
     routes.add(

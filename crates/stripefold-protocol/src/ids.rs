@@ -78,6 +78,10 @@ impl InodeId {
     pub fn get_shard(self) -> ShardId {
         ShardId((self.0 >> 48) as u16)
     }
+
+    pub fn get_number(self) -> u64 {
+        self.0 & ((1 << 48) - 1)
+    }
 }
 
 /// Unique across crashes and failovers (I1). Only `session` can commit the stripe, in `shard`.

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{InodeId, ShardId, Stripe};
 
+/// The permission, setuid, setgid and sticky bits.
+pub const MODE_MASK: u16 = 0o7777;
 pub const MAX_FILE_SIZE: u64 = i64::MAX as u64;
 pub const MAX_LINK_COUNT: u32 = 65_000;
 pub const MAX_SYMLINK_LENGTH: usize = 4095;

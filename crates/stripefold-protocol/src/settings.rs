@@ -90,6 +90,10 @@ pub struct Settings {
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
     pub metadata_cache_size: ByteSize,
+    /// In a directory that one client uses alone, a create is saved together with the file's first
+    /// commit. Turn it off if a file must be durable when `open` returns
+    /// (journal/exclusive-leases.md).
+    pub exclusive_leases: bool,
     /// How long a file system call retries before it fails with `EIO`.
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
@@ -123,6 +127,7 @@ impl Default for Settings {
             read_ahead_size: ByteSize::mib(64),
 
             metadata_cache_size: ByteSize::mib(128),
+            exclusive_leases: true,
             request_timeout: Duration::from_secs(20),
         }
     }

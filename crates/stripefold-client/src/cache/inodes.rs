@@ -94,6 +94,9 @@ impl ShardCache {
     }
 
     pub fn find_inode(&mut self, id: InodeId) -> Option<Arc<Inode>> {
+        if let Some(create) = self.find_deferred_by_inode(id) {
+            return self.find_deferred_entry(&create).map(|_| create.inode.clone());
+        }
         let coverage = self.find_coverage(id)?;
         let cached = self.inodes.get_mut(&id)?;
         if let Coverage::RecentTimes(request_time) = coverage

@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
 
-use super::{CacheRequest, Invalidation, ShardCache, get_key_directory};
+use super::{CacheRequest, Invalidation, ShardCache};
 use crate::kernel::KernelRecords;
 
 pub(crate) struct LeaseBatch {
@@ -87,7 +87,7 @@ impl ShardCache {
                 self.grant_count += 1;
                 self.consider_listing_fetch(key);
             }
-            Some(_) => {}
+            Some(grant) => unit.abandoned_grant_index = Some(grant.index),
         }
     }
 
@@ -181,7 +181,7 @@ impl ShardCache {
         let names_deadline =
             records.compute_names_deadline().max(previous_deadline.unwrap_or_default());
         let runtime = &self.context.runtime;
-        let work = records.invalidate(runtime.clone(), kernel, get_key_directory(key));
+        let work = records.invalidate(runtime.clone(), kernel, key.get_directory());
         let previous = OptionFuture::from(self.find_invalidation(key));
         let invalidation = join(previous, work).map(drop).boxed().shared();
         runtime.spawn(invalidation.clone());

@@ -3,6 +3,7 @@
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
+mod deferred;
 mod inodes;
 mod leases;
 mod names;
@@ -23,6 +24,8 @@ use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::deferred::DeferredCreates;
+pub(crate) use self::deferred::{DEFERRAL_PERIOD, DeferredCreate};
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
@@ -71,6 +74,9 @@ pub(crate) enum CacheRequest {
     SendLeaseBatches,
     FetchListing(Partition),
     RefreshDirectory(InodeId),
+    /// Call [`ShardCache::maintain_exclusive_leases`] periodically until it returns `None`.
+    MaintainExclusiveLeases,
+    ReserveInodeNumbers,
 }
 
 pub(crate) struct ShardCache {
@@ -86,6 +92,7 @@ pub(crate) struct ShardCache {
     /// Counts the own mutations in flight per name. Other clients can already build on their
     /// result, and no revocation tells this cache, so it does not answer for these names.
     changing_names: FxHashMap<(InodeId, Name), u32>,
+    deferred: DeferredCreates,
     /// The log index of the newest own mutation.
     own_index: u64,
     /// `own_index` when items were last dropped. An older reply may predate an own mutation that
@@ -155,6 +162,7 @@ impl ShardCache {
             units: FxHashMap::default(),
             inodes: FxHashMap::default(),
             changing_names: FxHashMap::default(),
+            deferred: DeferredCreates::default(),
             own_index: 0,
             min_index: 0,
             grant_count: 0,
@@ -221,7 +229,8 @@ impl ShardCache {
 
     /// Keeps the lease, so the kernel needs no invalidation.
     fn drop_items(&mut self, key: LeaseKey) {
-        let Some(unit) = self.units.get_mut(&key) else { return };
+        let has_items = !matches!(key, LeaseKey::Exclusive(_));
+        let Some(unit) = self.units.get_mut(&key).filter(|_| has_items) else { return };
         self.min_index = self.own_index;
         unit.names.clear(self.own_index);
         for inode in std::mem::take(&mut unit.inodes) {
@@ -229,9 +238,4 @@ impl ShardCache {
         }
         unit.charge.adjust(unit.charge.byte_count, UNIT_BYTES);
     }
-}
-
-fn get_key_directory(key: LeaseKey) -> InodeId {
-    let (LeaseKey::Contents(directory) | LeaseKey::Attributes(directory)) = key;
-    directory
 }

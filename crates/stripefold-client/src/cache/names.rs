@@ -117,6 +117,9 @@ impl ShardCache {
 
     /// The valid state of `name`, which is `Some(None)` if the name is absent.
     pub fn find_name(&mut self, partition: Partition, name: &Name) -> Option<Option<Entry>> {
+        if let Some(create) = self.find_deferred_by_name(partition.directory, name) {
+            return self.find_deferred_entry(&create).map(Some);
+        }
         if self.changing_names.contains_key(&(partition.directory, name.clone())) {
             return None;
         }
@@ -130,6 +133,9 @@ impl ShardCache {
 
     /// The last known target of `name`, whether or not it is valid.
     pub fn guess_entry(&self, directory: InodeId, name: &Name) -> Option<Entry> {
+        if let Some(create) = self.find_deferred_by_name(directory, name) {
+            return Some(Entry { inode: create.file.id, kind: create.inode.kind });
+        }
         let unit = self.units.get(&LeaseKey::Contents(directory))?;
         unit.names.items.get(&create_item_key(directory, name))?.entry
     }

@@ -36,9 +36,10 @@ impl ShardCache {
     /// Drops the items of `key` now, and its unit as soon as that is safe.
     pub fn evict_unit(&mut self, key: LeaseKey) {
         self.drop_items(key);
-        let is_invalidating = self.find_invalidation(key).is_some();
+        let is_in_use = self.find_invalidation(key).is_some()
+            || matches!(key, LeaseKey::Exclusive(directory) if self.has_deferred_creates(directory));
         let Some(unit) = self.units.get_mut(&key) else { return };
-        if unit.is_requested || is_invalidating || unit.kernel.get_deadline() > self.now {
+        if unit.is_requested || is_in_use || unit.kernel.get_deadline() > self.now {
             unit.last_used = Instant::default();
             self.next_sweep = Instant::default();
             return;

@@ -88,6 +88,11 @@ impl Client {
         Ok(stream.entries[index..].iter().take(max_count).cloned().collect())
     }
 
+    /// `fsync`. Only creates under an exclusive lease are not durable yet.
+    pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
+        self.0.metadata.flush_directory_creates(Some(directory)).await
+    }
+
     pub fn release_directory(&self, handle: DirectoryHandle) {
         drop(self.0.directory_handles.remove(handle.0));
     }

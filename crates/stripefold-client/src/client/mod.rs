@@ -89,6 +89,7 @@ impl Client {
     /// Commits all files and closes the sessions.
     pub async fn shut_down(&self) -> Result<()> {
         let result = self.0.files.flush_all().await;
+        let result = result.and(self.0.metadata.flush_directory_creates(None).await);
         self.0.metadata.close_sessions().await;
         result
     }

@@ -126,6 +126,7 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<EntryReply> {
+        let (_, inode) = self.apply_inheritance(directory, inode).await?;
         let inode = self.create_inode(directory, name, inode).await?;
         if inode.kind == FileKind::Directory {
             let (id, shard) = (inode.id, inode.id.get_shard());
@@ -143,6 +144,9 @@ impl Client {
 
     /// Creates and opens a regular file. Fails with `Exists` if the name is present. Without
     /// `O_EXCL` the caller then looks the name up again, checks permissions and opens it.
+    ///
+    /// Under an exclusive lease the file is durable only after `flush` or `fsync`, which report a
+    /// failure of the create.
     pub async fn create(
         &self,
         directory: InodeId,
@@ -152,19 +156,30 @@ impl Client {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
-        let inode = self.create_inode(directory, name, inode).await?;
-        let partition = self.0.metadata.locate_name(directory, name);
+        let metadata = &self.0.metadata;
+        let (parent, inode) = self.apply_inheritance(directory, inode).await?;
+        let deferred = metadata.defer_create(&parent, name, &inode);
+        let inode = match &deferred {
+            Some(create) => create.inode.clone(),
+            None => self.create_inode(directory, name, inode).await?,
+        };
+        let partition = metadata.locate_name(directory, name);
         let entry = self.create_entry_reply(partition, name, inode.clone());
+        let file = self.0.files.open(inode);
+        match deferred {
+            Some(create) => file.set_deferred_create(create),
+            None => metadata.request_exclusive_lease(partition),
+        }
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        Ok((entry, self.add_handle(self.0.files.open(inode), options)))
+        Ok((entry, self.add_handle(file, options)))
     }
 
-    async fn create_inode(
+    /// Returns `directory`, and `inode` with what it inherits from a setgid directory.
+    async fn apply_inheritance(
         &self,
         directory: InodeId,
-        name: &Name,
         mut inode: NewInode,
-    ) -> Result<Arc<Inode>> {
+    ) -> Result<(Arc<Inode>, NewInode)> {
         let parent = match self.0.metadata.get_directory_owner(directory).await {
             Err(Error::Posix(Errno::Stale)) => return Err(Errno::NotFound.into()),
             result => result?,
@@ -175,6 +190,15 @@ impl Client {
                 inode.mode |= SETGID_BIT;
             }
         }
+        Ok((parent, inode))
+    }
+
+    async fn create_inode(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+    ) -> Result<Arc<Inode>> {
         let create_operation =
             || Operation::Create { directory, name: name.clone(), inode: inode.clone() };
         let effects = self.mutate_name(directory, name, create_operation).await?;

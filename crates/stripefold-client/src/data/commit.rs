@@ -70,6 +70,7 @@ impl File {
                 }
                 // Later batches are dropped too, because they would leave a gap.
                 Err(error) => {
+                    let error = self.find_create_failure().unwrap_or(error);
                     self.record_failure(&mut state, &error);
                     (state.batches.len(), Err(error))
                 }

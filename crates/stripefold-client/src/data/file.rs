@@ -1,7 +1,7 @@
 //! The state that all handles of one inode share.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use super::Context;
 use super::batch::Batch;
 use super::extents::PageCache;
 use super::readahead::StreamDetector;
+use crate::cache::DeferredCreate;
 use crate::metadata::Session;
 
 /// Encoding and sending this much on the caller's thread is faster than waking another thread.
@@ -24,6 +25,7 @@ pub(super) struct File {
     pub budget: Arc<Semaphore>,
     /// Signals a batch that is sealed and whose upload has ended.
     pub batch_ready: Notify,
+    pub deferred_create: OnceLock<Arc<DeferredCreate>>,
     pub state: Mutex<FileState>,
 }
 
@@ -57,6 +59,7 @@ impl File {
             id: inode.id,
             budget: context.write_budget.create_file_budget(),
             batch_ready: Notify::new(),
+            deferred_create: OnceLock::new(),
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),
@@ -142,6 +145,19 @@ impl File {
 
     pub fn commit(self: &Arc<Self>) -> impl Future<Output = Result<()>> + Send + use<> {
         self.start_commit(&mut self.state.lock())
+    }
+
+    /// Like `commit`, and also saves a deferred create that no commit has included.
+    pub async fn save_changes(self: &Arc<Self>) -> Result<()> {
+        self.commit().await?;
+        match self.deferred_create.get() {
+            Some(create) => self.context.metadata.flush_create(create).await,
+            None => Ok(()),
+        }
+    }
+
+    pub fn find_create_failure(&self) -> Option<Error> {
+        self.deferred_create.get()?.outcome.get()?.clone().err()
     }
 }
 

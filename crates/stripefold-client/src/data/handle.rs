@@ -9,6 +9,7 @@ use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result};
 
 use super::batch::{Batch, Change, merge_attributes};
 use super::file::{File, FileState};
+use crate::cache::DeferredCreate;
 use crate::metadata::Session;
 use crate::{AllocateMode, SeekTarget};
 
@@ -26,6 +27,11 @@ impl OpenFile {
     pub(super) fn new(file: Arc<File>) -> Self {
         let seen_failure_count = AtomicU64::new(file.state.lock().failure_count);
         Self { file, seen_failure_count }
+    }
+
+    /// Every write, close and `fsync` of the file fails once `create` has failed.
+    pub fn set_deferred_create(&self, create: Arc<DeferredCreate>) {
+        self.file.deferred_create.get_or_init(|| create);
     }
 
     /// Later reads see at least the committed state `inode`.
@@ -121,13 +127,13 @@ impl OpenFile {
 
     /// The `close` of one descriptor. An error stays, because a duplicate can be closed first.
     pub async fn flush(&self) -> Result<()> {
-        self.file.commit().await?;
+        self.file.save_changes().await?;
         self.check_failure(&self.file.state.lock())
     }
 
     /// `fsync`.
     pub async fn sync(&self) -> Result<()> {
-        let result = self.file.commit().await;
+        let result = self.file.save_changes().await;
         let state = self.file.state.lock();
         let result = result.and(self.check_failure(&state));
         self.seen_failure_count.store(state.failure_count, Ordering::Relaxed);
@@ -136,7 +142,8 @@ impl OpenFile {
 
     fn check_failure(&self, state: &FileState) -> Result<()> {
         let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
-        state.last_failure.as_ref().filter(|_| is_unseen).cloned().map_or(Ok(()), Err)
+        let failure = state.last_failure.as_ref().filter(|_| is_unseen).cloned();
+        self.file.find_create_failure().or(failure).map_or(Ok(()), Err)
     }
 
     async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {

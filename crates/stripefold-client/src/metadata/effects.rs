@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{Effects, EntryChange, FileChange, LeaseKey, Operation};
+use stripefold_protocol::metadata::{
+    Effects, EntryChange, FileChange, LeaseKey, Operation, ReservedFile,
+};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
@@ -38,7 +40,9 @@ impl Metadata {
             }
         }
         // The kernel puts an append at its own idea of the file's end, which can be wrong.
-        if let Operation::Commit { inode, changes, .. } = operation
+        if let Operation::Commit { inode, changes, .. }
+        | Operation::CreateAndCommit { file: ReservedFile { id: inode, .. }, changes, .. } =
+            operation
             && self.get_kernel_cache().is_some()
             && !changes.iter().any(|change| matches!(change, FileChange::Append { .. }))
             && let Some(inode) = effects.inodes.iter().rfind(|changed| changed.id == *inode)

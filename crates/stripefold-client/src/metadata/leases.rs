@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
     Revocation, SessionHandle,
 };
-use stripefold_protocol::{CacheId, Error, Result, ShardId};
+use stripefold_protocol::{Error, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
@@ -57,7 +57,7 @@ impl Metadata {
         let session = session.get_handle();
         // A new cache id is stored before the generation is raised, so it is read afterwards.
         let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
-        let cache = CacheId(self.cache_id.load(Ordering::SeqCst));
+        let cache = self.get_cache_id();
         let request = AcquireLeases { session, cache, keys: keys.to_vec() };
         let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
         let result = self.cluster.call_leader(shard, &request, deadline).await;
@@ -106,9 +106,15 @@ impl Metadata {
         let pending = self
             .access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
         metrics::counter!("stripefold_client_revoked_leases_total").increment(pending.len() as u64);
-        let invalidations = pending.into_iter().map(|(revocation, invalidation)| async move {
-            OptionFuture::from(invalidation).await;
-            revocation
+        let invalidations = pending.into_iter().map(|(revocation, invalidation)| {
+            let metadata = self.clone();
+            async move {
+                if let LeaseKey::Exclusive(directory) = revocation.key {
+                    metadata.flush_inode_creates(session.shard, &[directory]).await;
+                }
+                OptionFuture::from(invalidation).await;
+                revocation
+            }
         });
         let mut batches = FuturesUnordered::from_iter(invalidations).ready_chunks(MAX_BATCH_LENGTH);
         let metadata = self.clone();

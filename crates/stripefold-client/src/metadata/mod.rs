@@ -1,5 +1,6 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
+mod deferred;
 mod effects;
 mod leases;
 mod maintenance;
@@ -18,7 +19,7 @@ use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{ShardId, Timestamp};
+use stripefold_protocol::{CacheId, ShardId, Timestamp};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Notify;
 
@@ -166,6 +167,12 @@ impl Metadata {
                         metadata.fetch_listing(partition).await
                     }
                     CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_inode(id).await),
+                    CacheRequest::MaintainExclusiveLeases => {
+                        metadata.maintain_exclusive_leases(shard).await
+                    }
+                    CacheRequest::ReserveInodeNumbers => {
+                        metadata.reserve_inode_numbers(shard).await
+                    }
                 }
             });
         }
@@ -173,6 +180,10 @@ impl Metadata {
             self.enforce_cache_size();
         }
         result
+    }
+
+    fn get_cache_id(&self) -> CacheId {
+        CacheId(self.cache_id.load(Ordering::SeqCst))
     }
 
     fn observe_time(&self, time: Timestamp) {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use rustc_hash::FxHashSet;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
-use stripefold_protocol::{CacheId, Error, ExtentData, Result, ShardId, Timestamp};
+use stripefold_protocol::{Error, ExtentData, Result, ShardId, Timestamp};
 
 use super::effects::list_changed_names;
 use super::{Backoff, Metadata, Session, StripeReservation};
@@ -72,6 +72,30 @@ impl Metadata {
         operation: &Operation,
         deadline: Instant,
     ) -> Result<Effects> {
+        if let Some((create, operation)) = self.merge_create(operation) {
+            let result = self.retry_mutation(session, &operation, deadline).await;
+            return self.finish_create(&create, result);
+        }
+        // No create of these names is deferred from here on.
+        let shard = session.get_handle().shard;
+        let changed_names = list_changed_names(shard, operation);
+        for (shard, directory, name) in changed_names.into_iter().flatten() {
+            self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
+        }
+        self.flush_preceding_creates(shard, operation).await;
+        let result = self.retry_mutation(session, operation, deadline).await;
+        for (shard, directory, name) in changed_names.into_iter().flatten() {
+            self.access_cache(shard, |cache| cache.end_name_change(directory, name));
+        }
+        result
+    }
+
+    async fn retry_mutation(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        operation: &Operation,
+        deadline: Instant,
+    ) -> Result<Effects> {
         let mut backoff = Backoff::new();
         loop {
             self.verify_session(session, deadline).await?;
@@ -99,21 +123,17 @@ impl Metadata {
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
         let request = Mutate {
             session: handle,
-            cache: CacheId(self.cache_id.load(Ordering::SeqCst)),
+            cache: self.get_cache_id(),
             sequence: numbers.sequence,
             completed_below: numbers.completed_below,
             stripe_watermark: numbers.stripe_watermark,
             observed_time: Timestamp(self.observed_time.load(Ordering::Relaxed).into()),
             operation: operation.clone(),
         };
-        let changed_names = list_changed_names(handle.shard, operation);
-        for (shard, directory, name) in changed_names.into_iter().flatten() {
-            self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
-        }
         let result = self.cluster.call_leader(handle.shard, &request, deadline).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
-        let result = match result {
+        match result {
             Ok(effects) => {
                 self.apply_effects(operation, &effects, request_time);
                 Ok(effects)
@@ -128,11 +148,7 @@ impl Metadata {
                 self.apply_refusal(handle.shard, operation, &error);
                 Err(error)
             }
-        };
-        for (shard, directory, name) in changed_names.into_iter().flatten() {
-            self.access_cache(shard, |cache| cache.end_name_change(directory, name));
         }
-        result
     }
 
     fn give_up_mutation(

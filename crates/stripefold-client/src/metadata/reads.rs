@@ -107,7 +107,8 @@ impl Metadata {
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
         self.access_cache(shard, |cache| cache.record_miss(partition));
-        let request = Lookup { shard, directory, name: name.clone() };
+        self.flush_name_create(shard, directory, name).await;
+        let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
         let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
         Ok(self.access_cache(shard, |cache| {
             cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
@@ -161,6 +162,7 @@ impl Metadata {
         shard: ShardId,
         inodes: Vec<InodeId>,
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
+        self.flush_file_creates(shard, &inodes).await;
         let (reply, request_time) = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
         let mut keys = Vec::new();
         let inodes = self.access_cache(shard, |cache| {
@@ -209,6 +211,7 @@ impl Metadata {
         {
             return Ok(page);
         }
+        self.flush_file_creates(shard, &[inode]).await;
         let (reply, request_time) =
             self.query_shard(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
@@ -247,6 +250,7 @@ impl Metadata {
             is_split,
             start,
             should_include_inodes: should_cache,
+            cache: self.get_cache_id(),
         };
         let (mut reply, request_time) = self.query_shard(shard, &request).await?;
         if should_cache {
@@ -273,6 +277,7 @@ impl Metadata {
         is_partition_start: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
+        self.flush_inode_creates(shard, &[partition.directory]).await;
         let (listing, may_be_leased) = self.access_cache(shard, |cache| {
             cache.request_lease(key);
             (cache.find_listing(partition), cache.has_lease(key) || cache.is_lease_requested(key))

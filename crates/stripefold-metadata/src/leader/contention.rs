@@ -24,6 +24,13 @@ struct History {
     revocation_count: u32,
 }
 
+impl History {
+    /// The last change by any other cache than `cache`.
+    fn find_other_change(&self, cache: CacheId) -> Option<Instant> {
+        if self.last_cache == cache { self.other_change } else { Some(self.last_change) }
+    }
+}
+
 #[derive(Default)]
 pub struct ContentionTracker(FxHashMap<LeaseKey, History>);
 
@@ -44,12 +51,15 @@ impl ContentionTracker {
     }
 
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
+        if let LeaseKey::Exclusive(directory) = key {
+            // A recall costs much more than a revocation, so the period is the longest one.
+            return [key, LeaseKey::Contents(directory)]
+                .iter()
+                .filter_map(|key| self.0.get(key)?.find_other_change(cache))
+                .any(|change| now - change < RETENTION);
+        }
         let Some(history) = self.0.get(&key) else { return false };
-        let change = if history.last_cache == cache {
-            history.other_change
-        } else {
-            Some(history.last_change)
-        };
+        let change = history.find_other_change(cache);
         let period = REFUSAL_PERIOD * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
         change.is_some_and(|change| now - change < period)
     }

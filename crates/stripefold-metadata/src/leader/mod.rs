@@ -1,19 +1,21 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
 mod contention;
+mod exclusive;
 mod garbage;
 mod index_clock;
 mod maintenance;
 mod sessions;
 mod transactions;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{FileLock, FindLockConflict, LONG_POLL_DURATION, Versioned};
-use stripefold_protocol::{Error, Result, ShardId, Timestamp, encode};
+use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp, encode};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, SetOnce, watch};
@@ -46,6 +48,9 @@ pub struct Leader {
     timers: Mutex<SessionTimers>,
     contention: Mutex<ContentionTracker>,
     drivers: Mutex<Drivers>,
+    /// The directories whose exclusive lease is being recalled.
+    recalls: Mutex<BTreeSet<InodeId>>,
+    /// Also signals the end of a recall.
     entry_unlocked: Notify,
     file_lock_released: Notify,
 }
@@ -68,6 +73,7 @@ impl Leader {
             timers: Mutex::default(),
             contention: Mutex::default(),
             drivers: Mutex::default(),
+            recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
             file_lock_released: Notify::new(),
         });
@@ -255,6 +261,9 @@ impl Leader {
         }
         if events.has_released_file_lock {
             self.file_lock_released.notify_waiters();
+        }
+        for directory in events.recalled_directories {
+            self.start_recall(directory);
         }
         for number in events.started_transactions {
             drop(self.drive_transaction(number));

@@ -245,7 +245,7 @@ impl Leader {
         Ok(Versioned { index, value: exposure.value })
     }
 
-    async fn wait_for_each(&self, pending: Vec<(SessionId, Revocation)>) -> Result<()> {
+    pub(super) async fn wait_for_each(&self, pending: Vec<(SessionId, Revocation)>) -> Result<()> {
         for (id, revocation) in pending {
             let find_deadline = |timer: &mut SessionTimer, state: &ShardState| {
                 let is_pending = state.leases.is_pending(id, revocation);

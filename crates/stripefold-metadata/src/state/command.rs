@@ -1,5 +1,7 @@
 //! The log entries of a shard and what applying one returns.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, Mutate, Revocation};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, Timestamp};
@@ -56,6 +58,8 @@ pub enum Command {
     PurgeInodes(Vec<GarbageItem<InodeId>>),
     /// Each stripe is paired with whether all its holders have deleted it.
     FinishDeletions(Vec<(GarbageItem<stripefold_protocol::Stripe>, bool)>),
+    ReserveInodeNumbers,
+    RecallExclusiveLease(InodeId),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -96,6 +100,7 @@ pub enum Reply {
     Refused(Error),
     Grants(Vec<Option<Grant>>),
     Progress(Progress),
+    InodeNumbers(Range<u64>),
 }
 
 #[derive(Debug)]
@@ -113,6 +118,8 @@ pub struct Events {
     /// Changes that make a lease unattractive for other caches.
     pub contention: Vec<Contention>,
     pub started_transactions: Vec<u64>,
+    /// Directories whose exclusive lease has to end.
+    pub recalled_directories: Vec<InodeId>,
     pub has_unlocked_entry: bool,
     pub has_released_file_lock: bool,
 }

@@ -92,7 +92,7 @@ impl Applier<'_> {
     }
 
     /// Returns the new stripes, still without references.
-    fn validate_changes(
+    pub(super) fn validate_changes(
         &self,
         session: SessionId,
         inode: &Inode,

@@ -9,7 +9,7 @@ use stripefold_protocol::{
 use super::inodes::validate_new_inode;
 use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
 use super::splits::Activity;
-use super::{Applier, Contention, Reader, RecordStore};
+use super::{Applier, Configuration, Contention, Reader, RecordStore};
 
 /// The part of a directory that is in this shard.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -55,6 +55,13 @@ pub struct NameState {
 }
 
 impl Partition {
+    /// True if its size calls for a split.
+    pub fn is_too_large(&self, configuration: Configuration) -> bool {
+        self.shards.is_empty()
+            && configuration.shard_count > 1
+            && self.entry_count >= configuration.directory_split_entries
+    }
+
     pub fn create_split_error(&self, directory: InodeId) -> Error {
         Error::DirectorySplit { directory, partitions: self.shards.clone() }
     }
@@ -83,7 +90,7 @@ impl Reader<'_> {
     }
 
     /// Fails with `Conflict` if a transaction is using the name or its partition.
-    pub(super) fn read_changeable_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
+    pub(super) fn read_unlocked_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
         let state = self.read_name(directory, name)?;
         if state.record.is_locked || state.partition.status != PartitionStatus::Open {
             return Err(Error::Conflict);
@@ -117,6 +124,16 @@ impl Applier<'_> {
         self.store.put(build_partition_key(directory), encode(partition));
     }
 
+    /// Fails with `Conflict` if a transaction or another cache's exclusive lease covers the name.
+    pub(super) fn read_changeable_name(
+        &mut self,
+        directory: InodeId,
+        name: Name,
+    ) -> Result<NameState> {
+        self.check_no_exclusive_lease(directory, Some(self.cache))?;
+        self.get_reader().read_unlocked_name(directory, name)
+    }
+
     /// Creates an inode in the shard of its entry.
     pub(super) fn create_file(
         &mut self,
@@ -125,7 +142,7 @@ impl Applier<'_> {
         new_inode: NewInode,
     ) -> Result<()> {
         validate_new_inode(&new_inode)?;
-        let state = self.get_reader().read_changeable_name(directory, name)?;
+        let state = self.read_changeable_name(directory, name)?;
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
         }
@@ -203,6 +220,7 @@ impl Applier<'_> {
         if partition.locked_entry_count > 0 || partition.status != PartitionStatus::Open {
             return Err(Error::Conflict);
         }
+        self.check_no_exclusive_lease(directory, None)?;
         partition.status = PartitionStatus::Sealed;
         self.write_partition(directory, &partition);
         Ok(partition.shards)

@@ -7,14 +7,11 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_SYMLINK_LENGTH,
-    MAX_XATTR_BYTES, Result, Timestamp, encode,
+    MAX_XATTR_BYTES, MODE_MASK, Result, Timestamp, encode,
 };
 
 use super::keys::{build_inode_key, build_xattrs_key};
 use super::{Applier, PartitionSummary, Reader, RecordStore};
-
-const MODE_MASK: u16 = 0o7777;
-const DIRECTORY_SIZE: u64 = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InodeRecord {
@@ -69,40 +66,19 @@ impl Applier<'_> {
     }
 
     pub(super) fn create_inode(&mut self, parent: InodeId, new_inode: NewInode) -> Entry {
-        let header = &mut self.state.header;
-        header.last_inode_number += 1;
-        header.inode_count += 1;
-        let id = InodeId::new(self.state.id, header.last_inode_number);
-        let NewInode { kind, mode, uid, gid, device, symlink_target } = new_inode;
-        let is_directory = kind == FileKind::Directory;
-        let inode = Inode {
-            id,
-            kind,
-            version: self.index,
-            data_version: self.index,
-            mode: mode & MODE_MASK,
-            uid,
-            gid,
-            link_count: if is_directory { 2 } else { 1 },
-            size: if is_directory { DIRECTORY_SIZE } else { symlink_target.len() as u64 },
-            allocated_bytes: 0,
-            extent_count: 0,
-            device,
-            atime: self.time,
-            mtime: self.time,
-            ctime: self.time,
-            has_xattrs: false,
-            parent,
-            is_volatile: false,
-            partitions: Vec::new(),
-            symlink_target,
-            extents: Some(Vec::new()),
-        };
+        self.state.header.last_inode_number += 1;
+        let id = InodeId::new(self.state.id, self.state.header.last_inode_number);
+        self.insert_inode(new_inode.into_inode(id, parent, self.index, self.time))
+    }
+
+    pub(super) fn insert_inode(&mut self, inode: Inode) -> Entry {
+        self.state.header.inode_count += 1;
+        let (id, kind) = (inode.id, inode.kind);
         let record =
             InodeRecord { inode, hole_version: 0, summaries: Vec::new(), entry_time: self.time };
         self.store.put_new(build_inode_key(id), encode(&record));
         self.effects.inodes.push(record.inode);
-        if is_directory {
+        if kind == FileKind::Directory {
             self.create_partition(id);
         }
         Entry { inode: id, kind }

@@ -82,6 +82,21 @@ impl Leases {
             .filter(move |row| self.revocations.get(row).copied() != cache)
     }
 
+    /// The session and cache of each holder of `key`.
+    pub(super) fn list_holders(&self, key: LeaseKey) -> impl Iterator<Item = (SessionId, CacheId)> {
+        let rows = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
+        rows.map(|((_, session), holder)| (*session, holder.cache))
+    }
+
+    /// The session and cache of each pending revocation of `key`.
+    pub(super) fn list_revoked_holders(
+        &self,
+        key: LeaseKey,
+    ) -> impl Iterator<Item = (SessionId, CacheId)> {
+        let rows = self.list_key_revocations(key, u64::MAX, None);
+        rows.filter_map(|row| Some((row.0, *self.revocations.get(&row)?)))
+    }
+
     pub(super) fn remove_session(&mut self, store: &mut GroupStore, session: SessionId) {
         for key in self.keys_by_session.remove(&session).unwrap_or_default() {
             self.holders.remove(store, (key, session));
@@ -118,10 +133,12 @@ impl Applier<'_> {
     ) -> Result<Vec<Option<Grant>>> {
         self.state.get_session(session)?;
         let revocation_count = self.state.leases.list_session_revocations(session).count();
-        let grant_lease = |key| {
-            let (LeaseKey::Contents(directory) | LeaseKey::Attributes(directory)) = key;
+        let grant_lease = |key: LeaseKey| {
+            let reader = self.get_reader();
             // A split needs all leases to end before another shard can change the entries.
-            if self.get_reader().is_splitting(directory)? {
+            if reader.is_splitting(key.get_directory())?
+                || !reader.is_compatible_grant(key, session, cache)?
+            {
                 return Ok(None);
             }
             let leases = &mut self.state.leases;
@@ -181,12 +198,8 @@ impl Applier<'_> {
 
     pub(super) fn revoke_holders(&mut self, key: LeaseKey, exempt_cache: Option<CacheId>) -> bool {
         let leases = &mut self.state.leases;
-        let holders: Vec<_> = leases
-            .holders
-            .range((key, SessionId(0))..=(key, SessionId(u64::MAX)))
-            .filter(|(_, holder)| Some(holder.cache) != exempt_cache)
-            .map(|((_, session), holder)| (*session, holder.cache))
-            .collect();
+        let holders: Vec<_> =
+            leases.list_holders(key).filter(|(_, cache)| Some(*cache) != exempt_cache).collect();
         for &(session, cache) in &holders {
             leases.remove_holder(self.store, key, session);
             let revocation = Revocation { index: self.index, key };

@@ -3,6 +3,7 @@
 mod command;
 mod commits;
 mod directories;
+mod exclusive;
 mod extents;
 mod file_locks;
 mod garbage;
@@ -175,6 +176,10 @@ impl Applier<'_> {
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,
             Command::FinishDeletions(items) => self.finish_deletions(items)?,
+            Command::ReserveInodeNumbers => {
+                return Ok(Reply::InodeNumbers(self.reserve_inode_numbers()));
+            }
+            Command::RecallExclusiveLease(directory) => self.recall_exclusive_lease(directory),
         }
         Ok(Reply::Done)
     }

@@ -12,7 +12,9 @@ use super::{Applier, Outcome, Progress, separate_fatal_error};
 /// True for the operations that are refused while the metadata disk is nearly full.
 pub fn needs_space(operation: &Operation) -> bool {
     match operation {
-        Operation::Create { .. } | Operation::Link { .. } => true,
+        Operation::Create { .. } | Operation::CreateAndCommit { .. } | Operation::Link { .. } => {
+            true
+        }
         Operation::SetXattr { value, .. } => value.is_some(),
         Operation::Commit { changes, .. } => changes
             .iter()
@@ -96,6 +98,9 @@ impl Applier<'_> {
                 self.set_pinned(session, inodes, is_pinned)?
             }
             Operation::AdvanceWatermarks => {}
+            Operation::CreateAndCommit { file, changes, attributes } => {
+                self.create_and_commit(session, file, changes, attributes)?
+            }
         }
         Ok(None)
     }

@@ -87,8 +87,10 @@ impl Applier<'_> {
             activity.client_switch_count += u32::from(activity.last_cache != self.cache);
             activity.last_cache = self.cache;
             let is_hot = activity.client_switch_count >= HOT_CLIENT_SWITCH_COUNT;
-            let is_large = partition.entry_count >= configuration.directory_split_entries;
-            if (is_hot || is_large) && configuration.shard_count > 1 {
+            // After a recall, the next new entry starts the split.
+            if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
+                && self.check_no_exclusive_lease(directory, None).is_ok()
+            {
                 partition.status = PartitionStatus::Draining;
             }
         }

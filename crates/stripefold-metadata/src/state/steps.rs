@@ -135,7 +135,7 @@ impl Applier<'_> {
         let topology_key = || build_key(Prefix::TopologyLock, &[], &[]);
         match step {
             Step::LockEntry { directory, name, must_exist } => {
-                let state = self.get_reader().read_changeable_name(directory, name)?;
+                let state = self.read_changeable_name(directory, name)?;
                 let entry = check_presence(state.record.entry, must_exist)?;
                 self.write_name(state, entry, true)?;
                 return Ok(entry.map_or(StepValue::None, StepValue::Entry));
@@ -192,7 +192,7 @@ impl Applier<'_> {
         entry: Option<Entry>,
         must_exist: Option<bool>,
     ) -> Result<Option<Entry>> {
-        let state = self.get_reader().read_changeable_name(directory, name)?;
+        let state = self.read_changeable_name(directory, name)?;
         let previous = check_presence(state.record.entry, must_exist)?;
         if is_directory(previous) {
             return Err(Errno::IsDirectory.into());

@@ -198,6 +198,7 @@ impl TestCluster {
         let shards = if is_split { partitions } else { vec![directory.get_shard()] };
         let read_partition = |shard| {
             let request = ReadDirectory {
+                cache: CacheId::default(),
                 shard,
                 directory,
                 is_split,

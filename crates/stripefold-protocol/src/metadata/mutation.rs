@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::SessionHandle;
 use crate::{
-    CacheId, Entry, ExtentData, FileKind, Inode, InodeId, Name, Role, ShardId, Timestamp,
-    define_request,
+    CacheId, Entry, ExtentData, FileKind, Inode, InodeId, MODE_MASK, Name, Role, ShardId,
+    Timestamp, define_request,
 };
 
 /// `sequence - completed_below` must stay below this.
@@ -94,6 +94,23 @@ pub enum Operation {
     },
     /// Only logs `completed_below` and `stripe_watermark`.
     AdvanceWatermarks,
+    /// A create and the file's first commit, in one log entry. Fails with `Stale` if the session's
+    /// exclusive lease on the directory has ended. `previous_data_version` is 0.
+    CreateAndCommit {
+        file: ReservedFile,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    },
+}
+
+/// A regular file that a client has created under an exclusive lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReservedFile {
+    pub directory: InodeId,
+    pub name: Name,
+    /// Its number is from [`super::ReserveInodeNumbers`].
+    pub id: InodeId,
+    pub inode: NewInode,
 }
 
 /// The shard applies the inheritance rules of a setgid directory only through these values, which
@@ -106,6 +123,38 @@ pub struct NewInode {
     pub gid: u32,
     pub device: u32,
     pub symlink_target: Bytes,
+}
+
+impl NewInode {
+    /// The state of the inode right after its creation at log index `version`.
+    pub fn into_inode(self, id: InodeId, parent: InodeId, version: u64, time: Timestamp) -> Inode {
+        const DIRECTORY_SIZE: u64 = 4096;
+        let Self { kind, mode, uid, gid, device, symlink_target } = self;
+        let is_directory = kind == FileKind::Directory;
+        Inode {
+            id,
+            kind,
+            version,
+            data_version: version,
+            mode: mode & MODE_MASK,
+            uid,
+            gid,
+            link_count: if is_directory { 2 } else { 1 },
+            size: if is_directory { DIRECTORY_SIZE } else { symlink_target.len() as u64 },
+            allocated_bytes: 0,
+            extent_count: 0,
+            device,
+            atime: time,
+            mtime: time,
+            ctime: time,
+            has_xattrs: false,
+            parent,
+            is_volatile: false,
+            partitions: Vec::new(),
+            symlink_target,
+            extents: Some(Vec::new()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{FileLock, SessionHandle};
-use crate::{Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, define_request};
+use crate::{
+    CacheId, Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, define_request,
+};
 
 /// A value and the shard's applied log index at which it was read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub struct Lookup {
     pub shard: ShardId,
     pub directory: InodeId,
     pub name: Name,
+    /// An absent name recalls the exclusive lease of any other cache.
+    pub cache: CacheId,
 }
 define_request!(110, Lookup => Versioned<Option<FoundEntry>>, Role::ANY);
 
@@ -67,6 +71,8 @@ pub struct ReadDirectory {
     pub is_split: bool,
     pub start: DirectoryPosition,
     pub should_include_inodes: bool,
+    /// The request recalls the exclusive lease of any other cache.
+    pub cache: CacheId,
 }
 define_request!(113, ReadDirectory => Versioned<DirectoryPage>, Role::ANY);
 

@@ -6,6 +6,7 @@
 //! stops reporting revocations that have timed out. It applies a reply's revocations before it
 //! extends the term.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -90,6 +91,13 @@ pub struct ReleaseLeases {
 }
 define_request!(106, ReleaseLeases => (), Role::ANY);
 
+/// Returns inode numbers that the shard never assigns itself. They outlast the session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveInodeNumbers {
+    pub session: SessionHandle,
+}
+define_request!(107, ReserveInodeNumbers => Range<u64>, Role::ANY);
+
 /// What a lease covers within one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LeaseKey {
@@ -100,6 +108,17 @@ pub enum LeaseKey {
     /// The directory's own inode, in its home shard, except for changes of times and link count
     /// that are caused by its entries.
     Attributes(InodeId),
+    /// The right to create regular files under the directory's absent names in this shard before
+    /// the shard knows of them. The holder sends these creates before it acknowledges a revocation.
+    Exclusive(InodeId),
+}
+
+impl LeaseKey {
+    pub fn get_directory(self) -> InodeId {
+        let (Self::Contents(directory) | Self::Attributes(directory) | Self::Exclusive(directory)) =
+            self;
+        directory
+    }
 }
 
 impl Inode {

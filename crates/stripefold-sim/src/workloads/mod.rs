@@ -2,6 +2,7 @@
 //! broken promise in brackets. Errors go to the caller, which knows whether a fault permits them.
 
 mod contention;
+mod exclusive;
 mod files;
 mod namespace;
 mod records;
@@ -34,6 +35,8 @@ pub enum WorkloadKind {
     Namespace,
     /// Concurrent renames, exchanges, exclusive creates and removals in shared directories.
     Contention,
+    /// Files that are created under an exclusive lease, while other mounts use their names.
+    Exclusive,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -56,6 +59,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
+        WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
     })
 }
 

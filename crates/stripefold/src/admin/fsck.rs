@@ -14,7 +14,7 @@ use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
 use stripefold_protocol::{
-    Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
+    CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
 };
 
 use super::link_check::LinkChecker;
@@ -124,6 +124,7 @@ impl Pass<'_> {
         let (mut subdirectories, mut start) = (Vec::new(), DirectoryPosition::AtHash(0));
         while let Some(&shard) = shards.first() {
             let request = ReadDirectory {
+                cache: CacheId::default(),
                 shard,
                 directory: inode.id,
                 is_split,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use stripefold_protocol::metadata::Lookup;
 use stripefold_protocol::{
-    ClusterId, Extent, ExtentData, FileKind, Inode, InodeId, Name, get_entry_shard,
+    CacheId, ClusterId, Extent, ExtentData, FileKind, Inode, InodeId, Name, get_entry_shard,
 };
 
 use super::call_leader;
@@ -93,7 +93,7 @@ async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> 
             Component::Normal(name) => {
                 let (directory, name) = (inode.id, Name::new(name.as_bytes())?);
                 let shard = get_entry_shard(directory, &inode.partitions, &name);
-                let request = Lookup { shard, directory, name };
+                let request = Lookup { shard, directory, name, cache: CacheId::default() };
                 let found = call_leader(reader.cluster, shard, &request).await?.value;
                 get_inode(
                     found.with_context(|| format!("no entry {:?}", request.name))?.entry.inode,

@@ -127,7 +127,7 @@ impl Default for Settings {
             read_ahead_size: ByteSize::mib(64),
 
             metadata_cache_size: ByteSize::mib(128),
-            exclusive_leases: true,
+            exclusive_leases: false,
             request_timeout: Duration::from_secs(20),
         }
     }

@@ -31,6 +31,7 @@ Steps at random times rarely overlapped each other or a fault, because a step ta
 | 1 in 120 | A seed did not replay | The handlers of one connection share a task, and several waited on one `watch` channel | They wait on `Notify` or `SetOnce` |
 | 2 in about 15,000 | `EIO` on a read with one storage node down | The client's map poll waited on a paused metadata node, so its map lacked a new placement group | A failed read asks other nodes for the map; `tests/stale_map.rs` |
 | 1 in about 15,000 | A cross-shard rename timed out | Two leaders could not reach each other, and each kept its quorum through the third node | Another replica relays the step; `tests/partial_partition.rs` |
+| 1 in about 20,000 | A rebuild never finished | It waited for a half-deleted stripe to become `Dead`. The deletion waited for a dead holder, whose slot could not move before that rebuild finished | The shard answers `Unreferenced`, and a rebuild skips such a stripe |
 
 No seed has lost data or returned a wrong answer on unmodified code. That is why the deliberate bugs matter: they show that the checks can fail.
 

@@ -145,7 +145,7 @@ impl Reader<'_> {
         Ok(match self.get_referenced_bytes(stripe)? {
             Some(1..) => StripeState::Committed,
             // The deletion can have passed the asking node already, so that node has to ask again.
-            Some(0) => StripeState::Pending,
+            Some(0) => StripeState::Unreferenced,
             None if can_commit => StripeState::Pending,
             None => StripeState::Dead,
         })

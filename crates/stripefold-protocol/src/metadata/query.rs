@@ -127,6 +127,15 @@ pub enum StripeState {
     Pending,
     /// Unreferenced and can never be committed: its fragments may be deleted (I5).
     Dead,
+    /// Can never be referenced again, but is still retained or being deleted.
+    Unreferenced,
+}
+
+impl StripeState {
+    /// True if no file refers to the stripe or ever will, so its fragments need no repair.
+    pub fn is_garbage(self) -> bool {
+        matches!(self, Self::Dead | Self::Unreferenced)
+    }
 }
 
 /// Lists a shard's inodes in id order. An empty result is the end.

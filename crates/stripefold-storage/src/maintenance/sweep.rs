@@ -66,7 +66,7 @@ pub async fn delete_dead_stripes(node: &Node, entries: &[IndexEntry]) -> Result<
         match states.get(&stripe.id) {
             Some(StripeState::Committed) => {}
             Some(StripeState::Dead) => dead.push((stripe.group, stripe.id)),
-            Some(StripeState::Pending) | None => undecided.push(*entry),
+            Some(StripeState::Pending | StripeState::Unreferenced) | None => undecided.push(*entry),
         }
     }
     node.store.delete_stripes(&dead).await?;

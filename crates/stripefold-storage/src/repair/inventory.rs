@@ -61,7 +61,7 @@ async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> 
         let missing = node.store.run_reader(|reader| reader.select_absent(committed)).await?;
         // The second query excludes stripes that were deleted since the first one.
         let states = node.query_stripe_states(missing.iter().map(|item| item.stripe.id)).await;
-        let dead_count = states.values().filter(|state| **state == StripeState::Dead).count();
+        let dead_count = states.values().filter(|state| state.is_garbage()).count();
         if missing.len() > dead_count {
             tracing::warn!(?slot, stripe = %missing[0].stripe.id, "committed fragments are missing");
             node.reports.report_slot(slot, group.epoch, false);

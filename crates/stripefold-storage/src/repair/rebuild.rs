@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use stripefold_platform::{Instant, Task};
-use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
 use super::fetch::restore_fragments;
@@ -217,6 +216,8 @@ async fn discard_unneeded(node: &Node, fragments: Vec<Fragment>) -> Result<Vec<F
         node.store.run_reader(|reader: Reader<'_>| reader.select_absent(fragments)).await?;
     let states =
         node.query_stripe_states(fragments.iter().map(|fragment| fragment.stripe.id)).await;
-    fragments.retain(|fragment| states.get(&fragment.stripe.id) != Some(&StripeState::Dead));
+    fragments.retain(|fragment| {
+        !states.get(&fragment.stripe.id).is_some_and(|state| state.is_garbage())
+    });
     Ok(fragments)
 }

@@ -41,7 +41,14 @@ pub struct SimulatedNode {
 impl SimulatedNode {
     /// Starts the node's process on its existing disk, after killing the running one.
     pub fn start(&self) {
-        let platform = self.machine.start(Role::Node);
+        self.start_on(self.machine.start(Role::Node));
+    }
+
+    pub(crate) fn get_address(&self) -> Address {
+        format_address(self.machine.get_name())
+    }
+
+    pub(crate) fn start_on(&self, platform: NodePlatform) {
         let (runtime, node) = (platform.runtime.clone(), self.clone());
         platform.runtime.clone().spawn(async move {
             if let Err(error) = node.run_process(platform).await {

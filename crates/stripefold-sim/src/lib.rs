@@ -8,6 +8,7 @@ pub mod checks;
 mod clients;
 mod cluster;
 mod faults;
+pub mod fuzzing;
 mod kernel;
 mod mount;
 mod plan;

@@ -47,3 +47,14 @@ install_build_tools() {
 install_crate() {
     command -v "${1%@*}" >/dev/null || cargo install --locked "$1"
 }
+
+# Only unpacks the package, since installing it would start a Prometheus server.
+install_promtool() {
+    local directory=$PWD/target/prometheus
+    PATH="$PATH:$directory/usr/bin"
+    command -v promtool >/dev/null && return
+    mkdir -p "$directory"
+    # From Debian 13 on, it has its own package.
+    (cd "$directory" && { apt-get download promtool 2>/dev/null || apt-get download prometheus; })
+    dpkg-deb --extract "$directory"/*.deb "$directory"
+}

@@ -26,6 +26,7 @@ pub struct MountOptions {
     pub allow_suid: bool,
     /// Lets device nodes be opened.
     pub allow_devices: bool,
+    pub allow_exec: bool,
     /// Ends the wait of two mounts that change one leased directory at once after 20 ms instead of
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
@@ -43,6 +44,7 @@ impl Default for MountOptions {
             is_read_only: false,
             allow_suid: false,
             allow_devices: false,
+            allow_exec: true,
             use_epoch_invalidation: false,
             thread_count: core_count.clamp(2, 16),
         }
@@ -62,6 +64,7 @@ impl MountOptions {
             if self.is_read_only { MountOption::RO } else { MountOption::RW },
             if self.allow_suid { MountOption::Suid } else { MountOption::NoSuid },
             if self.allow_devices { MountOption::Dev } else { MountOption::NoDev },
+            if self.allow_exec { MountOption::Exec } else { MountOption::NoExec },
         ];
         config
     }

@@ -7,6 +7,7 @@ mod leader;
 mod node;
 mod requests;
 mod routes;
+mod shard_metrics;
 mod state;
 
 pub use node::{MetadataNode, start_metadata_node};

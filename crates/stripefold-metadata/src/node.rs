@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use metrics::gauge;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_controller::Member;
@@ -14,16 +15,25 @@ use stripefold_raft::Group;
 
 use crate::leader::Leader;
 use crate::routes::add_routes;
+use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::state::ShardState;
 
-const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 /// The space that is kept for deletions and store compactions: this share of the disk, up to a limit.
 const RESERVED_SPACE_DIVISOR: u64 = 20;
 const MAX_RESERVED_BYTES: u64 = 2 << 30;
 
 /// Serves requests until the process ends.
 pub struct MetadataNode {
+    member: Member<ShardState>,
     _tasks: [Task; 2],
+}
+
+impl MetadataNode {
+    /// Call before the process exits, so that its shards need no election timeout.
+    pub async fn hand_over_leadership(&self) {
+        self.member.hand_over_leadership().await;
+    }
 }
 
 pub struct Shards {
@@ -38,7 +48,7 @@ pub async fn start_metadata_node(
     node: NodeConfig,
 ) -> Result<MetadataNode> {
     let mut shards = None;
-    Member::start(platform.clone(), cluster, node, |member, router| {
+    let member = Member::start(platform.clone(), cluster, node, |member, router| {
         let created = Shards {
             member: member.clone(),
             leaders: RwLock::default(),
@@ -51,9 +61,9 @@ pub async fn start_metadata_node(
     let runtime = platform.runtime.clone();
     let tasks = [
         runtime.spawn_scoped(shards.clone().supervise_shards()),
-        runtime.spawn_scoped(shards.monitor_disk(platform)),
+        runtime.spawn_scoped(shards.monitor_node(platform)),
     ];
-    Ok(MetadataNode { _tasks: tasks })
+    Ok(MetadataNode { member, _tasks: tasks })
 }
 
 impl Shards {
@@ -112,15 +122,27 @@ impl Shards {
         }
     }
 
-    async fn monitor_disk(self: Arc<Self>, platform: NodePlatform) {
+    fn sample_shards(&self) -> BTreeMap<ShardId, ShardSample> {
+        let mut leaders = self.leaders.read().clone();
+        leaders.retain(|_, leader| leader.is_current());
+        let read_sample =
+            |leader: &Leader| leader.read(|reader| (reader.get_statistics(), reader.index));
+        leaders.iter().map(|(shard, leader)| (*shard, read_sample(leader))).collect()
+    }
+
+    async fn monitor_node(self: Arc<Self>, platform: NodePlatform) {
+        let mut shard_metrics = ShardMetrics::default();
         loop {
+            shard_metrics.export(self.sample_shards());
             let disk = platform.disk.clone();
             if let Ok(space) = platform.runtime.run_blocking(move || disk.get_space()).await {
                 let reserved_bytes =
                     (space.capacity_bytes / RESERVED_SPACE_DIVISOR).min(MAX_RESERVED_BYTES);
                 self.is_disk_full.store(space.available_bytes < reserved_bytes, Ordering::Relaxed);
+                gauge!("stripefold_metadata_capacity_bytes").set(space.capacity_bytes as f64);
+                gauge!("stripefold_metadata_available_bytes").set(space.available_bytes as f64);
             }
-            platform.runtime.sleep(DISK_CHECK_INTERVAL).await;
+            platform.runtime.sleep(MONITOR_INTERVAL).await;
         }
     }
 }

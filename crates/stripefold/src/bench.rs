@@ -52,7 +52,7 @@ impl BenchCommand {
 
 impl GeneratorArguments {
     fn run(self) -> Result<()> {
-        self.daemon.run_daemon(async |_| {
+        self.daemon.run_daemon("bench", async |_| {
             let Some(client_count) = self.client_count else {
                 let mounts = self.mounts.iter().map(|path| MountedDirectory::open(path));
                 return run_workloads(self.workloads, mounts.collect::<Result<_>>()?)

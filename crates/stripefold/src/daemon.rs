@@ -5,20 +5,17 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
-use metrics_exporter_prometheus::PrometheusBuilder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stripefold_platform::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::monitoring::serve_metrics;
+
 /// Printed on standard output when the process serves requests.
 pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
-const HISTOGRAM_BUCKETS: [f64; 18] = [
-    25e-6, 50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5,
-    1.0, 2.5, 5.0, 10.0,
-];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -37,6 +34,7 @@ pub struct DaemonOptions {
     log_level: String,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text", ignore_case = true)]
+    #[arg(env = "STRIPEFOLD_LOG_FORMAT")]
     log_format: LogFormat,
     /// Threads for network and request handling [default: one per core, at most 8]
     #[arg(long = "threads", value_name = "COUNT", env = "STRIPEFOLD_THREADS")]
@@ -45,7 +43,11 @@ pub struct DaemonOptions {
 
 impl DaemonOptions {
     /// Sets the process up and runs `task` on the main thread.
-    pub fn run_daemon(&self, task: impl AsyncFnOnce(Runtime) -> Result<()>) -> Result<()> {
+    pub fn run_daemon(
+        &self,
+        role: &'static str,
+        task: impl AsyncFnOnce(Runtime) -> Result<()>,
+    ) -> Result<()> {
         self.install_logger()?;
         // With huge pages every thread's heap grows in steps of 2 MiB (journal/allocator.md).
         rustix::thread::disable_transparent_huge_pages(true)
@@ -62,16 +64,16 @@ impl DaemonOptions {
             .build()?;
         let result = tokio.block_on(async {
             if let Some(address) = self.metrics_address {
-                PrometheusBuilder::new()
-                    .with_http_listener(address)
-                    .set_buckets(&HISTOGRAM_BUCKETS)?
-                    .install()
-                    .with_context(|| format!("cannot serve metrics on {address}"))?;
+                serve_metrics(address, role)?;
             }
             task(Runtime::from_tokio(tokio.handle().clone())).await
         });
         // Other threads use the runtime's timers until the process exits.
         std::mem::forget(tokio);
+        if let (Err(error), LogFormat::Json) = (&result, self.log_format) {
+            tracing::error!(error = format!("{error:#}"), "exiting");
+            std::process::exit(1);
+        }
         result
     }
 
@@ -98,6 +100,7 @@ pub async fn serve_until_signal() -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "serving");
+    sd_notify::notify(false, &[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
     // The parent process may have closed standard output.
     drop(writeln!(std::io::stdout(), "{READY_MESSAGE}"));
     tokio::select! {

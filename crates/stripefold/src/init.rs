@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use stripefold_protocol::{ClusterId, Role};
 use stripefold_rpc::pki::CertificateAuthority;
 
+use crate::admin::certificates::issue_certificate;
 use crate::config::{
     AUTHORITY_FILE_NAME, CLUSTER_FILE_NAME, ClusterFile, SettingOverride, get_credentials_path,
     get_role_name,
@@ -64,8 +65,8 @@ pub fn create_cluster(
     let authority = CertificateAuthority::generate(cluster_id)?;
     write_private_file(&directory.join(AUTHORITY_FILE_NAME), &authority.to_pem())?;
     for &role in Role::ANY {
-        let credentials = authority.issue(role, get_role_name(role))?;
-        write_private_file(&get_credentials_path(directory, role), credentials.get_pem())?;
+        let output = get_credentials_path(directory, role);
+        issue_certificate(directory, get_role_name(role), role, &output)?;
     }
     file.write(&path)?;
     Ok(cluster_id)

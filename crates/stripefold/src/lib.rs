@@ -11,18 +11,23 @@ macro_rules! print_line {
 pub mod config;
 pub mod demo;
 pub mod local;
+pub mod monitoring;
 pub mod status;
 
 mod admin;
 mod bench;
 mod daemon;
 mod history;
+mod generate;
 mod init;
 mod interrupt;
 mod mount;
+mod mount_helper;
 mod node;
+mod wait;
 
 use anyhow::Result;
+pub use mount_helper::{MOUNT_HELPER_NAME, MountHelper};
 use stripefold_protocol::NodeKind;
 
 /// A shared file system for build farms, with erasure-coded data and Raft metadata.
@@ -44,6 +49,8 @@ pub enum Command {
     Mount(mount::MountArguments),
     /// Show health, capacity and rebuild progress
     Status(status::StatusArguments),
+    /// Wait until the health is ok
+    Wait(wait::WaitArguments),
     /// Change, check or inspect a cluster
     Admin(admin::AdminArguments),
     /// Measure this or any other file system with verified workloads
@@ -52,6 +59,9 @@ pub enum Command {
     /// Record what mounts return under faults, and check it against the promises
     #[command(subcommand)]
     History(history::HistoryCommand),
+    /// Generate shell completions or manual pages
+    #[command(subcommand)]
+    Generate(generate::GenerateCommand),
 }
 
 impl Command {
@@ -64,6 +74,8 @@ impl Command {
             Self::Storage(arguments) => arguments.run(NodeKind::Storage),
             Self::Mount(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
+            Self::Wait(arguments) => arguments.run(),
+            Self::Generate(command) => command.run(),
             Self::Admin(arguments) => arguments.run(),
             Self::Bench(command) => command.run(),
             Self::History(command) => command.run(),

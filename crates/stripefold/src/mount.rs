@@ -30,6 +30,12 @@ pub struct MountArguments {
     /// Let device nodes be opened
     #[arg(long)]
     allow_devices: bool,
+    /// Refuse to execute files
+    #[arg(long = "no-exec")]
+    should_deny_exec: bool,
+    /// Source column of the mount table [default: the cluster id]
+    #[arg(long, value_name = "TEXT")]
+    source: Option<String>,
     /// Drop all cached names at once when a single name cannot be invalidated
     #[arg(long = "epoch-invalidation")]
     use_epoch_invalidation: bool,
@@ -53,7 +59,8 @@ impl MountArguments {
         );
         let defaults = MountOptions::default();
         let options = MountOptions {
-            source: config.cluster_id.to_string(),
+            source: self.source.clone().unwrap_or_else(|| config.cluster_id.to_string()),
+            allow_exec: !self.should_deny_exec,
             allow_other: self.allow_other.unwrap_or(defaults.allow_other),
             is_read_only: self.is_read_only,
             allow_suid: self.allow_suid,
@@ -61,7 +68,7 @@ impl MountArguments {
             use_epoch_invalidation: self.use_epoch_invalidation,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
         };
-        self.daemon.run_daemon(async |runtime| {
+        self.daemon.run_daemon("mount", async |runtime| {
             let client = Client::connect(runtime, network, config)
                 .await
                 .context("cannot reach the cluster")?;

@@ -1,13 +1,16 @@
 //! `stripefold metadata` and `stripefold storage`.
 
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use stripefold_disk::SystemDisk;
+use stripefold_metadata::start_metadata_node;
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::{NodeConfig, NodeKind, Role};
+use stripefold_storage::start_storage_node;
 
 use crate::config::{ClusterOptions, parse_address, read_toml};
 use crate::daemon::{DaemonOptions, serve_until_signal};
@@ -19,7 +22,8 @@ const DEFAULT_STORAGE_PORT: u16 = 7500;
 pub struct NodeArguments {
     #[command(flatten)]
     cluster: ClusterOptions,
-    /// TOML file with the keys data_dir, listen, advertise, name and failure_domain; flags win
+    /// TOML file with the keys data_dir, listen, advertise, name, failure_domain and
+    /// metrics_listen; flags win
     #[arg(long, value_name = "FILE")]
     node_config: Option<PathBuf>,
     #[command(flatten)]
@@ -48,6 +52,9 @@ struct NodeOptions {
     /// Nodes that can fail together, such as a machine or a rack [default: the host name]
     #[arg(long, value_name = "NAME")]
     failure_domain: Option<String>,
+    /// The flag is in [`DaemonOptions`].
+    #[arg(skip)]
+    metrics_listen: Option<SocketAddr>,
 }
 
 impl NodeOptions {
@@ -58,6 +65,7 @@ impl NodeOptions {
             advertise: self.advertise.or(fallback.advertise),
             name: self.name.or(fallback.name),
             failure_domain: self.failure_domain.or(fallback.failure_domain),
+            metrics_listen: fallback.metrics_listen,
         }
     }
 
@@ -95,7 +103,7 @@ impl NodeOptions {
 }
 
 impl NodeArguments {
-    pub fn run(self, kind: NodeKind) -> Result<()> {
+    pub fn run(mut self, kind: NodeKind) -> Result<()> {
         let file_options = self.node_config.as_deref().map(read_toml).transpose()?;
         let options = self.node.merge(file_options.unwrap_or_default());
         let node =
@@ -103,7 +111,9 @@ impl NodeArguments {
         let data_directory = options.data_directory.context("--data-dir is required")?;
         let cluster = self.cluster.load_config()?;
         let network = self.cluster.create_network(Role::NODE)?;
-        self.daemon.run_daemon(async |runtime| {
+        self.daemon.metrics_address = self.daemon.metrics_address.or(options.metrics_listen);
+        let role = if kind == NodeKind::Storage { "storage" } else { "metadata" };
+        self.daemon.run_daemon(role, async |runtime| {
             tracing::info!(?kind, ?node, ?data_directory, cluster = %cluster.cluster_id, "starting");
             if kind == NodeKind::Metadata && !cluster.metadata_addresses.contains(&node.advertised_address) {
                 tracing::info!(
@@ -114,15 +124,14 @@ impl NodeArguments {
             let disk = SystemDisk::open(&data_directory)?;
             let platform = NodePlatform { runtime, network, disk };
             // Everything acknowledged is durable, so the process exits without stopping the node.
-            match kind {
-                NodeKind::Metadata => std::mem::forget(
-                    stripefold_metadata::start_metadata_node(platform, cluster, node).await?,
-                ),
-                NodeKind::Storage => std::mem::forget(
-                    stripefold_storage::start_storage_node(platform, cluster, node).await?,
-                ),
+            if kind == NodeKind::Storage {
+                std::mem::forget(start_storage_node(platform, cluster, node).await?);
+                return serve_until_signal().await;
             }
-            serve_until_signal().await
+            let node = ManuallyDrop::new(start_metadata_node(platform, cluster, node).await?);
+            serve_until_signal().await?;
+            node.hand_over_leadership().await;
+            Ok(())
         })
     }
 }

@@ -30,6 +30,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limits the writes of a large map.
 const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+const HANDOVER_INTERVAL: Duration = Duration::from_millis(5);
 
 struct LocalReplica {
     replica: Arc<dyn AnyReplica>,
@@ -297,6 +298,17 @@ impl<S: StateMachine> Incarnation<S> {
         };
         if let Err(error) = run_disk_job(&self.member.platform, erase).await {
             tracing::warn!(node = %id, %error, "cannot delete the files of a retired identity");
+        }
+    }
+
+    /// Returns once every group has another leader, or has no follower that could take over.
+    pub async fn hand_over_leadership(&self) {
+        let continue_handovers = || {
+            let replicas = self.replicas.lock();
+            replicas.values().filter(|local| local.replica.continue_handover()).count()
+        };
+        while continue_handovers() > 0 {
+            self.member.platform.runtime.sleep(HANDOVER_INTERVAL).await;
         }
     }
 

@@ -9,7 +9,7 @@ mod replica;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ use crate::messages::{GetFoundingState, NodeDescription};
 
 /// Lets the listener of the previous identity close, and limits the rate of new identities.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
+/// After 2 s the new leaders would hand their groups back to a preferred leader.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A metadata node that hosts shards with the state machine `S`. It runs until the process exits.
 pub struct Member<S>(Arc<MemberState<S>>);
@@ -38,6 +40,7 @@ struct MemberState<S> {
     controller: Controller,
     founding: Founding,
     node_id: Mutex<NodeId>,
+    incarnation: Mutex<Weak<Incarnation<S>>>,
     shards: watch::Sender<BTreeMap<ShardId, Group<S>>>,
 }
 
@@ -74,6 +77,7 @@ impl<S: StateMachine> Member<S> {
             founding: Founding::load(&platform, &cluster).await?,
             controller: Controller::new(cluster.clone()),
             node_id: Mutex::new(node_id),
+            incarnation: Mutex::default(),
             shards: watch::Sender::default(),
             config: node,
             platform,
@@ -108,6 +112,16 @@ impl<S: StateMachine> Member<S> {
         *self.0.node_id.lock()
     }
 
+    /// Call before the process exits, so that its groups need no election timeout.
+    pub async fn hand_over_leadership(&self) {
+        let Some(incarnation) = self.0.incarnation.lock().upgrade() else { return };
+        let handover = incarnation.hand_over_leadership();
+        match self.0.platform.runtime.run_with_timeout(HANDOVER_TIMEOUT, handover).await {
+            Ok(()) => tracing::info!("finished the leadership handover"),
+            Err(_) => tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "a Raft group has no new leader"),
+        }
+    }
+
     /// The routes that outlast an identity.
     fn build_router(&self) -> Router {
         let mut router = Router::new();
@@ -132,6 +146,7 @@ impl<S: StateMachine> Member<S> {
             }
             result => result?,
         };
+        *self.0.incarnation.lock() = Arc::downgrade(&incarnation);
         let mut router = router.clone();
         incarnation.add_routes(&mut router);
         let MemberState { platform, cluster, config, .. } = &*self.0;

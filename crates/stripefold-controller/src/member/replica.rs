@@ -26,6 +26,8 @@ pub trait AnyReplica: Send + Sync {
     fn build_report(&self, now: Instant) -> Option<LeaderReport>;
     /// Returns true once a quorum has stored that `node` is no member.
     fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>>;
+    /// Starts to transfer the leadership. Returns false once there is nothing left to wait for.
+    fn continue_handover(&self) -> bool;
 }
 
 pub struct Replica<M> {
@@ -47,6 +49,18 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
         let is_whole = last_whole_time.is_some_and(|time| now - time < LAG_TOLERANCE);
         let (group, term) = (self.group.get_id(), leadership.term);
         leadership.is_serving.then_some(LeaderReport { group, term, members, is_whole })
+    }
+
+    fn continue_handover(&self) -> bool {
+        let GroupStatus { leadership, members, mut followers, .. } = self.group.get_status();
+        followers.retain(|id, follower| members.voters.contains(id) && follower.is_active);
+        let ready_ids: Vec<_> = followers.keys().filter(|id| followers[id].is_caught_up).collect();
+        // The group number spreads the node's groups over their followers.
+        if let Some(index) = (self.group.get_id().0 as usize).checked_rem(ready_ids.len()) {
+            self.group.transfer_leadership(*ready_ids[index]).ok();
+        }
+        // The successor can need this node's vote.
+        !followers.is_empty() || (leadership.leader.is_none() && !members.voters.is_empty())
     }
 
     fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>> {

@@ -13,6 +13,7 @@ use stripefold_protocol::{
 
 use super::call_leader;
 use super::reader::ClusterReader;
+use crate::config::{CLUSTER_FILE_NAME, ClusterFile};
 use crate::status::format_lowercase;
 
 const CONCURRENT_EXTENT_COUNT: usize = 16;
@@ -75,8 +76,11 @@ fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
     let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
     let mounts = String::from_utf8_lossy(&mounts);
     let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device))?;
-    let source = mount.split_once(" - ")?.1.split(' ').nth(1)?;
-    (source == cluster_id.to_string()).then_some(InodeId(metadata.ino()))
+    let source = mount.split_once(" - fuse")?.1.split(' ').nth(1)?;
+    // `mount -t stripefold` names the configuration directory instead of the cluster.
+    let file = ClusterFile::read(&Path::new(source).join(CLUSTER_FILE_NAME));
+    let source = file.as_ref().map_or(source, |file| file.cluster_id.trim());
+    source.eq_ignore_ascii_case(&cluster_id.to_string()).then_some(InodeId(metadata.ino()))
 }
 
 async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> {

@@ -1,5 +1,6 @@
 //! `stripefold admin`.
 
+pub mod certificates;
 mod fsck;
 mod inspect;
 mod link_check;
@@ -8,16 +9,15 @@ mod reader;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use certificates::{find_certificate, issue_certificate};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
 use stripefold_protocol::controller::{Administer, GetClusterStatus, NodeStatus};
 use stripefold_protocol::{Membership, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
-use stripefold_rpc::pki::CertificateAuthority;
 
-use crate::config::{AUTHORITY_FILE_NAME, ClusterOptions, read_credentials, read_text};
-use crate::init::write_private_file;
+use crate::config::ClusterOptions;
 use crate::status::fetch_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,8 +69,11 @@ enum OnlineCommand {
     },
     /// Close a certificate's connections and refuse it from now on
     RevokeCertificate {
-        /// The certificate id that issue-certificate printed, or the credential file
+        /// An id or a name from certificates.txt, or a credential file
         certificate: String,
+        /// Revoke a certificate of role node, which disconnects every node that uses it
+        #[arg(long)]
+        force: bool,
     },
     /// Move all data or Raft replicas off a node
     Drain {
@@ -104,17 +107,26 @@ impl AdminArguments {
     pub fn run(self) -> Result<()> {
         match self.command {
             AdminCommand::IssueCertificate { name, role, output } => {
-                issue_certificate(&self.cluster.config_directory, &name, role, &output)
+                let role = match role {
+                    RoleArgument::Client => Role::Client,
+                    RoleArgument::Node => Role::Node,
+                    RoleArgument::Admin => Role::Admin,
+                };
+                let id = issue_certificate(&self.cluster.config_directory, &name, role, &output)?;
+                print_line!("Issued certificate {id:016x} in {}", output.display());
+                Ok(())
             }
-            AdminCommand::Online(command) => self
-                .cluster
-                .run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
+            AdminCommand::Online(command) => {
+                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                    command.run(&cluster, &self.cluster.config_directory).await
+                })
+            }
         }
     }
 }
 
 impl OnlineCommand {
-    async fn run(self, cluster: &ClusterClient) -> Result<()> {
+    async fn run(self, cluster: &ClusterClient, config_directory: &Path) -> Result<()> {
         let status = fetch_status(cluster).await.context("cannot reach the controller")?;
         let map = cluster.wait_for_map_version(status.map_version).await;
         let administer =
@@ -126,8 +138,13 @@ impl OnlineCommand {
             Self::Inspect { path } => {
                 inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?
             }
-            Self::RevokeCertificate { certificate } => {
-                let id = parse_certificate_id(&certificate)?;
+            Self::RevokeCertificate { certificate, force } => {
+                let (id, role) = find_certificate(config_directory, &certificate)?;
+                ensure!(
+                    force || role != Some(Role::Node),
+                    "certificate {id:016x} has role node; restart every node that uses it with \
+                     another certificate, then pass --force"
+                );
                 administer(Administer::RevokeCertificate(id)).await?;
                 print_line!("Revoked certificate {id:016x}");
             }
@@ -176,36 +193,6 @@ async fn call_leader<R: Request>(
 fn create_progress_bar(unit: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} {msg}, {eta} remaining");
     ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(unit)
-}
-
-fn issue_certificate(
-    config_directory: &Path,
-    name: &str,
-    role: RoleArgument,
-    output: &Path,
-) -> Result<()> {
-    let role = match role {
-        RoleArgument::Client => Role::Client,
-        RoleArgument::Node => Role::Node,
-        RoleArgument::Admin => Role::Admin,
-    };
-    let path = config_directory.join(AUTHORITY_FILE_NAME);
-    let authority = CertificateAuthority::from_pem(&read_text(&path)?)
-        .with_context(|| format!("{} is not a certificate authority", path.display()))?;
-    let credentials = authority.issue(role, name)?;
-    write_private_file(output, credentials.get_pem())?;
-    let id = credentials.get_identity().certificate_id;
-    print_line!("Issued certificate {id:016x} in {}", output.display());
-    Ok(())
-}
-
-fn parse_certificate_id(text: &str) -> Result<u64> {
-    match u64::from_str_radix(text, 16) {
-        Ok(id) if text.len() == 16 => Ok(id),
-        _ => read_credentials(Path::new(text))
-            .map(|credentials| credentials.get_identity().certificate_id)
-            .context("expected 16 hexadecimal digits or a credential file"),
-    }
 }
 
 fn find_node(nodes: &[NodeStatus], name_or_id: &str) -> Result<NodeId> {

@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -169,13 +169,16 @@ impl TestCluster {
         command
     }
 
+    pub fn scrape_metrics(&self, name: &str) -> String {
+        let mut stream = TcpStream::connect(self.get_process(name).metrics_address).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    }
+
     /// The sum of a process's samples whose line starts with `prefix`, such as
     /// `stripefold_rpc_client_requests_total{method="Lookup"}`.
     pub fn read_metric(&self, name: &str, prefix: &str) -> f64 {
-        let mut stream = TcpStream::connect(self.get_process(name).metrics_address).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
+        let response = self.scrape_metrics(name);
         let samples = response.lines().filter(|line| line.starts_with(prefix));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }

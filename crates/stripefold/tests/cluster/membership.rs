@@ -52,13 +52,13 @@ fn check_files(mountpoint: &Path, file_count: u64) {
 }
 
 /// Writes files on mount 0 until it is stopped. Any error fails the test.
-struct Load {
+pub struct Load {
     stop_sender: Sender<()>,
     thread: JoinHandle<u64>,
 }
 
 impl Load {
-    fn start(cluster: &TestCluster) -> Self {
+    pub fn start(cluster: &TestCluster) -> Self {
         let mountpoint = cluster.get_mountpoint(0);
         let write_file = move |number| {
             let path = get_file_path(&mountpoint, number);
@@ -85,7 +85,7 @@ impl Load {
     }
 
     /// Proves the redundancy: every file is read on the other mount without `killed_names`.
-    fn stop_and_check(self, cluster: &TestCluster, killed_names: &[&str]) {
+    pub fn stop_and_check(self, cluster: &TestCluster, killed_names: &[&str]) {
         let file_count = self.stop();
         cluster.wait_for_health(Health::Ok);
         cluster.local.kill_processes(killed_names).unwrap();

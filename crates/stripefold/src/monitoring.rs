@@ -1,0 +1,62 @@
+//! The Prometheus endpoint of a long-running process.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use metrics_exporter_prometheus::PrometheusBuilder;
+
+const PROCESS_METRICS_INTERVAL: Duration = Duration::from_secs(5);
+const HISTOGRAM_BUCKETS: [f64; 18] = [
+    25e-6, 50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5,
+    1.0, 2.5, 5.0, 10.0,
+];
+
+/// Counters of rare events. They start at 0, since `increase()` misses a series' first value.
+pub fn list_event_counters(role: &str) -> &'static [&'static str] {
+    match role {
+        "metadata" => &[
+            "stripefold_controller_identity_replacements_total",
+            "stripefold_metadata_revocation_timeouts_total",
+            "stripefold_raft_campaigns_total",
+            "stripefold_raft_elections_won_total",
+            "stripefold_raft_snapshots_sent_total",
+            "stripefold_rpc_server_rejected_connections_total",
+        ],
+        "storage" => &[
+            "stripefold_rpc_server_rejected_connections_total",
+            "stripefold_storage_compacted_segments_total",
+            "stripefold_storage_repaired_fragments_total",
+            "stripefold_storage_scrubbed_bytes_total",
+        ],
+        "mount" => &[
+            "stripefold_client_damaged_fragments_total",
+            "stripefold_client_decoded_reads_total",
+            "stripefold_client_expired_sessions_total",
+            "stripefold_client_revoked_leases_total",
+            "stripefold_client_write_failures_total",
+        ],
+        _ => &[],
+    }
+}
+
+/// Must be called within a Tokio runtime.
+pub fn serve_metrics(address: SocketAddr, role: &'static str) -> Result<()> {
+    PrometheusBuilder::new()
+        .with_http_listener(address)
+        .set_buckets(&HISTOGRAM_BUCKETS)?
+        .install()
+        .with_context(|| format!("cannot serve metrics on {address}"))?;
+    let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
+    metrics::gauge!("stripefold_build_info", &labels).set(1);
+    list_event_counters(role).iter().for_each(|name| metrics::counter!(*name).increment(0));
+    let collector = metrics_process::Collector::default();
+    collector.describe();
+    std::thread::Builder::new().name("process-metrics".to_owned()).spawn(move || {
+        loop {
+            collector.collect();
+            std::thread::sleep(PROCESS_METRICS_INTERVAL);
+        }
+    })?;
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! `mount.stripefold`, which mount(8) runs for `mount -t stripefold` and for /etc/fstab.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::daemon::READY_MESSAGE;
+
+pub const MOUNT_HELPER_NAME: &str = "mount.stripefold";
+const DEFAULT_LOG_FILE: &str = "/var/log/stripefold/mount.log";
+/// Options that only mount(8) and systemd act on. Access times are never updated.
+const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users nouser owner group \
+    comment async atime noatime relatime norelatime nodiratime";
+/// Options that are passed to `stripefold mount` as flags of the same name.
+const FORWARDED_OPTIONS: &str = "credentials allow_other epoch_invalidation fuse_threads threads \
+    metrics_listen log_level log_format";
+/// The option that sets a flag of `stripefold mount`, and the option that clears it.
+const SWITCHES: [(&str, &str, &str); 4] = [
+    ("ro", "rw", "--read-only"),
+    ("suid", "nosuid", "--allow-suid"),
+    ("dev", "nodev", "--allow-devices"),
+    ("noexec", "exec", "--no-exec"),
+];
+
+/// Mount a Stripefold file system, and return once the mount serves requests
+#[derive(clap::Parser)]
+#[command(name = MOUNT_HELPER_NAME, version)]
+pub struct MountHelper {
+    /// Directory that holds cluster.toml and client.pem, usually /etc/stripefold
+    config_directory: PathBuf,
+    /// An existing directory
+    mountpoint: PathBuf,
+    /// ro, suid, dev, noexec, allow_other[=BOOL], credentials=FILE, log_file=FILE,
+    /// log_level=LEVEL, log_format=FORMAT, metrics_listen=IP:PORT, threads=COUNT,
+    /// fuse_threads=COUNT, epoch_invalidation, and the generic options of fstab(5)
+    #[arg(short = 'o', value_delimiter = ',')]
+    options: Vec<String>,
+    /// Ignore unknown options
+    #[arg(short = 's')]
+    is_sloppy: bool,
+    /// Check the options, but do not mount
+    #[arg(short = 'f')]
+    is_dry_run: bool,
+    /// Print the command that serves the mount
+    #[arg(short = 'v')]
+    is_verbose: bool,
+    #[arg(short = 'n', hide = true)]
+    _should_skip_mtab: bool,
+}
+
+impl MountHelper {
+    pub fn run(self) -> Result<()> {
+        let (flags, log_path) = self.translate_options()?;
+        let mut command = Command::new(std::env::current_exe()?);
+        // The source column must equal that of /etc/fstab, or `mount -a` would mount again.
+        command.arg("mount").arg("--source").arg(&self.config_directory);
+        command.arg("--config-dir").arg(std::path::absolute(&self.config_directory)?);
+        command.args(flags).arg(std::path::absolute(&self.mountpoint)?);
+        if self.is_verbose {
+            print_line!("{command:?}");
+        }
+        if self.is_dry_run {
+            return Ok(());
+        }
+        let open_log = || {
+            log_path.parent().map(fs::create_dir_all).transpose()?;
+            File::options().create(true).append(true).read(true).open(&log_path)
+        };
+        let mut log = open_log().with_context(|| {
+            format!("cannot open {}; pass -o log_file=FILE", log_path.display())
+        })?;
+        let log_start = log.seek(SeekFrom::End(0))?;
+        command.current_dir("/").stdin(Stdio::null()).stdout(Stdio::piped());
+        // SAFETY: the closure only makes a system call, which is async-signal-safe.
+        unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+        let mut child = command.stderr(log.try_clone()?).spawn()?;
+        let output = BufReader::new(child.stdout.take().context("no standard output")?);
+        if output.lines().map_while(Result::ok).any(|line| line == READY_MESSAGE) {
+            return Ok(());
+        }
+        let status = child.wait()?;
+        log.seek(SeekFrom::Start(log_start))?;
+        std::io::copy(&mut log, &mut std::io::stderr())?;
+        bail!("`stripefold mount` ended with {status}")
+    }
+
+    /// Returns the flags of `stripefold mount` and the log file. The last of two options wins.
+    fn translate_options(&self) -> Result<(Vec<String>, PathBuf)> {
+        let (mut flags, mut log_path) = (Vec::<String>::new(), PathBuf::from(DEFAULT_LOG_FILE));
+        for option in self.options.iter().filter(|option| !option.is_empty()) {
+            let (key, value) = option.split_once('=').unwrap_or((option, ""));
+            let key = key.to_lowercase().replace('-', "_");
+            let is_listed = |list: &str| list.split(' ').any(|name| name == key);
+            let mut set_flag = |flag: &str, is_set: bool| {
+                flags.retain(|other| other.split('=').next() != Some(flag));
+                let suffix = if value.is_empty() { String::new() } else { format!("={value}") };
+                flags.extend(is_set.then(|| format!("{flag}{suffix}")));
+            };
+            if let Some(switch) = SWITCHES.iter().find(|switch| switch.0 == key || switch.1 == key)
+            {
+                set_flag(switch.2, switch.0 == key);
+            } else if is_listed(FORWARDED_OPTIONS) {
+                set_flag(&format!("--{}", key.replace('_', "-")), true);
+            } else if key == "log_file" {
+                log_path = value.into();
+            } else {
+                ensure!(key != "remount", "remount is not supported; unmount and mount again");
+                ensure!(
+                    is_listed(IGNORED_OPTIONS) || key.starts_with("x_") || self.is_sloppy,
+                    "unknown mount option {option:?}; `man {MOUNT_HELPER_NAME}` lists the options"
+                );
+            }
+        }
+        Ok((flags, log_path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    fn translate(options: &str) -> Result<String> {
+        let helper = MountHelper::parse_from([MOUNT_HELPER_NAME, "/a", "/b", "-n", "-o", options]);
+        Ok(helper.translate_options()?.0.join(" "))
+    }
+
+    #[test]
+    fn options_become_flags() {
+        for (options, expected) in [
+            ("rw,_netdev,nofail,noatime,x-systemd.automount", ""),
+            ("ro,suid,noexec,rw", "--allow-suid --no-exec"),
+            ("threads=2,Allow-Other=false,threads=3", "--allow-other=false --threads=3"),
+        ] {
+            assert_eq!(translate(options).unwrap(), expected);
+        }
+        assert!(translate("sync").unwrap_err().to_string().contains("unknown mount option"));
+        assert!(translate("remount,ro").unwrap_err().to_string().contains("not supported"));
+    }
+}

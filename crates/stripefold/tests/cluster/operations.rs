@@ -1,0 +1,157 @@
+//! The procedures of docs/operations.md.
+
+use std::fs;
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::*;
+use crate::membership::Load;
+
+/// A mount by `mount.stripefold`, whose process is not part of the local cluster.
+struct HelperMount {
+    mountpoint: PathBuf,
+    log_path: PathBuf,
+    command: Command,
+}
+
+impl HelperMount {
+    fn configure(cluster: &TestCluster, options: &str) -> Self {
+        let [helper, mountpoint, log_path] = ["mount.stripefold", "builder", "builder.log"]
+            .map(|name| cluster.get_state_directory().join(name));
+        std::os::unix::fs::symlink(EXECUTABLE, &helper).unwrap();
+        fs::create_dir(&mountpoint).unwrap();
+        let mut command = Command::new(helper);
+        command.arg(cluster.local.get_cluster_options().config_directory).arg(&mountpoint);
+        command.arg("-o").arg(format!("{options},log_file={}", log_path.display()));
+        Self { mountpoint, log_path, command }
+    }
+}
+
+impl Drop for HelperMount {
+    fn drop(&mut self) {
+        drop(Command::new("fusermount3").arg("-uzq").arg(&self.mountpoint).status());
+        wait_until("the mount's process exits", || list_leftovers(&self.mountpoint).is_empty());
+    }
+}
+
+fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
+    run_command(&mut cluster.create_command(arguments))
+}
+
+fn format_path(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+fn terminate_process(cluster: &TestCluster, name: &str) {
+    cluster.local.send_signal(name, Signal::TERM).unwrap();
+    wait_until(&format!("{name} exits"), || cluster.get_process(name).pid.is_none());
+}
+
+#[test]
+fn a_rolling_restart_under_load_causes_no_error() {
+    let cluster = TestCluster::configure().with_storage_nodes(6).start();
+    let load = Load::start(&cluster);
+    for node in cluster.get_status().nodes {
+        terminate_process(&cluster, &node.name);
+        cluster.start_process(&node.name);
+        run_stripefold(&cluster, &["wait", "--node", &node.name, "--timeout", "2min"]);
+    }
+    for counter in ["stripefold_fuse_io_errors_total", "stripefold_client_expired_sessions_total"] {
+        assert_eq!(cluster.read_metric("mount-0", counter), 0.0, "{counter}");
+    }
+    load.stop_and_check(&cluster, &["storage-0", "storage-1", "metadata-0"]);
+}
+
+#[test]
+fn a_terminated_metadata_node_hands_over_its_groups() {
+    let cluster = TestCluster::configure().with_mounts(0).with_storage_nodes(3).start();
+    let count_leaders = |name| cluster.read_metric(name, "stripefold_metadata_led_shards");
+    wait_until("metadata-0 leads a shard", || count_leaders("metadata-0") > 0.0);
+    // A transferred leadership is the only way to an election while the leader is alive.
+    let count_elections = || {
+        let count = |name| cluster.read_log(name).matches("elected as Raft leader").count();
+        count("metadata-1") + count("metadata-2")
+    };
+    let election_count = count_elections();
+    cluster.local.send_signal("metadata-0", Signal::TERM).unwrap();
+    wait_until("the handover ends", || cluster.read_log("metadata-0").contains("handover"));
+    assert!(count_elections() > election_count);
+
+    let output = run_failing_command(&mut cluster.create_command(&["wait", "--timeout", "4s"]));
+    assert!(output.contains("\"metadata-0\"") && output.contains("is down"), "{output}");
+}
+
+#[test]
+fn a_terminated_mount_saves_its_open_files() {
+    let cluster = TestCluster::start();
+    let (path, content) = (cluster.get_mountpoint(0).join("file"), generate_bytes(1, 100_000));
+    let mut file = fs::File::create(path).unwrap();
+    std::io::Write::write_all(&mut file, &content).unwrap();
+    terminate_process(&cluster, "mount-0");
+    assert!(fs::read(cluster.get_mountpoint(1).join("file")).unwrap() == content);
+}
+
+#[test]
+fn a_revoked_mount_loses_access_and_others_continue() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=5s").start();
+    let path = cluster.get_state_directory().join("builder.pem");
+    run_stripefold(&cluster, &["admin", "issue-certificate", "b1", "--output", format_path(&path)]);
+    let mut mount = HelperMount::configure(&cluster, &format!("credentials={}", path.display()));
+    run_command(&mut mount.command);
+    let (revoked_file, file) = (mount.mountpoint.join("a"), cluster.get_mountpoint(0).join("a"));
+    fs::write(&revoked_file, "old").unwrap();
+    assert_eq!(fs::read(&revoked_file).unwrap(), b"old");
+
+    let mut revoke_node = cluster.create_command(&["admin", "revoke-certificate", "node"]);
+    assert!(run_failing_command(&mut revoke_node).contains("--force"));
+    run_stripefold(&cluster, &["admin", "revoke-certificate", "B1"]);
+    wait_until("the mount is refused", || fs::write(mount.mountpoint.join("b"), "").is_err());
+    fs::write(&file, "new").unwrap();
+    assert_eq!(fs::read(&revoked_file).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert!(fs::read_to_string(&mount.log_path).unwrap().contains("is revoked"));
+
+    run_command(Command::new("fusermount3").arg("-uz").arg(&mount.mountpoint));
+    cluster.local.kill_all().unwrap();
+    cluster.start_stopped_processes();
+    assert!(run_failing_command(&mut mount.command).contains("is revoked"));
+    assert_eq!(fs::read(&file).unwrap(), b"new");
+}
+
+#[test]
+fn the_mount_helper_returns_once_the_mount_serves() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    fs::write(cluster.get_mountpoint(0).join("file"), "text").unwrap();
+    let mut mount = HelperMount::configure(&cluster, "ro,noexec,_netdev,log_format=json");
+    run_command(&mut mount.command);
+    let path = mount.mountpoint.join("file");
+    assert_eq!(fs::read(&path).unwrap(), b"text");
+    assert_eq!(fs::write(&path, "").unwrap_err().raw_os_error(), Some(libc::EROFS));
+    assert!(list_leftovers(&mount.mountpoint)[0].contains("noexec"));
+    assert!(
+        run_stripefold(&cluster, &["admin", "inspect", format_path(&path)]).contains("4 bytes")
+    );
+    let log = fs::read_to_string(&mount.log_path).unwrap();
+    let mut records = log.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+    assert!(records.any(|record| record["message"] == "serving" && record["level"] == "INFO"));
+}
+
+#[test]
+fn a_node_notifies_systemd_when_it_serves() {
+    let cluster = TestCluster::configure().with_mounts(0).with_storage_nodes(3).start();
+    let socket_path = cluster.get_state_directory().join("notify");
+    let socket = UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    let node = cluster.get_status().nodes.pop().unwrap();
+    cluster.kill_process(&node.name);
+    let mut command = cluster.create_command(&["storage", "--listen", &node.address, "--data-dir"]);
+    command.arg(cluster.get_process(&node.name).data_directory).env("NOTIFY_SOCKET", socket_path);
+    let (mut child, mut message) = (command.spawn().unwrap(), [0; 64]);
+    let length = socket.recv(&mut message);
+    let connection = std::net::TcpStream::connect(&node.address);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert_eq!(message[..length.unwrap()].trim_ascii(), b"READY=1");
+    connection.unwrap();
+}

@@ -23,8 +23,10 @@ const SPLIT_ENTRY_COUNT: usize = 60;
 const SPARSE_OFFSET: usize = 20 << 20;
 const MODIFICATION_TIME: Duration = Duration::new(1_700_000_000, 123_456_789);
 
-/// Each file's name, and the offset and length of each write to it.
-const FILES: [(&[u8], &[(usize, usize)]); 7] = [
+/// An offset and a length.
+type Write = (usize, usize);
+
+const FILES: [(&[u8], &[Write]); 7] = [
     (b"empty", &[]),
     (b"inline", &[(0, 300)]),
     (b"not UTF-8 \xff\n", &[(0, 1)]),

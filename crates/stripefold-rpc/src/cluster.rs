@@ -22,6 +22,9 @@ const MAP_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// While a newer map is required, another node is asked after this delay.
 const MAP_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MAX_MAP_POLL_COUNT: usize = 4;
+/// The pause after an update, per node in the map. A rebuild changes the map many times per second,
+/// and each change costs a message to every process.
+const UPDATE_PAUSE_PER_NODE: Duration = Duration::from_millis(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -186,7 +189,14 @@ impl ClusterState {
         let mut cursor = self.runtime.generate_index(1 << 20);
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut polls = FuturesUnordered::new();
+        let mut should_pause = false;
         loop {
+            if std::mem::take(&mut should_pause) {
+                let map = self.map.borrow().clone();
+                let pause = UPDATE_PAUSE_PER_NODE * map.nodes.len() as u32;
+                let is_required = required_version.wait_for(|required| *required > map.version);
+                drop(self.runtime.run_with_timeout(pause, is_required).await);
+            }
             if polls.is_empty() {
                 polls.push(self.fetch_map(cursor));
             }
@@ -201,6 +211,7 @@ impl ClusterState {
                     Some(source) => {
                         polls.clear();
                         (cursor, retry_delay) = (source, MIN_RETRY_DELAY);
+                        should_pause = true;
                     }
                     None => {
                         cursor += 1;

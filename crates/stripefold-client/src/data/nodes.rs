@@ -20,6 +20,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
 use super::hedge::{HedgePolicy, RequestClass};
+use super::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(25);
@@ -65,6 +66,7 @@ struct State {
 pub(super) struct StorageNodes {
     pub cluster: ClusterClient,
     pub runtime: Runtime,
+    pub affinity: Mutex<GroupAffinity>,
     state: Mutex<State>,
     suspicion_raised: Notify,
     repair_permits: Arc<Semaphore>,
@@ -82,6 +84,7 @@ impl StorageNodes {
         Arc::new(Self {
             runtime: cluster.get_runtime().clone(),
             cluster,
+            affinity: Mutex::default(),
             state: Mutex::default(),
             suspicion_raised: Notify::new(),
             repair_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REPAIR_REQUESTS)),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::{
-    ClusterMap, Codec, Errno, Error, Node, NodeId, PlacementGroup, Result, Stripe, StripeId,
+    ClusterMap, Codec, Errno, Error, Node, NodeId, PlacementGroup, PlacementGroupId, Result,
+    Stripe, StripeId,
 };
 
 use super::nodes::{Health, StorageNodes};
@@ -14,6 +15,18 @@ use super::nodes::{Health, StorageNodes};
 const SAMPLE_COUNT: usize = 16;
 /// Free space decides between this many groups that allow the full k.
 const CHOICE_COUNT: usize = 2;
+/// Below this node count a client soon has a connection to every node, so affinity gains nothing.
+const MIN_AFFINITY_NODE_COUNT: usize = 32;
+const MAX_AFFINITY_LENGTH: usize = 512 << 10;
+const AFFINITY_STRIPE_COUNT: u32 = 512;
+
+/// The group that receives a client's next short stripes. A random group per stripe would cost a
+/// TLS handshake for most fragments, and a connection per pair of client and node (journal/scale.md).
+#[derive(Clone, Copy, Default)]
+pub(super) struct GroupAffinity {
+    group: PlacementGroupId,
+    remaining_stripe_count: u32,
+}
 
 /// Exactly k + m slots of one group, at one epoch.
 pub(super) struct Placement {
@@ -80,7 +93,12 @@ pub(super) fn choose_placement(
         excluded_nodes,
         max_data_count: (length / min_fragment_size).max(1),
     };
-    let placement = search.find(Health::Healthy, false);
+    let placement = match length {
+        ..MAX_AFFINITY_LENGTH if search.map.nodes.len() >= MIN_AFFINITY_NODE_COUNT => {
+            search.find_with_affinity()
+        }
+        _ => search.find(Health::Healthy, false),
+    };
     if let Some(placement) = placement.or_else(|| search.find(Health::Impaired, false)) {
         return Ok(placement);
     }
@@ -92,6 +110,59 @@ pub(super) fn choose_placement(
 }
 
 impl Search<'_> {
+    fn find_with_affinity(&self) -> Option<Placement> {
+        let mut affinity = self.nodes.affinity.lock();
+        if affinity.remaining_stripe_count > 0
+            && let Some(placement) =
+                self.choose_slots(affinity.group.0 as usize, Health::Healthy, false)
+            && self.has_full_width(&placement)
+        {
+            affinity.remaining_stripe_count -= 1;
+            return Some(placement);
+        }
+        let placement = self.find(Health::Healthy, false)?;
+        // The random count keeps clients from changing groups at the same time.
+        let extra_count = self.nodes.runtime.generate_index(AFFINITY_STRIPE_COUNT as usize) as u32;
+        let remaining_stripe_count = AFFINITY_STRIPE_COUNT / 2 + extra_count;
+        *affinity = GroupAffinity { group: placement.group.id, remaining_stripe_count };
+        Some(placement)
+    }
+
+    fn get_data_count(&self, group: &PlacementGroup) -> usize {
+        self.max_data_count.min(group.code.data_count.into())
+    }
+
+    fn has_full_width(&self, placement: &Placement) -> bool {
+        usize::from(placement.get_data_count()) == self.get_data_count(&placement.group)
+    }
+
+    fn choose_slots(
+        &self,
+        group_index: usize,
+        worst_health: Health,
+        should_use_full_nodes: bool,
+    ) -> Option<Placement> {
+        let group = self.map.placement_groups.get(group_index).filter(|group| group.is_writable)?;
+        let parity_count = usize::from(group.code.parity_count);
+        let first_slot = self.nodes.runtime.generate_index(group.slots.len());
+        let members: Vec<_> = (first_slot..group.slots.len())
+            .chain(0..first_slot)
+            .filter_map(|slot| Some((slot, self.map.nodes.get(&group.slots[slot].holder)?)))
+            .filter(|(_, node)| {
+                !self.excluded_nodes.contains(&node.id)
+                    && self.nodes.check_health(node, self.now) <= worst_health
+                    && (node.is_up || worst_health < Health::Down)
+                    && (should_use_full_nodes || !self.nodes.is_full(node.id, self.now))
+            })
+            .take(self.get_data_count(group) + parity_count)
+            .map(|(slot, node)| (slot, node.clone()))
+            .collect();
+        (members.len() > parity_count).then(|| {
+            let rotation = self.nodes.runtime.generate_index(members.len()) as u8;
+            Placement { group: group.clone(), members, rotation }
+        })
+    }
+
     fn find(&self, worst_health: Health, should_use_full_nodes: bool) -> Option<Placement> {
         let groups = &self.map.placement_groups;
         let runtime = &self.nodes.runtime;
@@ -105,26 +176,9 @@ impl Search<'_> {
             {
                 break;
             }
-            let Some(group) = groups.get(index).filter(|group| group.is_writable) else { continue };
-            let data_count = self.max_data_count.min(group.code.data_count.into());
-            let parity_count = usize::from(group.code.parity_count);
-            let first_slot = runtime.generate_index(group.slots.len());
-            let members: Vec<_> = (first_slot..group.slots.len())
-                .chain(0..first_slot)
-                .filter_map(|slot| Some((slot, self.map.nodes.get(&group.slots[slot].holder)?)))
-                .filter(|(_, node)| {
-                    !self.excluded_nodes.contains(&node.id)
-                        && self.nodes.check_health(node, self.now) <= worst_health
-                        && (node.is_up || worst_health < Health::Down)
-                        && (should_use_full_nodes || !self.nodes.is_full(node.id, self.now))
-                })
-                .take(data_count + parity_count)
-                .map(|(slot, node)| (slot, node.clone()))
-                .collect();
-            full_width_count += usize::from(members.len() == data_count + parity_count);
-            if members.len() > parity_count {
-                let rotation = runtime.generate_index(members.len()) as u8;
-                candidates.push(Placement { group: group.clone(), members, rotation });
+            if let Some(placement) = self.choose_slots(index, worst_health, should_use_full_nodes) {
+                full_width_count += usize::from(self.has_full_width(&placement));
+                candidates.push(placement);
             }
         }
         candidates.into_iter().min_by_key(|placement| {

@@ -16,7 +16,9 @@ use crate::state::{Command, GarbageItem, GarbageQueue};
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small, because client requests wait while one batch is applied.
-const BATCH_LENGTH: usize = 256;
+const ENTRY_ITEM_COUNT: usize = 256;
+/// Large, because a batch costs one request and one sync on each storage node that it touches.
+const BATCH_LENGTH: usize = 8192;
 
 /// A position in a queue. Scanning from it skips the tombstones of the items before it.
 struct Cursor {
@@ -106,8 +108,8 @@ impl Collector {
         let mut stripes = leader.read_queue(&mut self.deletable_stripes, applied_index).await?;
         stripes.extend(leader.read_queue(&mut self.retained_stripes, old_index).await?);
         let has_work = !inodes.is_empty() || !stripes.is_empty();
-        if !inodes.is_empty() {
-            leader.propose(Command::PurgeInodes(inodes)).await?;
+        for chunk in inodes.chunks(ENTRY_ITEM_COUNT) {
+            leader.propose(Command::PurgeInodes(chunk.to_vec())).await?;
         }
         if !stripes.is_empty() {
             let map = leader.cluster.get_map();
@@ -116,8 +118,10 @@ impl Collector {
             let is_deleted = |stripe: &Stripe| {
                 iterate_slots(&map, stripe).all(|slot| confirmed_nodes.contains(&slot.holder))
             };
-            let items = stripes.into_iter().map(|item| (item, is_deleted(&item.value))).collect();
-            leader.propose(Command::FinishDeletions(items)).await?;
+            for chunk in stripes.chunks(ENTRY_ITEM_COUNT) {
+                let items = chunk.iter().map(|item| (*item, is_deleted(&item.value))).collect();
+                leader.propose(Command::FinishDeletions(items)).await?;
+            }
         }
         Ok(has_work)
     }

@@ -57,10 +57,18 @@ pub struct Fixture {
 
 /// Runs `test` once per seed. No rebuild starts unless `configure` lowers `node_out_timeout`.
 pub fn run_test(seed_count: u64, configure: impl Fn(&mut Settings), test: impl AsyncFn(&Fixture)) {
+    run_test_on_cluster(seed_count, |options| configure(&mut options.settings), test);
+}
+
+pub fn run_test_on_cluster(
+    seed_count: u64,
+    configure: impl Fn(&mut ClusterOptions),
+    test: impl AsyncFn(&Fixture),
+) {
     for seed in 0..seed_count {
         let mut options = ClusterOptions::default();
         options.settings.node_out_timeout = Duration::from_secs(3600);
-        configure(&mut options.settings);
+        configure(&mut options);
         let (counters, test) = (Counters::default(), &test);
         metrics::with_local_recorder(&counters.clone(), || {
             Simulation::new(seed).run(|world| async move {

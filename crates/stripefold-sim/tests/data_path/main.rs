@@ -3,5 +3,6 @@
 mod failures;
 mod fixture;
 mod latency;
+mod placement;
 mod requests;
 mod semantics;

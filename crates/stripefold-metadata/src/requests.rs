@@ -19,11 +19,6 @@ pub struct ExecuteStep {
 }
 define_request!(150, ExecuteStep => Result<StepOutput>, Role::NODE);
 
-/// Asks a metadata node to deliver a step to a leader that the coordinator cannot reach.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RelayStep(pub ExecuteStep);
-define_request!(152, RelayStep => Result<StepOutput>, Role::NODE);
-
 /// Reports partitions of split directories to their home shard. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushSummaries {

@@ -7,9 +7,9 @@ use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Error, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
-use crate::leader::{Leader, RELAY_TIMEOUT};
+use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::{ExecuteStep, PushSummaries, RelayStep};
+use crate::requests::{ExecuteStep, PushSummaries};
 use crate::state::{Command, Reply};
 
 struct Routes<'a> {
@@ -242,11 +242,6 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &ExecuteStep| request.shard,
         |leader, _, request| async move { leader.execute_step(request).await },
     );
-    let cluster = routes.shards.member.get_cluster().clone();
-    routes.router.route(move |_, RelayStep(request)| {
-        let (cluster, deadline) = (cluster.clone(), cluster.get_runtime().now() + RELAY_TIMEOUT);
-        async move { cluster.call_leader(request.shard, &request, deadline).await }
-    });
     routes.add(
         |request: &PushSummaries| request.shard,
         |leader, _, request| async move {

@@ -22,7 +22,8 @@ impl Role {
 
 /// An RPC method.
 ///
-/// Method numbers: 1-99 controller, 100-199 metadata, 200-299 storage, 300-399 Raft.
+/// Method numbers: 1-99 controller, 100-199 metadata, 200-299 storage, 300-399 Raft,
+/// 400-499 relaying.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Response: Serialize + DeserializeOwned + Send + 'static;
     const METHOD: u16;
@@ -60,7 +61,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// The authenticated identity at the other end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     pub role: Role,
     /// The certificate's serial number.

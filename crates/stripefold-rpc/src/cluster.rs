@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::RpcClient;
 use crate::leader::LeaderRoute;
+use crate::relay::Relays;
 
 const MAP_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// While a newer map is required, another node is asked after this delay.
@@ -45,6 +46,7 @@ pub(crate) struct ClusterState {
     required_map_version: watch::Sender<u64>,
     last_map_error: Mutex<Option<Error>>,
     pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
+    pub relays: Mutex<Relays>,
 }
 
 impl ClusterClient {
@@ -58,6 +60,7 @@ impl ClusterClient {
             required_map_version: watch::Sender::new(1),
             last_map_error: Mutex::default(),
             routes: RwLock::default(),
+            relays: Mutex::default(),
         });
         let _map_task = Arc::new(state.runtime.spawn_scoped(state.clone().poll_map()));
         Self { state, _map_task }

@@ -114,6 +114,11 @@ impl OutgoingFrame {
         Self::encode(&Err::<(), _>(error), Vec::new()).unwrap_or_else(Self::encode_error)
     }
 
+    /// The encoded message, without the payload.
+    pub fn into_message(self) -> Bytes {
+        Bytes::from(self.head).slice(HEADER_LENGTH..)
+    }
+
     pub fn create_empty() -> Self {
         Self { head: vec![0; HEADER_LENGTH], payload: Vec::new(), payload_length: 0 }
     }

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Request, Result};
 use tokio::sync::Notify;
 
 use crate::ClusterClient;
@@ -103,12 +103,13 @@ impl ClusterClient {
         request: &R,
         deadline: Instant,
     ) -> Result<R::Response> {
-        let (group, runtime, rpc) = (group.into(), self.get_runtime(), self.get_rpc());
+        let (group, runtime) = (group.into(), self.get_runtime());
         let (route, start) = (self.get_route(group), runtime.now());
         let mut attempts = FuturesUnordered::new();
         let mut retry_times = RetryTimes::default();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut last_error = None;
+        let mut used_relay = None;
         loop {
             let now = runtime.now();
             if now >= deadline {
@@ -118,21 +119,26 @@ impl ClusterClient {
             }
             let leader_change = route.leader_change.notified();
             let leader = *route.leader.lock();
-            let leader = leader.and_then(|node| Some((node, self.find_address(node)?)));
-            let is_searching = leader.as_ref().is_none_or(|(_, address)| {
-                now - start >= MIN_PROBE_INTERVAL && rpc.is_suspected(address)
+            let leader = leader.filter(|node| self.get_address(*node).is_ok());
+            let is_searching = leader.is_none_or(|node| {
+                now - start >= MIN_PROBE_INTERVAL && self.is_node_suspected(node)
             });
-            let leader = leader.map(|(node, _)| node);
+            // An attempt that is outstanding on a broken link must not block one through a relay.
+            let relay = leader.and_then(|node| Some((node, self.find_relay(node)?)));
+            if let Some((node, _)) = relay.filter(|_| relay != used_relay) {
+                retry_times.set(node, Some(now));
+                used_relay = relay;
+            }
             let probe_interval = ((now - start) / 32).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
             let target = leader.filter(|node| retry_times.is_due(*node, now)).or_else(|| {
                 let map = is_searching.then(|| self.get_map())?;
                 let is_eligible = |node| retry_times.is_due(node, now);
                 route.claim_probe(now, probe_interval, map.get_replicas(group), is_eligible)
             });
-            if let Some((node, address)) = target.zip(target.and_then(|id| self.find_address(id))) {
+            if let Some(node) = target {
                 retry_times.set(node, None);
                 attempts.push(async move {
-                    (node, rpc.call(&address, request, deadline - runtime.now()).await)
+                    (node, self.call_node(node, request, deadline - runtime.now()).await)
                 });
             }
 
@@ -166,22 +172,19 @@ impl ClusterClient {
     fn update_route(&self, route: &LeaderRoute, node: NodeId, error: &Error) {
         match *error {
             Error::Busy | Error::Timeout => {}
-            Error::NotLeader { leader: Some(leader) } => match self.find_address(leader) {
+            Error::NotLeader { leader: Some(leader) } if self.get_address(leader).is_ok() => {
+                if self.is_node_suspected(leader) {
+                    self.report_unreachable_leader(leader, node);
+                }
                 // Followers name a dead leader until their election starts.
-                Some(address) if !self.get_rpc().is_suspected(&address) => route.set_leader(leader),
-                _ => route.forget_leader(node),
-            },
+                if self.is_node_suspected(leader) {
+                    route.forget_leader(node);
+                } else {
+                    route.set_leader(leader);
+                }
+            }
             _ => route.forget_leader(node),
         }
-    }
-
-    fn find_address(&self, node: NodeId) -> Option<Address> {
-        let map = self.get_map();
-        let address = map.nodes.get(&node).map(|node| node.address.clone());
-        if address.is_none() {
-            self.require_map_version(map.version + 1);
-        }
-        address
     }
 
     fn get_route(&self, group: RaftGroupId) -> Arc<LeaderRoute> {

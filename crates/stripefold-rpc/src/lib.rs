@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod leader;
 mod method_metrics;
+mod relay;
 mod router;
 mod server;
 mod server_connection;

@@ -10,7 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     GetInodes, KeepAlive, LONG_POLL_DURATION, PollRevocations, Revocation, SessionHandle,
 };
-use stripefold_protocol::{Address, Error, NodeId, Request, Result};
+use stripefold_protocol::{Error, NodeId, Request, Result};
 use tokio::sync::Notify;
 
 use super::{Backoff, Metadata, Session};
@@ -89,19 +89,13 @@ impl Metadata {
     async fn wait_for_other_leader(&self, node: NodeId, session: SessionHandle) -> NodeId {
         loop {
             self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL).await;
-            if self
-                .find_address(node)
-                .is_some_and(|address| self.cluster.get_rpc().is_suspected(&address))
+            if self.cluster.is_node_suspected(node)
                 && let Ok(leader) = self.find_leader(session, self.create_deadline()).await
                 && leader != node
             {
                 return leader;
             }
         }
-    }
-
-    fn find_address(&self, node: NodeId) -> Option<Address> {
-        self.cluster.get_map().nodes.get(&node).map(|node| node.address.clone())
     }
 
     /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
@@ -212,10 +206,7 @@ impl Metadata {
         session_count: usize,
         timeout: Duration,
     ) -> SessionResults {
-        let result = match self.find_address(node) {
-            Some(address) => self.cluster.get_rpc().call(&address, request, timeout).await,
-            None => Err(Error::WrongNode),
-        };
+        let result = self.cluster.call_node(node, request, timeout).await;
         result.unwrap_or_else(|error| vec![Err(error); session_count])
     }
 

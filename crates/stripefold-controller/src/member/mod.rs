@@ -150,6 +150,7 @@ impl<S: StateMachine> Member<S> {
         let mut router = router.clone();
         incarnation.add_routes(&mut router);
         let MemberState { platform, cluster, config, .. } = &*self.0;
+        cluster.add_relay_routes(&mut router);
         let (runtime, network) = (platform.runtime.clone(), platform.network.clone());
         let cluster_id = cluster.get_config().cluster_id;
         let server =

@@ -31,8 +31,6 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
 const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before background work is retried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The deadline of one attempt to reach another shard through a third node.
-pub const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The deadline of one attempt to reach another shard.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 

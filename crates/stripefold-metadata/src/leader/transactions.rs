@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, join, join_all};
 use stripefold_protocol::metadata::{Effects, Mutate};
-use stripefold_protocol::{CacheId, Error, NodeId, Result, ShardId};
+use stripefold_protocol::{CacheId, Error, Result, ShardId};
 
-use super::{Leader, RELAY_TIMEOUT, RETRY_DELAY, SHARD_CALL_TIMEOUT};
-use crate::requests::{ExecuteStep, RelayStep};
+use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
+use crate::requests::ExecuteStep;
 use crate::state::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, Transaction, is_rename_decided,
     merge_effects,
@@ -19,9 +18,6 @@ use crate::state::{
 
 /// New mutations are refused with `Busy` while a shard coordinates this many transactions.
 const MAX_TRANSACTION_COUNT: usize = 16_384;
-
-/// How long a step is unanswered before it is also sent through another node.
-const RELAY_DELAY: Duration = Duration::from_millis(200);
 
 /// Yields the effects if they are known before the last entry is logged. Otherwise it is cancelled
 /// when the transaction's driver ends.
@@ -157,48 +153,17 @@ impl Leader {
             step: step.clone(),
         };
         loop {
-            let deadline = self.runtime.now() + SHARD_CALL_TIMEOUT;
-            let result = tokio::select! {
-                biased;
-                result = self.cluster.call_leader(shard, &request, deadline) => result,
-                result = self.relay_step(&request) => Ok(result),
-            };
-            match result {
+            match self
+                .cluster
+                .call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT)
+                .await
+            {
                 Ok(result) => return result,
                 Err(error) => {
                     tracing::warn!(%shard, ?id, %error, "cannot deliver a transaction step")
                 }
             }
             self.runtime.sleep(RETRY_DELAY).await;
-        }
-    }
-
-    /// Two leaders can each keep their quorum while the link between them is broken.
-    async fn relay_step(&self, request: &ExecuteStep) -> Result<StepOutput> {
-        let (rpc, group) = (self.cluster.get_rpc(), request.shard.into());
-        loop {
-            self.runtime.sleep(RELAY_DELAY).await;
-            let map = self.cluster.get_map();
-            let find_reachable_address = |id: &NodeId| {
-                let address = &map.nodes.get(id)?.address;
-                (!rpc.is_suspected(address)).then_some(address)
-            };
-            let leader = self.cluster.get_leader_hint(group);
-            if leader.as_ref().and_then(find_reachable_address).is_some() {
-                continue;
-            }
-            let replicas = map.get_replicas(group).iter();
-            let own_id = self.leadership.borrow().leader;
-            let relays: Vec<_> = replicas
-                .filter(|id| Some(**id) != own_id)
-                .filter_map(find_reachable_address)
-                .collect();
-            if let Some(address) = relays.get(self.runtime.generate_index(relays.len()))
-                && let Ok(result) =
-                    rpc.call(address, &RelayStep(request.clone()), RELAY_TIMEOUT).await
-            {
-                return result;
-            }
         }
     }
 }

@@ -54,14 +54,13 @@ impl FaultInjector {
         links.into_iter().for_each(|(sender, receiver)| network.unblock_link(sender, receiver));
     }
 
-    /// Cuts a node off from the other nodes, and sometimes from all clients too. A leader that only
-    /// the clients cannot reach is a fault of those clients.
+    /// Cuts a node off from other nodes and from clients.
     async fn partition_node(&self, node: &SimulatedNode) {
         if self.world.generate_bool(0.3) {
             self.world.get_network().isolate_machine(&node.machine);
             self.wait_during_fault().await;
             self.world.get_network().reconnect_machine(&node.machine);
-        } else if node.kind == NodeKind::Storage {
+        } else if node.kind == NodeKind::Storage || self.world.generate_bool(0.3) {
             self.partition_machine(&node.machine, self.list_machines()).await;
         } else {
             let peers = self.list_all_nodes().into_iter().map(|peer| peer.machine).collect();

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use fuser::{FileAttr, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
 use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, FileHandle, LookupReply,
     OpenOptions, OpenReply,
@@ -13,7 +15,7 @@ use stripefold_protocol::metadata::{AttributeChanges, NewInode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use crate::convert::to_attributes;
-use crate::dispatch::Interrupts;
+use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
 use crate::response::{Listing, OpenedFile};
@@ -31,6 +33,9 @@ pub struct Adapter {
     pub locking_handles: LockingHandles,
     /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
+    /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
+    /// it. The kernel's permission check sends a GETATTR before that `open` returns.
+    pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
     pub request_count: Counter,
     pub io_error_count: Counter,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
@@ -53,6 +58,7 @@ impl Adapter {
             interrupts: Interrupts::default(),
             locking_handles: LockingHandles::default(),
             is_direct_io_coherent: AtomicBool::new(false),
+            opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             setid_filter: std::array::from_fn(|_| AtomicU64::new(0)),
@@ -88,6 +94,14 @@ impl Adapter {
             self.invalidator.drop_attributes(inode)?;
         }
         Ok(())
+    }
+
+    pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
+        let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
+        match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
+            Some(attributes) => Ok(attributes),
+            None => self.client.get_attributes(inode).await,
+        }
     }
 
     pub async fn set_attributes(

@@ -155,9 +155,9 @@ impl Filesystem for RequestHandler {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.client.get_attributes(to_id(inode)).await
-        });
+        let call = self.begin(request, inode);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| adapter.get_attributes(caller, to_id(inode)).await);
     }
 
     fn setattr(
@@ -308,6 +308,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, _: OpenFlags,
         _: Option<LockOwner>, _: bool, reply: ReplyEmpty,
     ) {
+        self.0.opening_files.lock().remove(&to_id(inode));
         respond!(self.begin(request, inode), reply, |adapter| {
             adapter.release(to_id(inode), to_handle(handle)).await
         });

@@ -158,6 +158,10 @@ impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
         let (entry, file) = self;
         let attributes = call.adapter.export_attributes(&entry.attributes.inode);
         let [attribute_timeout, entry_timeout] = call.record_entry(entry);
+        if attribute_timeout.is_zero() && call.caller.is_visible() {
+            let inode = entry.attributes.inode.id;
+            call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
+        }
         reply.created_with_ttls(
             &attribute_timeout,
             &entry_timeout,

@@ -22,6 +22,13 @@ impl Client {
         Ok(self.create_attribute_reply(self.0.metadata.get_inode(inode).await?))
     }
 
+    /// The attributes of an open file without a message. They can lack the changes that other
+    /// clients have made since the open.
+    pub fn get_open_attributes(&self, inode: InodeId) -> Option<AttributeReply> {
+        let (inode, is_dirty) = self.0.files.reopen(inode)?.get_overlaid_inode();
+        Some(self.complete_attribute_reply(inode, is_dirty))
+    }
+
     pub async fn set_attributes(
         &self,
         inode: InodeId,

@@ -105,7 +105,8 @@ impl Call {
                 self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
             }
         };
-        adapter.client.get_runtime().poll_then_spawn(task);
+        let runtime = adapter.client.get_runtime();
+        runtime.run_woken_tasks(|| runtime.poll_then_spawn(task));
     }
 
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {

@@ -40,7 +40,7 @@ impl DeferredTask {
             && let Some(future) = state.future.take()
         {
             drop(state);
-            self.runtime.spawn(future);
+            self.runtime.spawn_inline(future);
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod deferred;
 mod disk;
+mod executor;
 mod network;
 mod runtime;
 mod system;
@@ -13,6 +14,7 @@ mod system;
 use std::sync::Arc;
 
 pub use disk::*;
+pub use executor::ThreadingOptions;
 pub use futures::future::BoxFuture;
 pub use network::*;
 pub use runtime::*;

@@ -41,6 +41,17 @@ pub trait Scheduler: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn generate_u64(&self) -> u64;
     fn exit_process(&self, reason: &str);
+
+    // The remaining methods only choose the thread that polls a task.
+    fn spawn_inline(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+    fn spawn_inline_or_on_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
+        self.spawn_thread(name, task);
+    }
+    fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
+        wake_tasks();
+    }
 }
 
 /// The result of a spawned task. Dropping it cancels the task.
@@ -72,6 +83,28 @@ impl Runtime {
     /// Runs `task` on a thread of its own, where it may block on the disk.
     pub fn spawn_thread(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn_thread(name, Box::pin(task));
+    }
+
+    /// Like [`Self::spawn`] for a task whose first poll is too short to be worth another thread.
+    pub fn spawn_inline(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn_inline(Box::pin(task));
+    }
+
+    /// For a task that blocks on the disk only after a cache miss. It runs on the thread that wakes
+    /// it while its polls are short, and otherwise on a thread of its own.
+    pub fn spawn_inline_or_on_thread(
+        &self,
+        name: &str,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.0.spawn_inline_or_on_thread(name, Box::pin(task));
+    }
+
+    /// Calls `wake_tasks`, and then polls the short tasks that it woke on this thread, which saves
+    /// waking another. The caller must hold no lock.
+    pub fn run_woken_tasks(&self, wake_tasks: impl FnOnce()) {
+        let mut wake_tasks = Some(wake_tasks);
+        self.0.run_woken_tasks(&mut || wake_tasks.take().map_or((), |wake_tasks| wake_tasks()));
     }
 
     /// Runs `job`, which may block on the disk, in a thread pool.

@@ -1,38 +1,82 @@
 //! The scheduler of real processes.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use stripefold_protocol::Timestamp;
 use tokio::runtime::Handle;
+use tokio::task::coop::has_budget_remaining;
 
-use crate::{Instant, Runtime, Scheduler};
+use crate::executor::{Executor, hand_off_task, run_task, schedule_task};
+use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
 
-struct SystemScheduler(Handle);
+struct SystemScheduler(Arc<Executor>);
 
 impl Runtime {
     pub fn from_tokio(handle: Handle) -> Self {
-        Self::new(Arc::new(SystemScheduler(handle)))
+        Self::from_tokio_with_options(handle, ThreadingOptions::default())
     }
+
+    pub fn from_tokio_with_options(handle: Handle, options: ThreadingOptions) -> Self {
+        Self::new(Arc::new(SystemScheduler(Executor::new(handle, options))))
+    }
+}
+
+/// Polls `task` for `duration` before each sleep of its thread.
+async fn poll_busily(mut task: BoxFuture<'static, ()>, duration: Duration) {
+    std::future::poll_fn(|context| {
+        let mut deadline = None;
+        while task.as_mut().poll(context).is_pending() {
+            let now = std::time::Instant::now();
+            if now >= *deadline.get_or_insert(now + duration) || !has_budget_remaining() {
+                return Poll::Pending;
+            }
+            std::thread::yield_now();
+        }
+        Poll::Ready(())
+    })
+    .await
 }
 
 impl Scheduler for SystemScheduler {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.0.spawn(task);
+        hand_off_task(self.0.create_task(task, None));
+    }
+
+    fn spawn_inline(&self, task: BoxFuture<'static, ()>) {
+        schedule_task(self.0.create_task(task, None));
     }
 
     fn spawn_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
-        let handle = self.0.clone();
+        let handle = self.0.handle.clone();
+        let task = poll_busily(task, self.0.options.busy_poll_duration);
         let builder = std::thread::Builder::new().name(name.to_owned());
         if let Err(error) = builder.spawn(move || handle.block_on(task)) {
             self.exit_process(&format!("cannot start thread {name}: {error}"));
         }
     }
 
+    fn spawn_inline_or_on_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
+        // The queue holds at most this task, and closes when the task ends.
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        hand_off_task(self.0.create_task(task, Some(sender)));
+        let run_queue = async move {
+            while let Some(task) = receiver.recv().await {
+                run_task(task);
+            }
+        };
+        self.spawn_thread(name, Box::pin(run_queue));
+    }
+
+    fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
+        self.0.run_woken_tasks(wake_tasks);
+    }
+
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.0.spawn_blocking(job);
+        self.0.handle.spawn_blocking(job);
     }
 
     fn now(&self) -> Instant {
@@ -47,7 +91,7 @@ impl Scheduler for SystemScheduler {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        let _context = self.0.enter();
+        let _context = self.0.handle.enter();
         Box::pin(tokio::time::sleep(deadline - self.now()))
     }
 

@@ -1,4 +1,4 @@
-//! Applies committed entries on threads of their own, because a state machine can block on the disk.
+//! Applies committed entries. An applier has a thread for the times when it blocks on the disk.
 
 use std::any::Any;
 use std::sync::Arc;

@@ -232,7 +232,8 @@ async fn recover_node(
     node.spawn_thread("raft-log", run_log_writer(node.clone(), log));
     node.spawn_thread("raft-checkpoint", run_checkpointer(node.clone()));
     for receiver in apply_receivers {
-        node.spawn_thread("raft-apply", run_applier(node.clone(), receiver));
+        let applier = node.lifecycle.supervise(run_applier(node.clone(), receiver));
+        node.runtime.spawn_inline_or_on_thread("raft-apply", applier);
     }
     node.spawn_task(node.clone().run_timer());
     node.runtime.spawn(close_when_stopped(node.clone()));

@@ -196,11 +196,13 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
         }
         queue.durable_counter.store(own_counter, Ordering::Release);
         queue.durable_batch.store(batch, Ordering::Release);
-        queue.batch_finished.notify_waiters();
         queue.state.lock().is_writing = false;
-        for WrittenRun { group, record_index, previous_index, last } in runs {
-            let position = buffer.positions[record_index];
-            group.update(&node, |replica| replica.finish_write(position, previous_index, last));
-        }
+        node.runtime.run_woken_tasks(|| {
+            queue.batch_finished.notify_waiters();
+            for WrittenRun { group, record_index, previous_index, last } in runs {
+                let position = buffer.positions[record_index];
+                group.update(&node, |replica| replica.finish_write(position, previous_index, last));
+            }
+        });
     }
 }

@@ -3,10 +3,11 @@
 use std::io::{IsTerminal, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stripefold_platform::Runtime;
+use stripefold_platform::{Runtime, ThreadingOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -39,6 +40,13 @@ pub struct DaemonOptions {
     /// Threads for network and request handling [default: one per core, at most 8]
     #[arg(long = "threads", value_name = "COUNT", env = "STRIPEFOLD_THREADS")]
     thread_count: Option<NonZeroUsize>,
+    /// Hand every woken task to another thread, instead of running short ones where they are woken
+    #[arg(long = "always-hand-off", env = "STRIPEFOLD_ALWAYS_HAND_OFF")]
+    always_hands_off: bool,
+    /// Poll for more work for this long before a thread sleeps; for machines with spare cores
+    #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
+    #[arg(default_value = "0s", value_parser = humantime::parse_duration)]
+    busy_poll_duration: Duration,
 }
 
 impl DaemonOptions {
@@ -66,7 +74,9 @@ impl DaemonOptions {
             if let Some(address) = self.metrics_address {
                 serve_metrics(address, role)?;
             }
-            task(Runtime::from_tokio(tokio.handle().clone())).await
+            let Self { always_hands_off, busy_poll_duration, .. } = *self;
+            let options = ThreadingOptions { always_hands_off, busy_poll_duration };
+            task(Runtime::from_tokio_with_options(tokio.handle().clone(), options)).await
         });
         // Other threads use the runtime's timers until the process exits.
         std::mem::forget(tokio);

@@ -44,7 +44,7 @@ impl File {
         let seal_time = runtime.now() + MAX_OPEN_DURATION;
         runtime.poll_then_spawn(async move {
             file.wait_for_ready_batch(seal_time).await;
-            file.context.runtime.spawn(file.clone().commit_batches());
+            file.context.runtime.spawn_inline(file.clone().commit_batches());
         });
     }
 

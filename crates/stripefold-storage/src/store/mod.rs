@@ -75,8 +75,8 @@ impl Store {
             background_queue: background_sender,
             client_bytes: Semaphore::new(MAX_QUEUED_CLIENT_BYTES),
         };
-        let index = store.index.clone();
-        let writer = Writer { log, index, limits, client_queue, background_queue };
+        let (runtime, index) = (store.runtime.clone(), store.index.clone());
+        let writer = Writer { runtime, log, index, limits, client_queue, background_queue };
         platform.runtime.spawn_thread("storage-writer", writer.run());
         Ok(store)
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefold_disk::SegmentLog;
+use stripefold_platform::Runtime;
 use stripefold_protocol::{Errno, Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
@@ -55,6 +56,7 @@ pub fn measure_parts(parts: &[Bytes]) -> u64 {
 }
 
 pub struct Writer {
+    pub runtime: Runtime,
     pub log: SegmentLog,
     pub index: Arc<Index>,
     pub limits: SpaceLimits,
@@ -78,9 +80,9 @@ impl Writer {
                 Ok(batch) => self.commit_batch(batch).await,
                 Err(error) => Err(error),
             };
-            for reply in replies {
-                let _ = reply.send(result.clone());
-            }
+            self.runtime.run_woken_tasks(|| {
+                replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
+            });
             sync_count.increment(1);
         }
     }

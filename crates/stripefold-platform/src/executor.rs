@@ -1,0 +1,304 @@
+//! Decides which thread polls a task of a real process.
+//!
+//! Waking a thread costs more than most polls do. So a task whose polls are short runs on the thread
+//! that woke it, once that thread holds no lock, and only long polls and backlogs go to other
+//! threads. Tokio provides those threads, sockets and timers. See journal/threading.md.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::coop::has_budget_remaining;
+
+/// After this time a thread hands its remaining tasks to the others.
+const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
+/// A poll of this duration has computed or waited for the disk.
+const LONG_POLL_DURATION: Duration = Duration::from_micros(500);
+/// The number of polls after a long one that are expected to be long too.
+const LONG_POLL_PENALTY: u32 = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadingOptions {
+    /// Runs no task on the thread that woke it, so that a poll that blocks unexpectedly delays no
+    /// log write or FUSE request. Off because it costs context switches and CPU time. Turn it on if
+    /// reads of the metadata disk often stall. See journal/threading.md.
+    pub always_hands_off: bool,
+    /// How long a thread polls for more work before it sleeps, which shortens the latency of a
+    /// single caller. Zero by default, because it takes CPU time from compilers and lowers the
+    /// throughput on shared cores. Set it for nodes with spare cores. See journal/threading.md.
+    pub busy_poll_duration: Duration,
+}
+
+pub(crate) type Task = async_task::Runnable<TaskState>;
+
+pub(crate) struct TaskState {
+    executor: Arc<Executor>,
+    /// The queue of the task's own thread, which replaces the pool.
+    own_thread: Option<mpsc::UnboundedSender<Task>>,
+    long_poll_penalty: Arc<AtomicU32>,
+}
+
+/// What the current thread does with a short task that it wakes.
+enum WakeMode {
+    /// The thread is outside any task, such as in the reactor, so its wakes share one pool thread.
+    Share,
+    /// The thread is busy for long.
+    HandOff,
+    Collect(VecDeque<Task>),
+}
+
+thread_local! {
+    static WAKE_MODE: RefCell<WakeMode> = const { RefCell::new(WakeMode::Share) };
+}
+
+/// Restores the previous mode, also after a panic, and hands off the tasks that have not run.
+struct WakeScope(WakeMode);
+
+impl WakeScope {
+    fn enter(mode: WakeMode) -> Self {
+        Self(WAKE_MODE.replace(mode))
+    }
+
+    fn take_task(&self) -> Option<Task> {
+        WAKE_MODE.with_borrow_mut(|mode| match mode {
+            WakeMode::Collect(tasks) => tasks.pop_front(),
+            _ => None,
+        })
+    }
+
+    /// Polls the collected tasks and those that they wake.
+    fn run_tasks(self) {
+        let start = Instant::now();
+        let mut now = start;
+        while now - start < MAX_INLINE_DURATION
+            && has_budget_remaining()
+            && let Some(task) = self.take_task()
+        {
+            now = poll_task(task, now);
+        }
+    }
+}
+
+impl Drop for WakeScope {
+    fn drop(&mut self) {
+        let previous = std::mem::replace(&mut self.0, WakeMode::Share);
+        if let WakeMode::Collect(tasks) = WAKE_MODE.replace(previous) {
+            tasks.into_iter().for_each(hand_off_task);
+        }
+    }
+}
+
+/// Returns the time at which the poll ended.
+fn poll_task(task: Task, start: Instant) -> Instant {
+    let penalty = task.metadata().long_poll_penalty.clone();
+    let executor = task.metadata().executor.clone();
+    let _context = executor.handle.enter();
+    task.run();
+    let end = Instant::now();
+    let is_long = end - start >= LONG_POLL_DURATION;
+    let reduced = penalty.load(Relaxed).saturating_sub(1);
+    penalty.store(if is_long { LONG_POLL_PENALTY } else { reduced }, Relaxed);
+    end
+}
+
+fn is_short(task: &Task) -> bool {
+    let state = task.metadata();
+    !state.executor.options.always_hands_off && state.long_poll_penalty.load(Relaxed) == 0
+}
+
+/// Polls `task` on the thread to which it was handed off.
+pub(crate) fn run_task(task: Task) {
+    let mode = if is_short(&task) { WakeMode::Collect(VecDeque::new()) } else { WakeMode::HandOff };
+    let scope = WakeScope::enter(mode);
+    poll_task(task, Instant::now());
+    scope.run_tasks();
+}
+
+pub(crate) fn hand_off_task(task: Task) {
+    let state = task.metadata();
+    match state.own_thread.clone() {
+        Some(queue) => drop(queue.send(task)),
+        None => drop(state.executor.clone().handle.spawn(async { run_task(task) })),
+    }
+}
+
+pub(crate) fn schedule_task(task: Task) {
+    if !is_short(&task) {
+        return hand_off_task(task);
+    }
+    let uncollected = WAKE_MODE.with_borrow_mut(|mode| match mode {
+        WakeMode::Collect(tasks) => {
+            tasks.push_back(task);
+            None
+        }
+        WakeMode::Share => Some((task.metadata().own_thread.is_none(), task)),
+        WakeMode::HandOff => Some((false, task)),
+    });
+    match uncollected {
+        Some((true, task)) => task.metadata().executor.clone().share_task(task),
+        Some((false, task)) => hand_off_task(task),
+        None => {}
+    }
+}
+
+pub(crate) struct Executor {
+    pub handle: Handle,
+    pub options: ThreadingOptions,
+    /// `Some` while a pool thread is about to take the tasks.
+    shared_tasks: Mutex<Option<VecDeque<Task>>>,
+}
+
+impl Executor {
+    pub fn new(handle: Handle, options: ThreadingOptions) -> Arc<Self> {
+        Arc::new(Self { handle, options, shared_tasks: Mutex::default() })
+    }
+
+    pub fn create_task(
+        self: &Arc<Self>,
+        future: BoxFuture<'static, ()>,
+        own_thread: Option<mpsc::UnboundedSender<Task>>,
+    ) -> Task {
+        let state =
+            TaskState { executor: self.clone(), own_thread, long_poll_penalty: Arc::default() };
+        let builder = async_task::Builder::new().metadata(state);
+        let (task, handle) = builder.spawn(|_| future, schedule_task);
+        handle.detach();
+        task
+    }
+
+    pub fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
+        let scope = WakeScope::enter(WakeMode::Collect(VecDeque::new()));
+        wake_tasks();
+        scope.run_tasks();
+    }
+
+    /// Tokio would wake a second thread for two sockets that become readable together.
+    fn share_task(self: Arc<Self>, task: Task) {
+        let mut shared_tasks = self.shared_tasks.lock();
+        let needs_thread = shared_tasks.is_none();
+        shared_tasks.get_or_insert_default().push_back(task);
+        drop(shared_tasks);
+        if needs_thread {
+            self.handle.spawn(self.clone().run_shared_tasks());
+        }
+    }
+
+    async fn run_shared_tasks(self: Arc<Self>) {
+        let busy_poll_duration = self.options.busy_poll_duration;
+        loop {
+            let tasks = self.shared_tasks.lock().take().unwrap_or_default();
+            if tasks.is_empty() {
+                return;
+            }
+            WakeScope::enter(WakeMode::Collect(tasks)).run_tasks();
+            if busy_poll_duration.is_zero() || !self.claim_shared_tasks() {
+                return;
+            }
+            let deadline = Instant::now() + busy_poll_duration;
+            while Instant::now() < deadline {
+                // The worker polls the sockets before it resumes this task.
+                tokio::task::yield_now().await;
+                if self.shared_tasks.lock().as_ref().is_some_and(|tasks| !tasks.is_empty()) {
+                    break;
+                }
+                std::thread::yield_now();
+            }
+        }
+    }
+
+    /// Returns false if another thread is about to take the shared tasks.
+    fn claim_shared_tasks(&self) -> bool {
+        let mut shared_tasks = self.shared_tasks.lock();
+        let is_unclaimed = shared_tasks.is_none();
+        shared_tasks.get_or_insert_default();
+        is_unclaimed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::{self, ThreadId};
+
+    use futures::channel::oneshot;
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::Runtime;
+
+    /// A preempted poll counts as long, so a short task can need several attempts to run inline.
+    const ATTEMPT_COUNT: usize = 100;
+
+    /// Returns the thread that polls a task which this thread wakes after a poll of `poll_duration`.
+    fn find_polling_thread(runtime: &Runtime, poll_duration: Duration) -> ThreadId {
+        let (input_sender, input) = oneshot::channel();
+        let (output_sender, output) = oneshot::channel();
+        let (start_sender, start) = oneshot::channel();
+        runtime.spawn(async move {
+            thread::sleep(poll_duration);
+            start_sender.send(()).unwrap();
+            input.await.unwrap();
+            output_sender.send(thread::current().id()).unwrap();
+        });
+        block_on(start).unwrap();
+        thread::sleep(Duration::from_millis(1));
+        runtime.run_woken_tasks(|| input_sender.send(()).unwrap());
+        block_on(output).unwrap()
+    }
+
+    #[test]
+    fn only_short_tasks_run_on_the_waking_thread() {
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        for (always_hands_off, poll_duration, expected) in [
+            (false, Duration::ZERO, true),
+            (false, LONG_POLL_DURATION, false),
+            (true, Duration::ZERO, false),
+        ] {
+            let options = ThreadingOptions { always_hands_off, ..Default::default() };
+            let runtime = Runtime::from_tokio_with_options(tokio.handle().clone(), options);
+            let has_run_inline = (0..ATTEMPT_COUNT)
+                .any(|_| find_polling_thread(&runtime, poll_duration) == thread::current().id());
+            assert_eq!(has_run_inline, expected, "{options:?}, {poll_duration:?}");
+        }
+    }
+
+    #[test]
+    fn no_wake_is_lost_between_tasks_and_threads() {
+        const ROUND_COUNT: u32 = 200;
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        for busy_poll_duration in [Duration::ZERO, Duration::from_micros(50)] {
+            let options = ThreadingOptions { busy_poll_duration, ..Default::default() };
+            let runtime = Runtime::from_tokio_with_options(tokio.handle().clone(), options);
+            let (first_sender, mut receiver) = mpsc::unbounded_channel();
+            for stage in 0..9 {
+                let (sender, next_receiver) = mpsc::unbounded_channel();
+                let mut input = std::mem::replace(&mut receiver, next_receiver);
+                let task = async move {
+                    while let Some(round) = input.recv().await {
+                        if (round + stage) % 50 == 0 {
+                            thread::sleep(LONG_POLL_DURATION);
+                        }
+                        sender.send(round).unwrap();
+                    }
+                };
+                match stage % 3 {
+                    0 => runtime.spawn(task),
+                    1 => runtime.spawn_thread("stage", task),
+                    _ => runtime.spawn_inline_or_on_thread("stage", task),
+                }
+            }
+            for round in 0..ROUND_COUNT {
+                runtime.run_woken_tasks(|| first_sender.send(round).unwrap());
+                assert_eq!(receiver.blocking_recv(), Some(round));
+            }
+            drop(first_sender);
+            assert_eq!(receiver.blocking_recv(), None);
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::mpsc::channel;
 use std::thread;
 use std::time::Duration;
 
@@ -179,13 +179,9 @@ impl RecordArguments {
         let deadline = Duration::from_micros(start)
             .saturating_add(*self.duration)
             .saturating_add(FINISH_TIMEOUT);
-        loop {
-            match receiver
-                .recv_timeout(deadline.saturating_sub(Duration::from_micros(record.get_time())))
-            {
-                Ok(result) => result?,
-                Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => break,
-            }
+        let get_timeout = || deadline.saturating_sub(Duration::from_micros(record.get_time()));
+        while let Ok(result) = receiver.recv_timeout(get_timeout()) {
+            result?;
         }
         record.append_entry(&Entry::Finish(record.get_time()))
     }

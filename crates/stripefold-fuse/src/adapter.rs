@@ -119,11 +119,36 @@ impl Adapter {
         self.client.set_attributes(inode, size, changes).await
     }
 
+    /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with
+    /// which the kernel has padded the former last page. A failure does not fail that reply.
+    pub async fn announce_growth(&self, inode: InodeId) {
+        // Boxed, since this is rare and the future of every lookup would contain a read.
+        if self.client.has_grown(inode)
+            && let Ok(Some(growth)) = Box::pin(self.client.fetch_growth(inode)).await
+            && self
+                .invalidator
+                .extend_file(inode, growth.old_size, growth.new_size, growth.last_byte)
+                .await
+                .is_ok()
+        {
+            self.client.confirm_growth(inode, &growth);
+        }
+    }
+
+    pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+        let reply = self.client.lookup(directory, name).await?;
+        if let LookupReply::Found(entry) = &reply {
+            self.announce_growth(entry.attributes.inode.id).await;
+        }
+        Ok(reply)
+    }
+
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
     pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
+        self.announce_growth(inode).await;
         if !reply.is_size_current {
             // OPEN carries no attributes. This makes the kernel fetch the size before it reads.
             let _ = self.invalidator.drop_attributes(inode);
@@ -246,7 +271,7 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, READDIRPLUS_ENTRY_COUNT).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            (entry, reply)
+            (entry, reply.filter(|reply| !self.client.has_grown(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
     }

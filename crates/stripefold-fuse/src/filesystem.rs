@@ -150,14 +150,18 @@ impl Filesystem for RequestHandler {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = validate!(reply, parse_name(name));
         respond!(self.begin(request, parent), reply, |adapter| {
-            adapter.client.lookup(to_id(parent), &name).await
+            adapter.lookup(to_id(parent), &name).await
         });
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let call = self.begin(request, inode);
         let caller = call.caller;
-        respond!(call, reply, |adapter| adapter.get_attributes(caller, to_id(inode)).await);
+        respond!(call, reply, |adapter| {
+            let attributes = adapter.get_attributes(caller, to_id(inode)).await;
+            adapter.announce_growth(to_id(inode)).await;
+            attributes
+        });
     }
 
     fn setattr(

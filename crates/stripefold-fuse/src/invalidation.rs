@@ -116,6 +116,26 @@ impl Invalidator {
         self.0.runtime.run_blocking(job).await
     }
 
+    /// Drops the pages from `old_size` on, and only then raises the kernel's size. Any notification
+    /// makes the kernel ignore the attributes in a pending reply, so the size is set by storing the
+    /// last byte, which is dropped again in case a local write has replaced it.
+    pub async fn extend_file(
+        &self,
+        inode: InodeId,
+        old_size: u64,
+        new_size: u64,
+        last_byte: u8,
+    ) -> io::Result<()> {
+        let (state, inode) = (self.0.clone(), INodeNo(inode.0));
+        let job = move || {
+            let notifier = state.notifier.wait();
+            notifier.inval_inode(inode, old_size as i64, 0)?;
+            notifier.store(inode, new_size - 1, &[last_byte])?;
+            notifier.inval_inode(inode, new_size as i64 - 1, 1)
+        };
+        self.0.runtime.run_blocking(job).await
+    }
+
     /// Waits for the directory lock, which the kernel holds during a request that changes the
     /// directory. Expiry, unlike removal, keeps working directories and submounts attached.
     pub async fn expire_entries(&self, directory: InodeId, names: Vec<Name>) -> io::Result<()> {

@@ -40,6 +40,9 @@ impl Client {
         }
         if let Some(file) = self.0.files.reopen(inode) {
             file.set_attributes(size, changes).await?;
+            if let Some((size, open)) = size.zip(self.0.open_inodes.find(inode)) {
+                open.padding.record_truncation(size);
+            }
             let (inode, is_dirty) = file.get_overlaid_inode();
             return Ok(self.complete_attribute_reply(inode, is_dirty));
         }

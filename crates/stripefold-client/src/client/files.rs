@@ -12,6 +12,7 @@ use stripefold_protocol::metadata::{AttributeChanges, LockClass};
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
 
 use super::Client;
+use super::growth::Padding;
 use super::locks::InodeLocks;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
@@ -31,6 +32,7 @@ pub(super) struct OpenInode {
     pub id: InodeId,
     open_time: Instant,
     pub has_xattrs: AtomicBool,
+    pub padding: Padding,
     pub locks: Arc<tokio::sync::Mutex<InodeLocks>>,
 }
 
@@ -57,7 +59,8 @@ impl OpenInodes {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
             let (has_xattrs, locks) = Default::default();
-            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, locks }))
+            let padding = Padding::new(inode.size);
+            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, padding, locks }))
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -99,9 +102,16 @@ impl Client {
         let (is_page_cache_current, is_size_current) =
             if has_kernel { page_cache.record_open(&inode) } else { (false, true) };
         let needs_confirmation = has_kernel && !is_page_cache_current;
+        let open_inode = self.0.open_inodes.add_handle(&inode, self.get_runtime().now());
+        if options.should_truncate {
+            open_inode.padding.record_truncation(0);
+        }
+        if !options.is_writable {
+            open_inode.padding.record_reader();
+        }
         let id = self.0.file_handles.insert(OpenHandle {
             file,
-            inode: self.0.open_inodes.add_handle(&inode, self.get_runtime().now()),
+            inode: open_inode,
             is_writable: options.is_writable,
             unconfirmed_version: Mutex::new(needs_confirmation.then_some(inode.data_version)),
         });
@@ -126,16 +136,28 @@ impl Client {
 
     /// Short only at the end of the file.
     pub async fn read(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Bytes> {
-        self.get_handle(handle)?.file.read(offset, length).await
+        let handle = self.get_handle(handle)?;
+        handle.inode.padding.record_reader();
+        let data = handle.file.read(offset, length).await?;
+        if data.len() < length {
+            handle.inode.padding.record_short_read(offset + data.len() as u64);
+        }
+        Ok(data)
     }
 
     pub async fn write(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
-        self.get_writable_handle(handle)?.file.write(offset, data).await
+        let handle = self.get_writable_handle(handle)?;
+        handle.file.write(offset, data).await?;
+        handle.inode.padding.record_min_size(offset + data.len() as u64);
+        Ok(())
     }
 
     /// Writes at the end of the file as the shard finds it (`O_APPEND`).
     pub async fn append(&self, handle: FileHandle, data: &[u8]) -> Result<()> {
-        self.get_writable_handle(handle)?.file.append(data).await
+        let handle = self.get_writable_handle(handle)?;
+        handle.file.append(data).await?;
+        handle.inode.padding.record_append(data.len() as u64);
+        Ok(())
     }
 
     pub async fn allocate(
@@ -145,7 +167,12 @@ impl Client {
         length: u64,
         mode: AllocateMode,
     ) -> Result<()> {
-        self.get_writable_handle(handle)?.file.allocate(offset, length, mode).await
+        let handle = self.get_writable_handle(handle)?;
+        handle.file.allocate(offset, length, mode).await?;
+        if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
+            handle.inode.padding.record_min_size(offset + length);
+        }
+        Ok(())
     }
 
     pub async fn seek(&self, handle: FileHandle, offset: u64, target: SeekTarget) -> Result<u64> {

@@ -3,6 +3,7 @@
 mod attributes;
 mod directories;
 mod files;
+mod growth;
 mod locks;
 mod names;
 mod pins;

@@ -141,6 +141,30 @@ fn follower_of_a_growing_file_sees_a_prefix() {
 }
 
 #[test]
+fn concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let saved_length = std::sync::atomic::AtomicUsize::new(0);
+    let order = std::sync::atomic::Ordering::SeqCst;
+    save_file(a.join("log"), b"").unwrap();
+    let read = |_, _| {
+        let min_length = saved_length.load(order);
+        let mut data = vec![0; 1 << 20];
+        let length = File::open(b.join("log")).unwrap().read(&mut data).unwrap();
+        assert!(length >= min_length, "read {length} of {min_length} saved bytes");
+        assert!(!data[..length].contains(&0), "read zeros in {length} bytes");
+    };
+    repeat_during(4, read, || {
+        for _ in 0..1000 {
+            let mut file = File::options().append(true).open(a.join("log")).unwrap();
+            file.write_all(&[1; 100]).unwrap();
+            close_file(file).unwrap();
+            saved_length.fetch_add(100, order);
+        }
+    });
+}
+
+#[test]
 fn alternating_appends_stay_in_order() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -1,0 +1,80 @@
+//! Detects that another client has grown a file whose last page the kernel may have cached.
+//!
+//! The kernel pads that page with zeros. When a reply carries a larger size, it sets the size first
+//! and drops the pages afterwards, so a concurrent reader would take the padding for data.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use stripefold_protocol::{InodeId, Result};
+
+use super::Client;
+
+/// Where the kernel's cached pages of an open file can be padded.
+pub(super) struct Padding {
+    /// No padding starts below this offset.
+    start: AtomicU64,
+    has_readers: AtomicBool,
+}
+
+/// What the kernel must be told before it receives the attributes of a grown file.
+pub struct Growth {
+    pub old_size: u64,
+    pub new_size: u64,
+    pub last_byte: u8,
+}
+
+impl Padding {
+    pub fn new(size: u64) -> Self {
+        Self { start: AtomicU64::new(size), has_readers: AtomicBool::new(false) }
+    }
+
+    pub fn record_reader(&self) {
+        self.has_readers.store(true, SeqCst);
+    }
+
+    pub fn record_short_read(&self, end: u64) {
+        self.start.fetch_min(end, SeqCst);
+    }
+
+    /// The kernel knows that the file has at least `size` bytes.
+    pub fn record_min_size(&self, size: u64) {
+        self.start.fetch_max(size, SeqCst);
+    }
+
+    pub fn record_append(&self, length: u64) {
+        self.start.fetch_add(length, SeqCst);
+    }
+
+    pub fn record_truncation(&self, size: u64) {
+        self.start.store(size, SeqCst);
+    }
+}
+
+impl Client {
+    /// The size at which the kernel may have padded `inode`, and its size now, if that is larger.
+    fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
+        let open = self.0.open_inodes.find(inode)?;
+        let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
+        let old_size = open.padding.start.load(SeqCst);
+        (open.padding.has_readers.load(SeqCst) && old_size < new_size)
+            .then_some((old_size, new_size))
+    }
+
+    pub fn has_grown(&self, inode: InodeId) -> bool {
+        self.find_grown_range(inode).is_some()
+    }
+
+    pub async fn fetch_growth(&self, inode: InodeId) -> Result<Option<Growth>> {
+        let Some((old_size, new_size)) = self.find_grown_range(inode) else { return Ok(None) };
+        let Some(file) = self.0.files.reopen(inode) else { return Ok(None) };
+        let data = file.read(new_size - 1, 1).await?;
+        Ok(data.first().map(|&last_byte| Growth { old_size, new_size, last_byte }))
+    }
+
+    /// The kernel has dropped the padded page.
+    pub fn confirm_growth(&self, inode: InodeId, growth: &Growth) {
+        if let Some(open) = self.0.open_inodes.find(inode) {
+            open.padding.record_min_size(growth.new_size);
+        }
+    }
+}

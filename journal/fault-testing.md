@@ -1,0 +1,29 @@
+# Defects found by recorded histories
+
+Both appeared in the first run on separate machines, after the simulator and local fault runs had passed.
+
+## A leader that only its followers can reach
+
+One metadata node was cut off from the mounts but not from its peers. It stayed leader, so every mount
+stalled for the whole 25 s and 15 operations failed with `EIO`, although a majority was reachable.
+
+| Option | Verdict |
+|---|---|
+| The client asks for a leadership transfer | Not built: clients with different broken links would move the leader back and forth, at everyone's cost |
+| A follower relays the request | Chosen. The same fault for 36 s gave no error and one stall of 1.7 s |
+
+The relay starts only after followers have named the silent leader for 1 s, so a normal failover does not
+use it. It is per node and not per group, because lease renewals are sent to nodes.
+
+## Zeros at the end of a file that another mount extends
+
+2 of about 6,300 log reads returned zeros in place of the last entries. With four readers on one mount and
+one appender on another, about 1% of reads did. The kernel pads the last cached page with zeros. When a
+reply carries a larger size, it evidently sets the size before it has dropped that page.
+
+| Option | Result |
+|---|---|
+| Extend a short READ if the file grew while it was pending | Wrong guess: still 65 of 6,014 reads. The padded page is already in the cache. |
+| Drop the page before the reply | Not enough, as we understand the kernel: a notification makes it ignore the pending reply, so the size would be stale |
+| Direct I/O for readers | Not built: growth cannot be predicted at `open`, and every warm read would become a request |
+| Drop the page, then raise the size by storing the last byte | Chosen: RESULT |

@@ -1,19 +1,15 @@
 # Defects found by recorded histories
 
-Both appeared in the first run on separate machines, after the simulator and local fault runs had passed.
+Both appeared in the first run on separate machines, after local fault runs had passed.
 
 ## A leader that only its followers can reach
 
 One metadata node was cut off from the mounts but not from its peers. It stayed leader, so every mount
 stalled for the whole 25 s and 15 operations failed with `EIO`, although a majority was reachable.
 
-| Option | Verdict |
-|---|---|
-| The client asks for a leadership transfer | Not built: clients with different broken links would move the leader back and forth, at everyone's cost |
-| A follower relays the request | Chosen. The same fault for 36 s gave no error and one stall of 1.7 s |
-
-The relay starts only after followers have named the silent leader for 1 s, so a normal failover does not
-use it. It is per node and not per group, because lease renewals are sent to nodes.
+A prototype in which a follower relays the request turned the same fault into one stall of 1.7 s with no
+error. The relay in `stripefold-rpc` was written at the same time ([simulator.md](simulator.md)), and the
+prototype was dropped.
 
 ## Zeros at the end of a file that another mount extends
 
@@ -26,4 +22,7 @@ reply carries a larger size, it evidently sets the size before it has dropped th
 | Extend a short READ if the file grew while it was pending | Wrong guess: still 65 of 6,014 reads. The padded page is already in the cache. |
 | Drop the page before the reply | Not enough, as we understand the kernel: a notification makes it ignore the pending reply, so the size would be stale |
 | Direct I/O for readers | Not built: growth cannot be predicted at `open`, and every warm read would become a request |
-| Drop the page, then raise the size by storing the last byte | Chosen: RESULT |
+| Drop the page, then raise the size by storing the last byte | Chosen: 0 of 10,613 reads |
+
+Appends on the readers' own mount still gave zeros in 2 of 10,956 reads, so a direct write that extends a
+file with readers now drops the page before its reply.

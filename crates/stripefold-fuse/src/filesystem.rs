@@ -274,12 +274,17 @@ impl Filesystem for RequestHandler {
 
     fn write(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
-        write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+        write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let call = self.begin(request, inode);
         let (inode, handle) = (to_id(inode), to_handle(handle));
+        // Only a direct write has an owner. It holds no page lock, and the kernel can raise the size
+        // before it drops the padded last page.
+        let end = offset.saturating_add(data.len() as u64);
+        let padding = owner.and_then(|_| self.0.client.find_padding(inode, end));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
         if flags.0 & libc::O_DSYNC == 0
+            && padding.is_none()
             && let Some(result) =
                 self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never()
         {
@@ -287,7 +292,11 @@ impl Filesystem for RequestHandler {
         }
         let data = data.to_vec();
         respond!(call, reply, |adapter| {
-            adapter.write(inode, handle, offset, &data, write_flags, flags).await
+            let result = adapter.write(inode, handle, offset, &data, write_flags, flags).await;
+            if let Some(start) = padding {
+                let _ = adapter.invalidator.drop_pages_from(inode, start).await;
+            }
+            result
         });
     }
 

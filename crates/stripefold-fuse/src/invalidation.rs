@@ -111,8 +111,12 @@ impl Invalidator {
 
     /// Waits for reads and writes of the pages, and writes dirty mapped pages back first.
     pub async fn drop_pages(&self, inode: InodeId) -> io::Result<()> {
+        self.drop_pages_from(inode, 0).await
+    }
+
+    pub async fn drop_pages_from(&self, inode: InodeId, offset: u64) -> io::Result<()> {
         let state = self.0.clone();
-        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), 0, 0);
+        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset as i64, 0);
         self.0.runtime.run_blocking(job).await
     }
 

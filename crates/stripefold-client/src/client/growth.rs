@@ -51,13 +51,16 @@ impl Padding {
 }
 
 impl Client {
-    /// The size at which the kernel may have padded `inode`, and its size now, if that is larger.
-    fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
+    /// Where the padding starts that readers could see if the kernel's size became `new_size`.
+    pub fn find_padding(&self, inode: InodeId, new_size: u64) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
+        let start = open.padding.start.load(SeqCst);
+        (open.padding.has_readers.load(SeqCst) && start < new_size).then_some(start)
+    }
+
+    fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
         let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
-        let old_size = open.padding.start.load(SeqCst);
-        (open.padding.has_readers.load(SeqCst) && old_size < new_size)
-            .then_some((old_size, new_size))
+        Some((self.find_padding(inode, new_size)?, new_size))
     }
 
     pub fn has_grown(&self, inode: InodeId) -> bool {

@@ -155,8 +155,8 @@ fn concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size() {
         assert!(!data[..length].contains(&0), "read zeros in {length} bytes");
     };
     repeat_during(4, read, || {
-        for _ in 0..1000 {
-            let mut file = File::options().append(true).open(a.join("log")).unwrap();
+        for mount in [&a, &a, &b].into_iter().cycle().take(1000) {
+            let mut file = File::options().append(true).open(mount.join("log")).unwrap();
             file.write_all(&[1; 100]).unwrap();
             close_file(file).unwrap();
             saved_length.fetch_add(100, order);

@@ -25,4 +25,4 @@ reply carries a larger size, it evidently sets the size before it has dropped th
 | Drop the page, then raise the size by storing the last byte | Chosen: 0 of 10,613 reads |
 
 Appends on the readers' own mount still gave zeros in 2 of 10,956 reads, so a direct write that extends a
-file with readers now drops the page before its reply.
+file with readers now drops the page before its reply. After that, none of 40,571 reads had zeros.

@@ -2,6 +2,7 @@
 
 pub mod pki;
 
+mod buffered_socket;
 mod client;
 mod client_connection;
 mod cluster;

@@ -16,6 +16,7 @@ use stripefold_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::buffered_socket::BufferedSocket;
 use crate::frame::create_protocol_error;
 use crate::pki::{Credentials, get_role_dns_name, parse_identity};
 
@@ -70,6 +71,7 @@ impl Network for TlsNetwork {
         Box::pin(async move {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
+            let socket = BufferedSocket::new(socket);
             let name = ServerName::try_from(get_role_dns_name(Role::Node));
             let mut stream = connector.connect(name.map_err(io::Error::other)?, socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
@@ -103,7 +105,7 @@ impl Listener for TlsListener {
             let acceptor = self.acceptor.clone();
             let handshake = Box::pin(async move {
                 socket.set_nodelay(true)?;
-                let mut stream = acceptor.accept(socket).await?;
+                let mut stream = acceptor.accept(BufferedSocket::new(socket)).await?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
                 split_stream(stream.into())
             });
@@ -112,7 +114,7 @@ impl Listener for TlsListener {
     }
 }
 
-fn split_stream(stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+fn split_stream(stream: TlsStream<BufferedSocket<TcpStream>>) -> io::Result<Connection> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| create_protocol_error("no peer certificate"))?;
     let peer = parse_identity(certificate)?;

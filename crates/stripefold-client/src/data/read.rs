@@ -124,8 +124,23 @@ impl Context {
         if range.end > position {
             parts.push(create_hole(range.end - position));
         }
+        if parts.len() > 1 {
+            self.prefetch_shared_spans(&parts);
+        }
         let reads = stream::iter(parts).map(|part| self.read_part(part, deadline));
         reads.buffered(MAX_CONCURRENT_PIECES).try_collect().await
+    }
+
+    /// A file that was written with seeks, such as an object file, has many pieces per fragment.
+    fn prefetch_shared_spans(&self, parts: &[Part]) {
+        let pieces = parts.iter().filter_map(|part| match part {
+            Part::Stored(piece) => Some((0, *piece)),
+            Part::Ready(_) => None,
+        });
+        let spans = self.prefetches.merge_absent(pieces.collect());
+        for span in spans.iter().filter(|span| span.piece_count > 1) {
+            self.prefetch(span);
+        }
     }
 
     async fn read_part(&self, part: Part, deadline: Instant) -> Result<Bytes> {

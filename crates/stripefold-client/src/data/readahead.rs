@@ -23,6 +23,8 @@ const INITIAL_PREFETCH_LENGTH: u64 = 256 << 10;
 const WINDOW_GROWTH_FACTOR: u64 = 4;
 /// Limits the requests of a stream over a fragmented file.
 const MIN_ENTRY_WEIGHT: usize = 16 << 10;
+/// Unused bytes between two pieces that cost less than a second request.
+const MAX_GAP_LENGTH: u32 = 32 << 10;
 /// A younger entry is not evicted, so that many streams do not evict each other's data.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
 
@@ -78,17 +80,56 @@ impl File {
             ..INITIAL_PREFETCH_LENGTH => end.next_multiple_of(INITIAL_PREFETCH_LENGTH),
             _ => size,
         };
+        let mut pieces = Vec::new();
         for extent in view.iterate(start..end).filter_map(|extent| extent.intersect(start, limit)) {
             let ExtentData::Stripe { stripe, offset, length } = extent.data else { continue };
             for piece in Piece::split_range(stripe, offset, length).unwrap_or_default() {
                 let piece_offset = extent.offset + u64::from(piece.start - offset);
-                if piece_offset >= end || !self.context.prefetch(piece) {
-                    return;
+                if piece_offset < end {
+                    pieces.push((piece_offset, piece));
+                    stream.prefetch_end = piece_offset + piece.get_length() as u64;
                 }
-                stream.prefetch_end = piece_offset + piece.get_length() as u64;
             }
         }
+        let mut spans = self.context.prefetches.merge_absent(pieces).into_iter();
+        if let Some(refused) = spans.find(|span| !self.context.prefetch(span)) {
+            stream.prefetch_end = refused.file_offset;
+        }
     }
+}
+
+/// Nearby pieces of one fragment, which one request fetches.
+pub(super) struct Span {
+    range: Piece,
+    /// The smallest file offset of its pieces.
+    file_offset: u64,
+    pub piece_count: usize,
+    /// The bytes of its pieces, without the gaps.
+    used_length: usize,
+}
+
+/// Takes pieces with their file offsets. Returns the spans in file order.
+fn merge_pieces(mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
+    let get_fragment = |piece: &Piece| (piece.stripe.id, piece.get_fragment_index());
+    pieces.sort_by_key(|(_, piece)| (piece.stripe.id, piece.start));
+    let mut spans: Vec<Span> = Vec::new();
+    for (file_offset, piece) in pieces {
+        let used_length = piece.get_length();
+        match spans.last_mut() {
+            Some(span)
+                if get_fragment(&span.range) == get_fragment(&piece)
+                    && piece.start <= span.range.end + MAX_GAP_LENGTH =>
+            {
+                span.range.end = span.range.end.max(piece.end);
+                span.file_offset = span.file_offset.min(file_offset);
+                span.piece_count += 1;
+                span.used_length += used_length;
+            }
+            _ => spans.push(Span { range: piece, file_offset, piece_count: 1, used_length }),
+        }
+    }
+    spans.sort_by_key(|span| span.file_offset);
+    spans
 }
 
 struct Entry {
@@ -114,6 +155,13 @@ struct Entries {
 pub(super) struct Prefetches(Mutex<Entries>);
 
 impl Entries {
+    /// The entry that contains all of `piece`.
+    fn find(&mut self, piece: &Piece) -> Option<(&Key, &mut Entry)> {
+        let id = piece.stripe.id;
+        let mut entries = self.by_key.range_mut((id, piece.end)..=(id, u32::MAX));
+        entries.find(|(_, entry)| entry.piece.start <= piece.start)
+    }
+
     fn remove(&mut self, key: Key) {
         if let Some(entry) = self.by_key.remove(&key) {
             self.by_age.remove(&(entry.start_time, key));
@@ -123,14 +171,20 @@ impl Entries {
 }
 
 impl Prefetches {
+    /// Merges those of `pieces`, each with its file offset, that are not prefetched.
+    pub fn merge_absent(&self, mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
+        let mut entries = self.0.lock();
+        pieces.retain(|(_, piece)| entries.find(piece).is_none());
+        drop(entries);
+        merge_pieces(pieces)
+    }
+
     /// Returns the bytes of `piece` if a prefetch contains all of them.
     pub async fn read(&self, piece: &Piece) -> Option<Bytes> {
         let (bytes, start) = {
             let mut entries = self.0.lock();
-            let id = piece.stripe.id;
-            let (&key, entry) =
-                entries.by_key.range_mut((id, piece.end)..=(id, u32::MAX)).next()?;
-            let start = piece.start.checked_sub(entry.piece.start)? as usize;
+            let (&key, entry) = entries.find(piece)?;
+            let start = (piece.start - entry.piece.start) as usize;
             let bytes = entry.bytes.clone();
             entry.unread_length = entry.unread_length.saturating_sub(piece.get_length());
             if entry.unread_length == 0 {
@@ -143,12 +197,13 @@ impl Prefetches {
 }
 
 impl Context {
-    /// Returns false if there is no room for `piece`.
-    fn prefetch(&self, piece: Piece) -> bool {
+    /// Returns false if there is no room for `span`.
+    pub(super) fn prefetch(&self, span: &Span) -> bool {
+        let piece = span.range;
         let limit = self.get_settings().read_ahead_size.as_u64() as usize;
         let (key, now) = ((piece.stripe.id, piece.end), self.runtime.now());
         let mut entries = self.prefetches.0.lock();
-        if entries.by_key.get(&key).is_some_and(|entry| entry.piece.start <= piece.start) {
+        if entries.find(&piece).is_some() {
             return true;
         }
         entries.remove(key);
@@ -161,7 +216,7 @@ impl Context {
         let (nodes, deadline) = (self.nodes.clone(), self.compute_deadline());
         let read = async move { read_piece(&nodes, piece, deadline).await.ok() };
         let bytes = self.runtime.spawn_scoped(read).shared();
-        let unread_length = piece.get_length();
+        let unread_length = span.used_length;
         entries.by_key.insert(key, Entry { piece, bytes, unread_length, start_time: now });
         entries.by_age.insert((now, key));
         entries.weight += get_weight(&piece);

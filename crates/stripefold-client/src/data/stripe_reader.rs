@@ -42,6 +42,10 @@ impl Piece {
         Ok(indexes.map(get_piece).collect())
     }
 
+    pub fn get_fragment_index(&self) -> u8 {
+        (self.start / self.stripe.get_fragment_length()) as u8
+    }
+
     pub fn get_length(&self) -> usize {
         (self.end - self.start) as usize
     }
@@ -75,7 +79,7 @@ pub(super) async fn read_piece(
     deadline: Instant,
 ) -> Result<Bytes> {
     let stripe = piece.stripe;
-    let target = (piece.start / stripe.get_fragment_length()) as u8;
+    let target = piece.get_fragment_index();
     let start = piece.start % stripe.get_fragment_length();
     let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);
     let mut sources = list_sources(nodes, &stripe, target);

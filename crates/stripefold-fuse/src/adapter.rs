@@ -20,9 +20,6 @@ use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
 use crate::response::{Listing, OpenedFile};
 
-/// fuser does not report the size of the kernel's buffer, which is one page or that of `getdents`.
-pub const READDIR_ENTRY_COUNT: usize = 512;
-const READDIRPLUS_ENTRY_COUNT: usize = 128;
 const MAX_CREATE_ATTEMPTS: usize = 8;
 const SETID_FILTER_WORDS: usize = 1024;
 
@@ -266,9 +263,10 @@ impl Adapter {
         directory: InodeId,
         handle: DirectoryHandle,
         cookie: u64,
+        max_count: usize,
     ) -> Result<Listing<(DirectoryEntry, Option<EntryReply>)>> {
         let Listing { dot_entries, entries } =
-            self.list_entries(directory, handle, cookie, READDIRPLUS_ENTRY_COUNT).await?;
+            self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
             (entry, reply.filter(|reply| !self.client.has_grown(reply.attributes.inode.id)))

@@ -12,7 +12,7 @@ use stripefold_client::AllocateMode;
 use stripefold_protocol::metadata::{
     AttributeChanges, LockMode, NewInode, RenameMode, TimeChange, XattrCondition,
 };
-use stripefold_protocol::{Entry, Errno, FileKind, Inode, Name, Result, Timestamp};
+use stripefold_protocol::{Errno, FileKind, Inode, Name, Result, Timestamp};
 
 /// `st_blksize`, from which stdio and coreutils size their buffers. Each write is one request.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
@@ -67,14 +67,6 @@ pub fn build_empty_attributes(inode: INodeNo) -> FileAttr {
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
     }
-}
-
-/// For a READDIRPLUS entry without attributes. The protocol's way is a node id of 0, but fuser also
-/// sends that as `d_ino`, and glibc skips such entries. The kernel lists an entry with an invalid
-/// size and caches nothing for it.
-pub fn build_rejected_attributes(entry: Entry) -> FileAttr {
-    let attributes = build_empty_attributes(INodeNo(entry.inode.0));
-    FileAttr { size: u64::MAX, kind: to_file_type(entry.kind), ..attributes }
 }
 
 pub fn to_attributes(inode: &Inode) -> FileAttr {

@@ -14,7 +14,7 @@ use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
 use stripefold_protocol::{InodeId, Name};
 
-use crate::adapter::{Adapter, READDIR_ENTRY_COUNT};
+use crate::adapter::Adapter;
 use crate::convert::*;
 use crate::dispatch::Call;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
@@ -23,14 +23,16 @@ use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// Limits concurrent readahead, page write-back and RELEASE requests.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
+const MIN_READDIR_ENTRY_BYTES: usize = 32;
+const MIN_READDIRPLUS_ENTRY_BYTES: usize = 160;
 
 /// WRITEBACK_CACHE is absent because the kernel would ignore a size that another mount has changed.
 /// ATOMIC_O_TRUNC is absent because `O_RDONLY | O_TRUNC` would truncate a running executable before
-/// the kernel checks for `ETXTBSY`.
+/// the kernel checks for `ETXTBSY`. READDIRPLUS_AUTO is absent because a program that lists a whole
+/// directory before its first `stat` would get attributes for only the first entries.
 const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_DO_READDIRPLUS)
-    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
@@ -357,8 +359,9 @@ impl Filesystem for RequestHandler {
         reply: ReplyDirectory,
     ) {
         let handle = DirectoryHandle(handle.0);
+        let max_count = reply.remaining_capacity().div_ceil(MIN_READDIR_ENTRY_BYTES);
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.list_entries(to_id(inode), handle, cookie, READDIR_ENTRY_COUNT).await
+            adapter.list_entries(to_id(inode), handle, cookie, max_count).await
         });
     }
 
@@ -367,8 +370,9 @@ impl Filesystem for RequestHandler {
         reply: ReplyDirectoryPlus,
     ) {
         let handle = DirectoryHandle(handle.0);
+        let max_count = reply.remaining_capacity().div_ceil(MIN_READDIRPLUS_ENTRY_BYTES);
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.list_entries_with_attributes(to_id(inode), handle, cookie).await
+            adapter.list_entries_with_attributes(to_id(inode), handle, cookie, max_count).await
         });
     }
 

@@ -19,7 +19,7 @@ use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH};
 
 use crate::adapter::Adapter;
-use crate::convert::{build_empty_attributes, build_rejected_attributes, to_file_type};
+use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
 use crate::invalidation::Cached;
 
@@ -206,21 +206,22 @@ impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply
             let _ = reply.add(*cookie, name, &Duration::ZERO, &attributes, GENERATION);
         }
         for (DirectoryEntry { name, entry, cookie }, found) in &self.entries {
-            let (attributes, [attribute_timeout, entry_timeout]) = match found {
-                Some(found) => (
-                    call.adapter.export_attributes(&found.attributes.inode),
-                    call.get_timeouts(found),
-                ),
-                None => (build_rejected_attributes(*entry), [Duration::ZERO; 2]),
+            let name = OsStr::from_bytes(name.as_bytes());
+            let is_full = if let Some(found) = found {
+                let attributes = call.adapter.export_attributes(&found.attributes.inode);
+                let [attribute_timeout, entry_timeout] = &call.get_timeouts(found);
+                reply.add_with_ttls(
+                    *cookie,
+                    name,
+                    attribute_timeout,
+                    entry_timeout,
+                    &attributes,
+                    GENERATION,
+                )
+            } else {
+                let kind = to_file_type(entry.kind);
+                reply.add_without_attr(INodeNo(entry.inode.0), *cookie, kind, name)
             };
-            let is_full = reply.add_with_ttls(
-                *cookie,
-                OsStr::from_bytes(name.as_bytes()),
-                &attribute_timeout,
-                &entry_timeout,
-                &attributes,
-                GENERATION,
-            );
             if is_full {
                 break;
             }

@@ -11,8 +11,13 @@ use stripefold_protocol::metadata::{
 use super::{CacheRequest, Invalidation, ShardCache};
 use crate::kernel::KernelRecords;
 
+/// After this many unleased reads of a partition without an own change, its lease is requested
+/// despite the backoff.
+const URGENT_READ_COUNT: u32 = 64;
+
 pub(crate) struct LeaseBatch {
     pub keys_to_acquire: Vec<LeaseKey>,
+    pub urgent_keys: Vec<LeaseKey>,
     /// Grants of `session`.
     pub leases_to_release: Vec<(LeaseKey, u64)>,
     pub session: Option<SessionId>,
@@ -25,13 +30,29 @@ impl ShardCache {
             self.units.get(&key).is_some_and(|unit| unit.grant.is_some() || unit.is_requested);
         if is_needless
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
-            || self.context.refusals.is_backing_off(key, self.now)
+            || !self.record_unleased_read(key)
+                && self.context.refusals.is_backing_off(key, self.now)
         {
             return;
         }
         self.ensure_unit(key).is_requested = true;
         self.keys_to_acquire.push(key);
         self.start_sending_leases();
+    }
+
+    /// Returns true if the lease of `key` has become urgent.
+    fn record_unleased_read(&mut self, key: LeaseKey) -> bool {
+        let (LeaseKey::Contents(_), Some(unit)) = (key, self.units.get_mut(&key)) else {
+            return false;
+        };
+        unit.names.unleased_read_count += 1;
+        unit.names.unleased_read_count >= URGENT_READ_COUNT
+    }
+
+    /// Returns true if the lease of `key` is urgent, and restarts its count then.
+    fn take_urgency(&mut self, key: LeaseKey) -> bool {
+        let count = self.units.get_mut(&key).map(|unit| &mut unit.names.unleased_read_count);
+        count.filter(|count| **count >= URGENT_READ_COUNT).map(std::mem::take).is_some()
     }
 
     pub fn is_lease_requested(&self, key: LeaseKey) -> bool {
@@ -58,8 +79,10 @@ impl ShardCache {
         }
         self.is_sending_leases =
             !self.keys_to_acquire.is_empty() || !self.leases_to_release.is_empty();
+        let keys = take_batch(&mut self.keys_to_acquire);
         self.is_sending_leases.then(|| LeaseBatch {
-            keys_to_acquire: take_batch(&mut self.keys_to_acquire),
+            urgent_keys: keys.iter().copied().filter(|key| self.take_urgency(*key)).collect(),
+            keys_to_acquire: keys,
             leases_to_release: take_batch(&mut self.leases_to_release),
             session: self.session,
         })

@@ -58,6 +58,8 @@ pub(super) struct Names {
     kernel_exclusion_end: Instant,
     /// The time of the grant or of the last own change.
     pub change_time: Instant,
+    /// The reads without a lease since the last own change or urgent request.
+    pub unleased_read_count: u32,
 }
 
 fn get_name_bytes(name: &Name) -> usize {
@@ -216,7 +218,9 @@ impl ShardCache {
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
-        self.ensure_unit(LeaseKey::Contents(change.directory)).names.change_time = self.now;
+        let now = self.now;
+        let names = &mut self.ensure_unit(LeaseKey::Contents(change.directory)).names;
+        (names.change_time, names.unleased_read_count) = (now, 0);
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 

@@ -23,7 +23,12 @@ impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
     pub(super) async fn send_lease_batches(self: &Arc<Self>, shard: ShardId) {
         while let Some(batch) = self.access_cache(shard, ShardCache::take_lease_batch) {
-            let LeaseBatch { keys_to_acquire: keys, leases_to_release: leases, session } = batch;
+            let LeaseBatch {
+                keys_to_acquire: keys,
+                urgent_keys,
+                leases_to_release: leases,
+                session,
+            } = batch;
             if let Some(id) = session.filter(|_| !leases.is_empty()) {
                 let request = ReleaseLeases { session: SessionHandle { shard, id }, leases };
                 // A lease that stays recorded costs only a needless revocation.
@@ -32,7 +37,8 @@ impl Metadata {
             if keys.is_empty() {
                 continue;
             }
-            let (grants, generation) = self.acquire_leases(shard, &keys).await.unwrap_or_default();
+            let (grants, generation) =
+                self.acquire_leases(shard, &keys, urgent_keys).await.unwrap_or_default();
             let granted_count = grants.iter().flatten().count();
             metrics::counter!("stripefold_client_granted_leases_total")
                 .increment(granted_count as u64);
@@ -51,6 +57,7 @@ impl Metadata {
         self: &Arc<Self>,
         shard: ShardId,
         keys: &[LeaseKey],
+        urgent_keys: Vec<LeaseKey>,
     ) -> Result<(Vec<Option<Grant>>, Option<u64>)> {
         let (session, deadline) = (self.get_session(shard).await?, self.create_deadline());
         self.verify_session(&session, deadline).await?;
@@ -58,7 +65,7 @@ impl Metadata {
         // A new cache id is stored before the generation is raised, so it is read afterwards.
         let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
         let cache = self.get_cache_id();
-        let request = AcquireLeases { session, cache, keys: keys.to_vec() };
+        let request = AcquireLeases { session, cache, keys: keys.to_vec(), urgent_keys };
         let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
         let result = self.cluster.call_leader(shard, &request, deadline).await;
         if result == Err(Error::SessionExpired) {

@@ -64,6 +64,11 @@ impl ContentionTracker {
         change.is_some_and(|change| now - change < period)
     }
 
+    /// True if `key` has not changed for the shortest refusal period.
+    pub fn is_idle(&self, now: Instant, key: LeaseKey) -> bool {
+        self.0.get(&key).is_none_or(|history| now - history.last_change >= REFUSAL_PERIOD)
+    }
+
     pub fn remove_idle_keys(&mut self, now: Instant) {
         self.0.retain(|_, history| now - history.last_change < RETENTION);
     }

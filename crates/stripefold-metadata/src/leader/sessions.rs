@@ -189,10 +189,14 @@ impl Leader {
         self: &Arc<Self>,
         request: AcquireLeases,
     ) -> Result<Vec<Option<Grant>>> {
-        let AcquireLeases { session, cache, keys: requested_keys } = request;
+        let AcquireLeases { session, cache, keys: requested_keys, urgent_keys } = request;
         let is_eligible: Vec<bool> = {
             let (contention, now) = (self.contention.lock(), self.runtime.now());
-            requested_keys.iter().map(|key| !contention.is_contended(now, *key, cache)).collect()
+            let is_eligible = |key: &LeaseKey| {
+                !contention.is_contended(now, *key, cache)
+                    || urgent_keys.contains(key) && contention.is_idle(now, *key)
+            };
+            requested_keys.iter().map(is_eligible).collect()
         };
         let keys: Vec<_> = requested_keys
             .iter()

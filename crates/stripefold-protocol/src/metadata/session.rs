@@ -80,6 +80,9 @@ pub struct AcquireLeases {
     pub session: SessionHandle,
     pub cache: CacheId,
     pub keys: Vec<LeaseKey>,
+    /// Those of `keys` whose absence has cost the client more reads than a revocation would cost.
+    /// The shard grants them after a shorter time without changes.
+    pub urgent_keys: Vec<LeaseKey>,
 }
 define_request!(105, AcquireLeases => Vec<Option<Grant>>, Role::ANY);
 

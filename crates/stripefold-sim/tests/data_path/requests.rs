@@ -96,18 +96,23 @@ fn write_after_a_time_change_sets_mtime() {
 }
 
 #[test]
-fn scattered_writes_share_one_stripe() {
+fn scattered_writes_share_one_stripe_and_one_read_per_fragment() {
     run_test(
         1,
         |_| {},
         async |fixture| {
             let (inode, handle) = fixture.create_file().await;
-            for index in (0..100).rev() {
-                fixture.writer.write(handle, index * 10_000, &[1; 4096]).await.unwrap();
+            let mut data = vec![0; 99 * 10_000 + 4096];
+            for offset in (0..100).rev().map(|index| index * 10_000) {
+                let block = fixture.generate_data(4096);
+                fixture.writer.write(handle, offset as u64, &block).await.unwrap();
+                data[offset..offset + 4096].copy_from_slice(&block);
             }
             close_file(&fixture.writer, handle).await.unwrap();
             assert_eq!(fixture.take_count("WriteFragment"), 6);
             assert_eq!(fixture.get_committed_inode(inode).await.allocated_bytes, 100 * 4096);
+            fixture.assert_content(inode, &data).await;
+            assert_eq!(fixture.take_count("ReadFragment"), 4);
         },
     );
 }

@@ -108,6 +108,25 @@ fn revoked_listing_is_not_refetched_for_a_single_miss() {
 }
 
 #[test]
+fn reader_gets_a_lease_soon_after_contention_ends() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "output").await.unwrap();
+        let files = create_files(a, directory, "file", 200).await;
+        // Each revocation doubles the shard's refusal period, to 1.6 s.
+        for round in 0..4 {
+            scenario.warm_name(&b.client, &files[0]).await;
+            create_files(a, directory, &format!("round-{round}"), 1).await;
+        }
+        scenario.sleep(SETTLE_TIME).await;
+        for file in &files {
+            b.lookup(file).await.unwrap();
+        }
+        assert!(lookup_locally(&b.client, &files[199]).is_some());
+    });
+}
+
+#[test]
 fn change_on_another_client_is_visible_when_it_returns() {
     run_default_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

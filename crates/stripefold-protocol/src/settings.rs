@@ -86,6 +86,8 @@ pub struct Settings {
     pub write_buffer_size: ByteSize,
     /// Limits a client's prefetched bytes. 0 disables readahead.
     pub read_ahead_size: ByteSize,
+    /// Limits the small stripes that a client keeps after writing them. 0 disables that cache.
+    pub written_cache_size: ByteSize,
 
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
@@ -125,6 +127,7 @@ impl Default for Settings {
             min_fragment_size: ByteSize::kib(16),
             write_buffer_size: ByteSize::mib(128),
             read_ahead_size: ByteSize::mib(64),
+            written_cache_size: ByteSize::mib(32),
 
             metadata_cache_size: ByteSize::mib(128),
             exclusive_leases: false,
@@ -175,6 +178,7 @@ impl Settings {
             ByteSize(1),
             ByteSize(MAX_FRAGMENT_LENGTH.into()),
         )?;
+        check_range("written_cache_size", self.written_cache_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("read_ahead_size", self.read_ahead_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("write_buffer_size", self.write_buffer_size, ByteSize::mib(1), ByteSize::tib(1))
     }

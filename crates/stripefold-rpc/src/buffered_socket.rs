@@ -92,7 +92,7 @@ mod tests {
         for length in [1, 4096, 4097, 3 * READ_BUFFER_LENGTH + 5] {
             let expected: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
             sender.write_all(&expected).now_or_never().unwrap().unwrap();
-            let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
+            let (mut received, mut chunk) = (Vec::<u8>::new(), [0; 4096]);
             while let Some(result) = socket.read(&mut chunk).now_or_never() {
                 received.extend(&chunk[..result.unwrap()]);
             }

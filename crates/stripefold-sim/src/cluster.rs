@@ -25,7 +25,12 @@ pub struct ClusterOptions {
 
 impl Default for ClusterOptions {
     fn default() -> Self {
-        let settings = Settings { segment_size: bytesize::ByteSize::mib(2), ..Settings::default() };
+        let settings = Settings {
+            segment_size: bytesize::ByteSize::mib(2),
+            // A mount that verifies its own files has to read them from the storage nodes.
+            written_cache_size: bytesize::ByteSize(0),
+            ..Settings::default()
+        };
         Self { metadata_node_count: 3, storage_node_count: 8, settings }
     }
 }

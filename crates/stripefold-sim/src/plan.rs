@@ -79,6 +79,7 @@ impl Plan {
             inline_limit: ByteSize(*world.choose_item(&[0, 64, 1024])),
             min_fragment_size: ByteSize(*world.choose_item(&[64, 2048, 32 << 10])),
             write_buffer_size: ByteSize::mib(*world.choose_item(&[1, 128])),
+            written_cache_size: ByteSize::kib(16),
             exclusive_leases: world.generate_bool(0.9),
             ..Settings::default()
         };

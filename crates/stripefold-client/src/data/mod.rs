@@ -16,6 +16,7 @@ mod read;
 mod readahead;
 mod stripe_reader;
 mod stripe_writer;
+mod written_stripes;
 
 use std::sync::{Arc, Weak};
 
@@ -32,6 +33,7 @@ use self::file::File;
 pub(crate) use self::handle::OpenFile;
 use self::nodes::StorageNodes;
 use self::readahead::Prefetches;
+use self::written_stripes::WrittenStripes;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
 
@@ -52,6 +54,7 @@ struct Context {
     parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
     prefetches: Prefetches,
+    written_stripes: WrittenStripes,
     compactor: Compactor,
 }
 
@@ -59,6 +62,7 @@ impl Files {
     pub fn new(metadata: Arc<Metadata>) -> Self {
         let cluster = metadata.get_cluster().clone();
         let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64() as usize;
+        let written_cache_size = cluster.get_settings().written_cache_size.as_u64() as usize;
         let write_budget = WriteBudget::new(write_buffer_size);
         let batch_capacity = write_budget.batch_capacity;
         Self(Arc::new(Context {
@@ -71,6 +75,7 @@ impl Files {
             parity_buffers: BufferPool::new(batch_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
             upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
             prefetches: Prefetches::default(),
+            written_stripes: WrittenStripes::new(written_cache_size),
             compactor: Compactor::default(),
         }))
     }

@@ -116,6 +116,10 @@ impl Context {
             match extent {
                 Extent { data: ExtentData::Inline(bytes), .. } => parts.push(Part::Ready(bytes)),
                 Extent { data: ExtentData::Stripe { stripe, offset, length }, .. } => {
+                    if let Some(bytes) = self.written_stripes.find(stripe.id, offset, length) {
+                        parts.push(Part::Ready(bytes));
+                        continue;
+                    }
                     let pieces = Piece::split_range(stripe, offset, length)?;
                     parts.extend(pieces.into_iter().map(Part::Stored));
                 }

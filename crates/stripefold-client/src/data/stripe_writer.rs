@@ -187,5 +187,8 @@ async fn write_stripes(
         reservations.push(reservation);
     }
     try_join_all(writes).await?;
+    if let [stripe] = stripes[..] {
+        context.written_stripes.insert(stripe.id, data);
+    }
     Ok(StoredData { stripes, reservations, placement })
 }

@@ -118,6 +118,24 @@ fn scattered_writes_share_one_stripe_and_one_read_per_fragment() {
 }
 
 #[test]
+fn writer_reads_its_recent_small_files_without_a_request() {
+    run_test(
+        1,
+        |settings| settings.written_cache_size.0 = 50 * KIB as u64,
+        async |fixture| {
+            let mut files = Vec::new();
+            for _ in 0..3 {
+                files.push(fixture.write_file(20 * KIB).await);
+            }
+            for ((inode, data), expected_count) in files.iter().zip([1, 0, 0]) {
+                assert!(read_file(&fixture.writer, *inode).await.unwrap() == *data);
+                assert_eq!(fixture.take_count("ReadFragment"), expected_count);
+            }
+        },
+    );
+}
+
+#[test]
 fn random_reads_fetch_only_their_blocks_and_streams_fetch_each_fragment_once() {
     run_test(
         1,

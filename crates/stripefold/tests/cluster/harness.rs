@@ -100,6 +100,8 @@ impl TestCluster {
         let lifetime = Duration::from_secs(300);
         ClusterBuilder { options: UpOptions::default(), launch, lifetime }
             .with_setting("segment_size=4MiB")
+            // A mount that verifies its own files has to read them from the storage nodes.
+            .with_setting("written_cache_size=0")
     }
 
     pub fn start() -> Self {

@@ -56,7 +56,7 @@ fn run_fsx(cluster: &TestCluster, seed_count: usize, total_operation_count: usiz
 
 #[test]
 fn fsx_finds_no_mismatch() {
-    run_fsx(&TestCluster::start(), 4, 6000);
+    run_fsx(&TestCluster::configure().with_setting("written_cache_size=1MiB").start(), 4, 6000);
 }
 
 #[test]

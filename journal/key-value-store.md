@@ -1,0 +1,27 @@
+# fjall or RocksDB
+
+**Problem.** The store's format is released with version 1, and a survey had seen fjall stall writes for 600 ms at saturation, against 11 ms for RocksDB. RocksDB needs libclang and about 40 CPU-minutes to build.
+
+**What matters.** Raft applies entries to an in-memory overlay, which is written to the store once per second. A slow write therefore delays no request. A slow *read* does: each create looks up its absent name on the apply thread.
+
+**Method.** `experiments/store-comparison` loads 100 million entries (5.5 GB on disk), then runs three storms of 40 s. Each is open-loop: 30,000 creates/s, which is one node's share of 100,000/s with 5 replicas on 16 nodes, and 5,000 verified lookups/s of random old files. Both engines get the same cache, memtable size and two background threads. The VMs had 6 cores and 24 GiB; on each, the engines ran one after the other.
+
+| Step | Engine | Apply p50 | Apply p99.9 | Storms |
+|---|---|---|---|---|
+| 64 MiB cache, two absent keys per create | fjall, defaults | overloaded at 680 to 790 creates/s | | 3 |
+| | fjall, partitioned filters and indexes | 120 to 540 ms | 0.57 to 1.3 s | 3 |
+| | RocksDB, partitioned | overloaded at 12,000/s in 2 storms; 15 s | 18 s | 3 |
+| 256 MiB cache, one absent key per create | fjall, partitioned | 73 to 84 us | 235 to 406 ms, median 313 | 9 |
+| | RocksDB, partitioned | 0.1 ms to 1.3 s | 54 ms to 2.9 s, median 825 | 9 |
+
+RocksDB loaded at 233,000 to 291,000 entries/s and fjall at 187,000 to 201,000. Lookup p99.9 in the second step had a median of 356 ms with fjall and 167 ms with RocksDB, and a worst case of 2.0 s and 3.9 s. Peak memory was 700 to 880 MiB for both.
+
+**Choice.** fjall. It has the lower p99.9 on the apply path, which delays every request of a shard, and it builds with Cargo alone. RocksDB got better from storm to storm on one VM, so it was probably still compacting after the load, and more background threads could change the result. That was not tried.
+
+**What the experiment changed in the product.**
+
+1. Filters and indexes are partitioned from level 1 on. With fjall's defaults, whole filter blocks do not stay in the cache, and one lookup took 1.4 ms. No test with a small store shows that. This is by far the largest gain: 40 times.
+2. The cache has 256 MiB, and a commit no longer looks up its new stripe id; a table in memory refuses a repeated commit. These two were measured only together.
+3. Flushed memtables are freed on another thread; see below.
+
+**The remaining stalls.** The first guess was the manifest's `fsync`, which fjall does under the lock that every read takes. But stalls of 160 ms remained on tmpfs with only a million entries. fjall also drops the flushed memtable under that lock. The store now holds the last reference itself.

@@ -27,6 +27,14 @@ It saves one SETATTR when an existing file is rewritten. pjdfstest's `open::etxt
 for `O_RDONLY | O_TRUNC` the kernel sends OPEN before it checks that the file is not being executed, so
 the mount truncated a running program.
 
+## FLUSH for every read-only handle: `--strict-locks`
+
+POSIX releases a process's locks at the `close` of any descriptor, and only FLUSH reports that `close`.
+`NOFLUSH` is fixed at the open, before a later lock is known. RELEASE is no substitute: it names no lock
+owner, can come from another process that inherited the descriptor, and can arrive after the next lock,
+so it would release locks that must stay. Without the option a lock is only held too long, which is the
+safe direction, and a warm open, read and close waits for one request instead of two.
+
 ## Cached listings: not built
 
 `FOPEN_CACHE_DIR` would cut a repeated listing from five requests to two. But a listing that the kernel

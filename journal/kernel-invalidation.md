@@ -19,7 +19,7 @@ in another directory, and a tmpfs is mounted below a third.
 | The same, waiting only for the names, whose timeout is the directory's unchanged time (200 ms at least) | 211-327 ms (4 rounds) | not run | kept |
 
 The third is the default. The first remains as `--epoch-invalidation`. A directory that has been
-unchanged for seconds still costs up to one lease term, once, if two mounts change it at once.
+unchanged for seconds is the subject of [directory-lock.md](directory-lock.md).
 
 ## Wrong guesses
 
@@ -40,4 +40,5 @@ unchanged for seconds still costs up to one lease term, once, if two mounts chan
   as the epoch, and `/proc/self/exe` of a running compiler gains " (deleted)".
 - Invalidating only the directory's attributes, which never blocks, and holding the GETATTR of each
   path walk until the expiry is done. The next create sends that GETATTR with the directory lock held,
-  and the request does not show it, so the cycle only moves into the mount.
+  and the request does not show it, so the cycle only moves into the mount. It does work while this
+  mount's own request holds the lock: see [directory-lock.md](directory-lock.md).

@@ -13,7 +13,10 @@ use stripefold_protocol::{InodeId, Name};
 /// one invalidation.
 const MAX_RECORDS_PER_LEASE: usize = 65_536;
 /// A kernel timeout is rounded to timer ticks and starts only when the requesting thread runs.
-const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
+pub(crate) const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
+/// A starved thread exceeds that slack, so a revocation still invalidates a record for this long
+/// after its deadline. If that is blocked, it waits only for the slack.
+const RECORD_RETENTION: Duration = Duration::from_secs(2);
 
 /// Invalidation of what the kernel has cached from replies.
 ///
@@ -26,6 +29,18 @@ pub trait KernelCache: Send + Sync + 'static {
 
     /// Completes once the kernel no longer resolves `names`, present or absent, from its cache.
     fn invalidate_entries(&self, directory: InodeId, names: Vec<Name>) -> BoxFuture<'static, ()>;
+
+    /// The call in progress is about to change a name in `directory` whose previous state the
+    /// kernel has cached until `deadline`. A path walk that starts from now on must not resolve it
+    /// before the kernel has applied the call's result. A cache that drops a name when its change
+    /// begins has nothing to do.
+    fn block_path_walks(&self, _directory: InodeId, _deadline: Instant) {}
+
+    /// The total time, since this cache was created, by which machine suspends have postponed its
+    /// timeouts.
+    fn read_suspended_duration(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// How long the kernel may cache a reply.
@@ -65,6 +80,8 @@ pub(crate) struct KernelRecords {
     revalidations: FxHashMap<Name, bool>,
     /// The latest deadline of any record.
     deadline: Instant,
+    /// The latest deadline of any name.
+    names_deadline: Instant,
     replies: Option<(ReplyGuard, oneshot::Receiver<()>)>,
 }
 
@@ -77,8 +94,9 @@ impl KernelRecords {
         self.names.len() + self.inodes.len() >= MAX_RECORDS_PER_LEASE
     }
 
+    /// The time after which a revocation has nothing to invalidate.
     pub fn get_deadline(&self) -> Instant {
-        self.deadline
+        if self.replies.is_some() { self.deadline + RECORD_RETENTION } else { Instant::default() }
     }
 
     pub fn get_name_deadline(&self, name: &Name) -> Instant {
@@ -100,6 +118,7 @@ impl KernelRecords {
 
     pub fn record_name(&mut self, name: &Name, deadline: Instant) -> Validity {
         self.revalidations.remove(name);
+        extend_record(&mut self.names_deadline, deadline);
         extend_record(self.names.entry(name.clone()).or_default(), deadline);
         self.create_validity(deadline)
     }
@@ -119,17 +138,23 @@ impl KernelRecords {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        if self.deadline <= now {
+        if self.get_deadline() <= now {
             *self = Self::default();
         }
-        self.names.retain(|_, deadline| *deadline > now);
-        self.inodes.retain(|_, deadline| *deadline > now);
+        self.names.retain(|_, deadline| *deadline + RECORD_RETENTION > now);
+        self.inodes.retain(|_, deadline| *deadline + RECORD_RETENTION > now);
         self.revalidations.retain(|name, _| self.names.contains_key(name));
     }
 
-    /// The latest deadline of any name.
-    pub fn compute_names_deadline(&self) -> Instant {
-        self.names.values().copied().max().unwrap_or_default()
+    pub fn get_names_deadline(&self) -> Instant {
+        self.names_deadline
+    }
+
+    pub fn postpone_deadlines(&mut self, duration: Duration) {
+        let deadlines = self.names.values_mut().chain(self.inodes.values_mut());
+        for deadline in deadlines.chain([&mut self.deadline, &mut self.names_deadline]) {
+            *deadline = *deadline + duration;
+        }
     }
 
     /// Completes when each record is invalidated or past its deadline. The names are those of
@@ -140,7 +165,7 @@ impl KernelRecords {
         kernel: Arc<dyn KernelCache>,
         directory: InodeId,
     ) {
-        let names_deadline = self.compute_names_deadline();
+        let names_deadline = self.names_deadline;
         let inodes_deadline = self.inodes.values().copied().max().unwrap_or_default();
         if let Some((guard, delivered)) = self.replies {
             drop(guard);
@@ -148,6 +173,8 @@ impl KernelRecords {
         }
         let now = runtime.now();
         let (inodes, names) = (list_unexpired(self.inodes, now), list_unexpired(self.names, now));
+        let [inodes_deadline, names_deadline] = [inodes_deadline, names_deadline]
+            .map(|deadline| deadline.max(now + KERNEL_TIMEOUT_SLACK));
         let attributes = (!inodes.is_empty())
             .then(|| runtime.run_until(inodes_deadline, kernel.invalidate_attributes(inodes)));
         let entries = (!names.is_empty()).then(|| {
@@ -158,5 +185,9 @@ impl KernelRecords {
 }
 
 fn list_unexpired<K>(records: FxHashMap<K, Instant>, now: Instant) -> Vec<K> {
-    records.into_iter().filter(|(_, deadline)| *deadline > now).map(|(key, _)| key).collect()
+    records
+        .into_iter()
+        .filter(|(_, deadline)| *deadline + RECORD_RETENTION > now)
+        .map(|(key, _)| key)
+        .collect()
 }

@@ -18,7 +18,9 @@ use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
+use crate::procfs;
 use crate::response::{Listing, OpenedFile};
+use crate::retries::Retries;
 
 const MAX_CREATE_ATTEMPTS: usize = 8;
 const SETID_FILTER_WORDS: usize = 1024;
@@ -28,6 +30,9 @@ pub struct Adapter {
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
     pub locking_handles: LockingHandles,
+    pub retries: Retries,
+    /// See [`crate::MountOptions::use_strict_locks`].
+    use_strict_locks: bool,
     /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
@@ -47,13 +52,31 @@ fn compute_unprivileged_mode(inode: &Inode) -> Option<u16> {
     (mode != inode.mode && inode.kind != FileKind::Directory).then_some(mode)
 }
 
+/// The kernel's check of the mode bits for an `open` with `flags`.
+fn check_access(inode: &Inode, uid: u32, groups: &[u32], flags: OpenFlags) -> Result<()> {
+    let required_bits = match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
+        OpenAccMode::O_WRONLY => 0o2,
+        _ => 0o6,
+    };
+    let granted_bits = match uid {
+        0 => 0o6,
+        _ if uid == inode.uid => inode.mode >> 6,
+        _ if groups.contains(&inode.gid) => inode.mode >> 3,
+        _ => inode.mode,
+    };
+    if required_bits & !granted_bits == 0 { Ok(()) } else { Err(Errno::AccessDenied.into()) }
+}
+
 impl Adapter {
-    pub fn new(client: Client, invalidator: Invalidator) -> Self {
+    pub fn new(client: Client, invalidator: Invalidator, use_strict_locks: bool) -> Self {
         Self {
             client,
             invalidator,
             interrupts: Interrupts::default(),
             locking_handles: LockingHandles::default(),
+            retries: Retries::default(),
+            use_strict_locks,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
@@ -152,7 +175,8 @@ impl Adapter {
         }
         let mut file = self.describe_open_file(reply, flags);
         // FLUSH commits, and releases the closing process's POSIX locks.
-        let needs_flush = is_writable || self.locking_handles.contains_inode(inode);
+        let needs_flush =
+            is_writable || self.use_strict_locks || self.locking_handles.contains_inode(inode);
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
         Ok(file)
     }
@@ -172,13 +196,15 @@ impl Adapter {
         OpenedFile { handle: reply.handle, flags }
     }
 
-    /// The kernel has found `name` absent, but another mount can create it first.
+    /// The kernel has found `name` absent, but another mount can create it first. `retrying_thread`
+    /// is the caller, if the kernel has already repeated its `open` after `ESTALE`.
     pub async fn create(
         &self,
         directory: InodeId,
         name: &Name,
         inode: NewInode,
         flags: OpenFlags,
+        retrying_thread: Option<u32>,
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
             match self.client.create(directory, name, inode.clone()).await {
@@ -193,8 +219,14 @@ impl Adapter {
             // only once, so the common case of the caller's own file is handled here.
             let existing = entry.attributes.inode.clone();
             let is_permitted = existing.uid == inode.uid && existing.mode & 0o6600 == 0o600;
-            if existing.kind != FileKind::Regular || !is_permitted {
-                break;
+            match (existing.kind, retrying_thread) {
+                (FileKind::Regular, _) if is_permitted => {}
+                (FileKind::Regular, Some(thread_id)) if existing.mode & 0o6000 == 0 => {
+                    let groups = [vec![inode.gid], procfs::read_groups(thread_id)].concat();
+                    check_access(&existing, inode.uid, &groups, flags)?;
+                }
+                (FileKind::Directory, _) => return Err(Errno::IsDirectory.into()),
+                _ => break,
             }
             // An invalidation must not wait for this reply while the open waits for another mount.
             entry.validity = Default::default();

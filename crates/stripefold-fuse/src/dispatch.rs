@@ -8,6 +8,7 @@ use fuser::Request;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -59,13 +60,15 @@ pub struct Call {
     pub inode: InodeId,
     /// The entries that the request changes.
     pub entries: Vec<(InodeId, Name)>,
+    /// Set for a rename, whose `entries` are the source and the target.
+    pub rename_mode: Option<RenameMode>,
 }
 
 impl Call {
     pub fn new(adapter: &Arc<Adapter>, request: &Request, inode: InodeId) -> Self {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
         adapter.invalidator.record_request(caller);
-        Self { adapter: adapter.clone(), caller, inode, entries: Vec::new() }
+        Self { adapter: adapter.clone(), caller, inode, entries: Vec::new(), rename_mode: None }
     }
 
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
@@ -90,6 +93,9 @@ impl Call {
                     Either::Right(_) => None,
                 }
             };
+            if result.is_some() {
+                self.release_gates();
+            }
             match result {
                 Some(Ok(response)) => response.send(reply, &self),
                 Some(Err(error)) => self.send_error(reply, &error),
@@ -99,6 +105,7 @@ impl Call {
                         response.discard(&self.adapter);
                         self.invalidate_changes().await;
                     }
+                    self.release_gates();
                 }
             }
             if is_registered {
@@ -109,7 +116,43 @@ impl Call {
         runtime.run_woken_tasks(|| runtime.poll_then_spawn(task));
     }
 
+    /// Like [`Self::run`] for a change of `entries`, which can first make the kernel repeat the
+    /// system call. The argument of `operation` is true if the kernel may not repeat it any more.
+    pub fn run_change<R, T, F>(self, reply: R, operation: impl FnOnce(bool) -> F + Send + 'static)
+    where
+        R: ErrorReply,
+        T: Response<R>,
+        F: Future<Output = Result<T>> + Send,
+    {
+        let (adapter, caller, entries) = (self.adapter.clone(), self.caller, self.entries.clone());
+        let is_retry =
+            adapter.retries.take_retry(caller, &entries, adapter.client.get_runtime().now());
+        let rename_mode = self.rename_mode;
+        self.run(reply, async move {
+            if !is_retry {
+                let mut result = Ok(());
+                if let (Some(mode), [(source, name), (target, new_name)]) =
+                    (rename_mode, &entries[..])
+                    && adapter.client.prepare_rename(*source, name, *target, new_name, mode).await
+                {
+                    result = Err(Errno::Stale.into());
+                }
+                adapter.prepare_change(caller, &entries).await.and(result)?;
+            }
+            operation(is_retry).await
+        });
+    }
+
+    fn release_gates(&self) {
+        for (directory, _) in &self.entries {
+            self.adapter.invalidator.release_gate(*directory, self.caller);
+        }
+    }
+
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {
+        if error.to_errno() == Errno::Stale {
+            self.adapter.retries.record_retry(self.caller, self.adapter.client.get_runtime().now());
+        }
         if error.to_errno() == Errno::Io {
             self.adapter.io_error_count.increment(1);
             tracing::warn!(inode = %self.inode, %error, "request failed with EIO");

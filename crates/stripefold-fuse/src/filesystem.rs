@@ -12,7 +12,7 @@ use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{FileKind, InodeId, Name};
 
 use crate::adapter::Adapter;
 use crate::convert::*;
@@ -51,6 +51,15 @@ macro_rules! respond {
         let call: Call = $call;
         let $adapter = call.adapter.clone();
         call.run($reply, async move { $operation });
+    }};
+}
+
+/// Like `respond`, for a call from `begin_change`.
+macro_rules! respond_to_change {
+    ($call:expr, $reply:ident, |$adapter:ident, $is_retry:pat_param| $operation:expr) => {{
+        let call: Call = $call;
+        let $adapter = call.adapter.clone();
+        call.run_change($reply, move |$is_retry| async move { $operation });
     }};
 }
 
@@ -96,9 +105,11 @@ impl RequestHandler {
         reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
-            adapter.client.make_node(to_id(parent), &name, inode).await
-        });
+        let (call, client) = (self.begin_change(request, parent, &name), self.0.client.clone());
+        let is_socket = inode.kind == FileKind::Socket;
+        let operation = async move { client.make_node(to_id(parent), &name, inode).await };
+        // The kernel does not repeat `bind` after ESTALE.
+        if is_socket { call.run(reply, operation) } else { call.run_change(reply, |_| operation) }
     }
 
     fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {
@@ -151,7 +162,10 @@ impl Filesystem for RequestHandler {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = validate!(reply, parse_name(name));
-        respond!(self.begin(request, parent), reply, |adapter| {
+        let call = self.begin(request, parent);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| {
+            adapter.wait_before_retry(caller).await;
             adapter.lookup(to_id(parent), &name).await
         });
     }
@@ -160,6 +174,8 @@ impl Filesystem for RequestHandler {
         let call = self.begin(request, inode);
         let caller = call.caller;
         respond!(call, reply, |adapter| {
+            adapter.invalidator.pass_gate(to_id(inode)).await;
+            adapter.wait_before_retry(caller).await;
             let attributes = adapter.get_attributes(caller, to_id(inode)).await;
             adapter.announce_growth(to_id(inode)).await;
             attributes
@@ -212,21 +228,21 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
             adapter.client.link(to_id(inode), to_id(parent), &name).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
             adapter.client.unlink(to_id(parent), &name).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
+        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
             adapter.client.remove_directory(to_id(parent), &name).await
         });
     }
@@ -240,13 +256,9 @@ impl Filesystem for RequestHandler {
         let mode = validate!(reply, to_rename_mode(flags));
         let mut call = self.begin_change(request, parent, &name);
         call.entries.push((to_id(new_parent), new_name.clone()));
-        respond!(call, reply, |adapter| {
-            let (client, source, target) = (&adapter.client, to_id(parent), to_id(new_parent));
-            // On ESTALE the kernel revalidates both paths and repeats the rename once.
-            if client.prepare_rename(source, &name, target, &new_name, mode).await {
-                return Err(stripefold_protocol::Errno::Stale.into());
-            }
-            client.rename(source, &name, target, &new_name, mode).await
+        call.rename_mode = Some(mode);
+        respond_to_change!(call, reply, |adapter, _| {
+            adapter.client.rename(to_id(parent), &name, to_id(new_parent), &new_name, mode).await
         });
     }
 
@@ -256,8 +268,9 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, owner);
-        respond!(self.begin_change(request, parent, &name), reply, |adapter| {
-            adapter.create(to_id(parent), &name, inode, flags).await
+        let thread_id = request.pid();
+        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, is_retry| {
+            adapter.create(to_id(parent), &name, inode, flags, is_retry.then_some(thread_id)).await
         });
     }
 

@@ -10,5 +10,7 @@ mod locks;
 mod mount;
 mod procfs;
 mod response;
+mod retries;
+mod suspend;
 
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

@@ -14,6 +14,7 @@ use stripefold_client::Client;
 use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::invalidation::Invalidator;
+use crate::suspend::watch_for_resume;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -31,6 +32,11 @@ pub struct MountOptions {
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
+    /// Makes the `close` of every descriptor release the process's POSIX locks on the file, also of
+    /// a read-only one that was opened before the first lock. Off because each read-only `close`
+    /// then waits for a request. Turn it on for a program that unlocks in this way. See
+    /// journal/fuse-requests.md.
+    pub use_strict_locks: bool,
     /// Threads that read requests from the kernel.
     pub thread_count: usize,
 }
@@ -46,6 +52,7 @@ impl Default for MountOptions {
             allow_devices: false,
             allow_exec: true,
             use_epoch_invalidation: false,
+            use_strict_locks: false,
             thread_count: core_count.clamp(2, 16),
         }
     }
@@ -126,7 +133,14 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     check_fuse_available()?;
     let invalidator =
         Invalidator::new(client.get_runtime().clone(), options.use_epoch_invalidation);
-    let handler = RequestHandler(Arc::new(Adapter::new(client.clone(), invalidator.clone())));
+    let adapter = Adapter::new(client.clone(), invalidator.clone(), options.use_strict_locks);
+    let handler = RequestHandler(Arc::new(adapter));
+    let adapter = Arc::downgrade(&handler.0);
+    std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {
+        if let Err(error) = watch_for_resume(&adapter) {
+            tracing::warn!(%error, "a resume from suspend is detected only after a second");
+        }
+    })?;
     let mut session = Session::new(handler, mountpoint, &options.to_config())
         .map_err(|error| explain_mount_error(error, mountpoint))?;
     invalidator.connect(session.notifier());

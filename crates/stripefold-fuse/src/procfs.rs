@@ -34,6 +34,13 @@ fn parse_fatal_signals(status: &str) -> Option<u64> {
     Some(pending & !handled & !nonfatal)
 }
 
+/// The supplementary groups.
+pub fn read_groups(thread_id: u32) -> Vec<u32> {
+    let status = read_thread_file(thread_id, "status").unwrap_or_default();
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:")).unwrap_or_default();
+    groups.split_whitespace().filter_map(|group| group.parse().ok()).collect()
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum ThreadState {
     Runnable,

@@ -16,7 +16,7 @@ use stripefold_client::{
     Validity,
 };
 use stripefold_protocol::metadata::{FileLock, LockMode};
-use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH};
+use stripefold_protocol::{Errno, FileKind, InodeId, MAX_NAME_LENGTH};
 
 use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
@@ -60,9 +60,18 @@ impl Call {
         validity.get_timeout(self.adapter.client.get_runtime().now())
     }
 
+    fn get_attribute_timeout(
+        &self,
+        AttributeReply { inode, validity }: &AttributeReply,
+    ) -> Duration {
+        let is_gated =
+            inode.kind == FileKind::Directory && self.adapter.invalidator.is_gate_closed(inode.id);
+        if is_gated { Duration::ZERO } else { self.get_timeout(validity) }
+    }
+
     /// The attribute timeout and the entry timeout.
     fn get_timeouts(&self, entry: &EntryReply) -> [Duration; 2] {
-        [&entry.attributes.validity, &entry.validity].map(|validity| self.get_timeout(validity))
+        [self.get_attribute_timeout(&entry.attributes), self.get_timeout(&entry.validity)]
     }
 
     fn record_entry(&self, entry: &EntryReply) -> [Duration; 2] {
@@ -102,7 +111,7 @@ impl Response<ReplyLseek> for u64 {
 /// The kernel itself discards a GETATTR reply that an invalidation has overtaken.
 impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        reply.attr(&call.get_timeout(&self.validity), &call.adapter.export_attributes(&self.inode));
+        reply.attr(&call.get_attribute_timeout(self), &call.adapter.export_attributes(&self.inode));
     }
 }
 

@@ -12,6 +12,7 @@ use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::Group;
+use tokio::sync::Notify;
 
 use crate::leader::Leader;
 use crate::routes::add_routes;
@@ -39,6 +40,8 @@ impl MetadataNode {
 pub struct Shards {
     pub member: Member<ShardState>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
+    /// Signals that this node has become the leader of a shard.
+    pub leader_started: Notify,
     is_disk_full: AtomicBool,
 }
 
@@ -52,6 +55,7 @@ pub async fn start_metadata_node(
         let created = Shards {
             member: member.clone(),
             leaders: RwLock::default(),
+            leader_started: Notify::new(),
             is_disk_full: AtomicBool::new(false),
         };
         add_routes(shards.insert(Arc::new(created)), router);
@@ -89,7 +93,16 @@ impl Shards {
         let leader =
             Leader::start(shard, leadership.term, group, self.member.get_cluster().clone());
         leaders.insert(shard, leader.clone());
+        drop(leaders);
+        self.leader_started.notify_waiters();
         Ok(leader)
+    }
+
+    /// Returns the running leaders among `shards`.
+    pub fn find_leaders(&self, shards: &[ShardId]) -> Vec<(ShardId, Arc<Leader>)> {
+        let leaders = self.leaders.read();
+        let leaders = shards.iter().filter_map(|shard| Some((*shard, leaders.get(shard)?.clone())));
+        leaders.filter(|(_, leader)| leader.is_current()).collect()
     }
 
     pub fn is_disk_full(&self) -> bool {

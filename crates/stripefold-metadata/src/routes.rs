@@ -92,6 +92,15 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             }
         },
     );
+    routes.add(
+        |request: &HasOtherHolders| request.shard,
+        |leader, _, HasOtherHolders { key, cache, .. }| async move {
+            // The answer only avoids a delay, so it needs no confirmed leadership.
+            Ok(leader.read(|reader| reader.state.leases.has_other_holders(key, cache)))
+        },
+    );
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request| poll_leadership(shards.clone(), request));
     let shards = routes.shards.clone();
     routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
     let shards = routes.shards.clone();
@@ -112,6 +121,24 @@ async fn renew_sessions(
         renewals.push(renew_session(session));
     }
     Ok(join_all(renewals).await)
+}
+
+async fn poll_leadership(shards: Arc<Shards>, request: PollLeadership) -> Result<Vec<ShardId>> {
+    check_length("shards", request.shards.len(), MAX_BATCH_LENGTH)?;
+    let runtime = shards.member.get_cluster().get_runtime();
+    let deadline = runtime.now() + LONG_POLL_DURATION;
+    loop {
+        let leader_started = shards.leader_started.notified();
+        // A leader that is cut off from its followers must not attract sessions.
+        let confirmations =
+            shards.find_leaders(&request.shards).into_iter().map(|(shard, leader)| async move {
+                leader.confirm_leadership().await.ok().map(|()| shard)
+            });
+        let led_shards: Vec<_> = join_all(confirmations).await.into_iter().flatten().collect();
+        if !led_shards.is_empty() || runtime.run_until(deadline, leader_started).await.is_err() {
+            return Ok(led_shards);
+        }
+    }
 }
 
 async fn poll_revocations(
@@ -163,7 +190,17 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                 }
                 Ok(entry)
             });
-            leader.expose_entries(directory, entry.await?).await
+            let mark_hidden = |found: &mut Option<FoundEntry>| {
+                found.iter_mut().for_each(|found| found.is_hidden = true);
+            };
+            leader.expose_entries(directory, entry.await?, mark_hidden).await
+        },
+    );
+    routes.add(
+        |request: &WaitForRevocations| request.shard,
+        |leader, _, WaitForRevocations { directory, index, .. }| async move {
+            leader.confirm_leadership().await?;
+            leader.wait_for_directory_revocations(directory, index).await
         },
     );
     routes.add(
@@ -189,7 +226,10 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                 pool_leader.check_no_deferred_creates(reader, directory, request.cache)?;
                 reader.read_directory(&request)
             });
-            leader.expose_entries(directory, page.await?).await
+            let mark_hidden = |page: &mut DirectoryPage| {
+                page.entries.iter_mut().for_each(|(_, found)| found.is_hidden = true);
+            };
+            leader.expose_entries(directory, page.await?, mark_hidden).await
         },
     );
     routes.add(

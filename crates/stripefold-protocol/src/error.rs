@@ -52,7 +52,8 @@ pub enum Error {
     Disk(String),
 }
 
-/// File system errors. The discriminants are Linux errno values.
+/// File system errors. The discriminants are Linux errno values. Stored results encode a variant
+/// by its index, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Errno {
     NotPermitted = 1,
@@ -77,6 +78,7 @@ pub enum Errno {
     NoData = 61,
     NotSupported = 95,
     Stale = 116,
+    AccessDenied = 13,
 }
 
 impl Error {

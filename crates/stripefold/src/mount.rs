@@ -39,6 +39,9 @@ pub struct MountArguments {
     /// Drop all cached names at once when a single name cannot be invalidated
     #[arg(long = "epoch-invalidation")]
     use_epoch_invalidation: bool,
+    /// Let the close of any read-only descriptor release POSIX locks, at the cost of a request
+    #[arg(long = "strict-locks")]
+    use_strict_locks: bool,
     /// Threads that read requests from the kernel
     #[arg(long = "fuse-threads", value_name = "COUNT")]
     fuse_thread_count: Option<NonZeroUsize>,
@@ -66,6 +69,7 @@ impl MountArguments {
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
             use_epoch_invalidation: self.use_epoch_invalidation,
+            use_strict_locks: self.use_strict_locks,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
         };
         self.daemon.run_daemon("mount", async |runtime| {

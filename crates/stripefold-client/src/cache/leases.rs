@@ -202,7 +202,7 @@ impl ShardCache {
         let Some(kernel) = kernel.cloned() else { return };
         let previous_deadline = self.invalidations.get(&key).map(|(deadline, _)| *deadline);
         let names_deadline =
-            records.compute_names_deadline().max(previous_deadline.unwrap_or_default());
+            records.get_names_deadline().max(previous_deadline.unwrap_or_default());
         let runtime = &self.context.runtime;
         let work = records.invalidate(runtime.clone(), kernel, key.get_directory());
         let previous = OptionFuture::from(self.find_invalidation(key));

@@ -9,6 +9,7 @@ mod leases;
 mod names;
 mod refusals;
 mod split_directory;
+mod suspend;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::Shared;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -107,6 +109,8 @@ pub(crate) struct ShardCache {
     unacknowledged: BTreeSet<Revocation>,
     requests: Vec<CacheRequest>,
     next_sweep: Instant,
+    /// The part of [`KernelCache::read_suspended_duration`] that has been handled.
+    suspended_duration: Duration,
 }
 
 /// One lease key: its lease, and the items that the lease covers or would cover.
@@ -173,12 +177,13 @@ impl ShardCache {
             unacknowledged: BTreeSet::new(),
             requests: Vec::new(),
             next_sweep: Instant::default(),
+            suspended_duration: Duration::ZERO,
         }
     }
 
     /// Runs `action` at the current time, and returns the background work that it caused.
     pub fn access<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> (T, Vec<CacheRequest>) {
-        self.now = self.context.runtime.now();
+        self.advance_clock();
         let result = action(self);
         (result, std::mem::take(&mut self.requests))
     }

@@ -10,6 +10,7 @@ use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
 use super::{CacheRequest, Charge, ShardCache};
 use crate::Validity;
+use crate::kernel::KERNEL_TIMEOUT_SLACK;
 
 /// A longer partition is cached name by name.
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
@@ -58,6 +59,7 @@ pub(super) struct Names {
     kernel_exclusion_end: Instant,
     /// The time of the grant or of the last own change.
     pub change_time: Instant,
+    own_change_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
 }
@@ -221,6 +223,7 @@ impl ShardCache {
         let now = self.now;
         let names = &mut self.ensure_unit(LeaseKey::Contents(change.directory)).names;
         (names.change_time, names.unleased_read_count) = (now, 0);
+        names.own_change_time = now;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 
@@ -269,6 +272,22 @@ impl ShardCache {
         let recorded = self.units.get(&key).map(|unit| unit.kernel.get_name_deadline(name));
         let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
         recorded.max(invalidating).filter(|deadline| *deadline > self.now)
+    }
+
+    /// True if a blocked invalidation of this partition's names would last longer than it does in
+    /// a directory that has just changed.
+    pub fn has_long_kernel_timeouts(&self, directory: InodeId) -> bool {
+        let key = LeaseKey::Contents(directory);
+        let recorded = self.units.get(&key).map(|unit| unit.kernel.get_names_deadline());
+        let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
+        recorded.max(invalidating) > Some(self.now + MIN_NAME_TIMEOUT + KERNEL_TIMEOUT_SLACK)
+    }
+
+    /// True if other kernels can hold names of the partition only with the minimum timeout.
+    pub fn is_only_recent_user(&self, directory: InodeId) -> bool {
+        let unit = self.units.get(&LeaseKey::Contents(directory));
+        unit.is_some_and(|unit| self.now < unit.names.own_change_time + MIN_NAME_TIMEOUT)
+            || self.has_lease(LeaseKey::Exclusive(directory))
     }
 
     /// Records that a rename gives `name` the kernel timeout of another name. Returns false if no

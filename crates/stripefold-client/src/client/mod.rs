@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Network, Runtime};
-use stripefold_protocol::{ClusterConfig, Errno, InodeId, Result};
+use stripefold_platform::{BoxFuture, Network, Runtime};
+use stripefold_protocol::{ClusterConfig, Errno, InodeId, Name, Result};
 use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;
@@ -80,6 +80,23 @@ impl Client {
     /// has an effect.
     pub fn set_kernel_cache(&self, kernel: Arc<dyn KernelCache>) {
         self.0.metadata.set_kernel_cache(kernel);
+    }
+
+    /// Call it before a change of `names`, during which the kernel cannot invalidate their
+    /// directories. If the change has to wait for other clients, which can in turn be waiting for
+    /// such an invalidation, this starts the invalidation and returns it. The caller should then
+    /// release the directory locks until it has completed.
+    pub async fn prepare_change(
+        &self,
+        names: &[(InodeId, Name)],
+    ) -> Option<BoxFuture<'static, ()>> {
+        self.0.metadata.surrender_kernel_names(names).await
+    }
+
+    /// Invalidates the kernel's cache if the machine has been suspended. Without this call that
+    /// happens within a second of the resume.
+    pub fn check_for_suspend(&self) {
+        self.0.metadata.check_for_suspend();
     }
 
     /// The estimated memory of the cache that `metadata_cache_size` limits.

@@ -35,7 +35,7 @@ pub(super) struct FileState {
     pub validation_time: Instant,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
     pub batches: VecDeque<Batch>,
-    /// This client's wall clock at the last uncommitted change.
+    /// The estimate of the shard's clock at the last uncommitted change.
     pub change_time: Timestamp,
     pub fence: Option<Arc<Session>>,
     /// How often acknowledged changes were lost, and the latest cause.
@@ -100,7 +100,7 @@ impl File {
         if !state.batches.back().is_some_and(Batch::is_open) {
             state.batches.push_back(Batch::new(state.fence.clone(), runtime.now()));
         }
-        state.change_time = runtime.read_wall_clock();
+        state.change_time = self.context.metadata.estimate_shard_time().max(state.change_time);
         state.batches.back_mut().expect("an open batch exists")
     }
 

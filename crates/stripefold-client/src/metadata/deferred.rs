@@ -1,7 +1,6 @@
 //! Sends deferred creates: with the file's first commit, or alone when something depends on them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use stripefold_protocol::metadata::{
@@ -22,8 +21,7 @@ impl Metadata {
         inode: &NewInode,
     ) -> Option<Arc<DeferredCreate>> {
         let partition = self.locate_name(parent.id, name);
-        let observed_time = Timestamp(self.observed_time.load(Ordering::Relaxed).into());
-        let time = self.get_runtime().read_wall_clock().max(observed_time);
+        let time = self.estimate_shard_time();
         let create = self.access_cache(partition.shard, |cache| {
             cache.defer_create(partition, name, inode, time)
         })?;

@@ -17,6 +17,11 @@ impl Metadata {
         effects: &Effects,
         request_time: Instant,
     ) {
+        if let Operation::Commit { .. } | Operation::CreateAndCommit { .. } = operation
+            && let Some(inode) = effects.inodes.last()
+        {
+            self.record_shard_time(inode.ctime);
+        }
         for inode in &effects.inodes {
             self.observe_time(inode.ctime);
             self.observe_index(inode.id.get_shard(), inode.version);

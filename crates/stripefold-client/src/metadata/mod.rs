@@ -2,6 +2,8 @@
 
 mod deferred;
 mod effects;
+mod exposure;
+mod kernel_names;
 mod leases;
 mod maintenance;
 mod mutation;
@@ -23,6 +25,7 @@ use stripefold_protocol::{CacheId, ShardId, Timestamp};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Notify;
 
+use self::exposure::Exposures;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
@@ -40,7 +43,10 @@ pub(crate) struct Metadata {
     cache_id: AtomicU64,
     /// The largest `ctime` seen, in nanoseconds.
     observed_time: AtomicI64,
+    /// A shard's wall clock minus this machine's at the last reply that reported it, in nanoseconds.
+    clock_offset: AtomicI64,
     renewals: Renewals,
+    exposures: Exposures,
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
@@ -85,7 +91,9 @@ impl Metadata {
             cache_id: AtomicU64::new(runtime.generate_u64()),
             cache_context: Arc::new(CacheContext::new(runtime, cache_capacity)),
             observed_time: AtomicI64::new(0),
+            clock_offset: AtomicI64::new(0),
             renewals: Renewals::default(),
+            exposures: Exposures::default(),
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
             stop_sender: Mutex::new(Some(stop_sender)),
@@ -124,6 +132,11 @@ impl Metadata {
 
     pub fn get_kernel_cache(&self) -> Option<&Arc<dyn KernelCache>> {
         self.cache_context.kernel.get()
+    }
+
+    /// Each access of a cache begins with the check for a suspend.
+    pub fn check_for_suspend(self: &Arc<Self>) {
+        self.iterate_shards().for_each(|shard| self.access_cache(shard.id, |_| {}));
     }
 
     pub fn get_cache_bytes(&self) -> usize {
@@ -184,6 +197,19 @@ impl Metadata {
 
     fn get_cache_id(&self) -> CacheId {
         CacheId(self.cache_id.load(Ordering::SeqCst))
+    }
+
+    /// The time to show for a change that no shard has dated yet.
+    pub fn estimate_shard_time(&self) -> Timestamp {
+        let offset = self.clock_offset.load(Ordering::Relaxed);
+        let time = self.get_runtime().read_wall_clock().0 + i128::from(offset);
+        Timestamp(time.max(self.observed_time.load(Ordering::Relaxed).into()))
+    }
+
+    /// `time` is a shard's clock during the request that has just been answered.
+    fn record_shard_time(&self, time: Timestamp) {
+        let offset = time.0.saturating_sub(self.get_runtime().read_wall_clock().0);
+        self.clock_offset.store(i64::try_from(offset).unwrap_or_default(), Ordering::Relaxed);
     }
 
     fn observe_time(&self, time: Timestamp) {

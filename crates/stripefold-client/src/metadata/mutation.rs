@@ -59,6 +59,12 @@ impl Metadata {
         mutation: impl Future<Output = Result<Effects>> + Send + 'static,
     ) -> Continuation<Result<Effects>> {
         let metadata = self.clone();
+        let mutation = async move {
+            let effects = mutation.await?;
+            metadata.exposures.wait_for_all().await;
+            Ok(effects)
+        };
+        let metadata = self.clone();
         Continuation::new(self.get_runtime(), mutation, move |result| {
             if let Ok(effects) = result {
                 metadata.invalidate_unreported_effects(&effects);
@@ -83,6 +89,7 @@ impl Metadata {
             self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
         }
         self.flush_preceding_creates(shard, operation).await;
+        self.hide_previous_names(shard, operation);
         let result = self.retry_mutation(session, operation, deadline).await;
         for (shard, directory, name) in changed_names.into_iter().flatten() {
             self.access_cache(shard, |cache| cache.end_name_change(directory, name));

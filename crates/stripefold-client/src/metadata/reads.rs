@@ -110,6 +110,9 @@ impl Metadata {
         self.flush_name_create(shard, directory, name).await;
         let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
         let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
+        if value.as_ref().is_some_and(|found| found.is_hidden) {
+            self.expose_entries(partition, index).await;
+        }
         Ok(self.access_cache(shard, |cache| {
             cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
             let found = value?;
@@ -253,6 +256,9 @@ impl Metadata {
             cache: self.get_cache_id(),
         };
         let (mut reply, request_time) = self.query_shard(shard, &request).await?;
+        if reply.value.entries.iter().any(|(_, found)| found.is_hidden) {
+            self.expose_entries(partition, reply.index).await;
+        }
         if should_cache {
             // Short batches keep the cache available to other threads.
             for batch in reply.value.entries.chunks_mut(64) {

@@ -1,14 +1,16 @@
-//! One `KeepAlive` and one `PollRevocations` per metadata node, for all shards that it leads.
+//! One `KeepAlive` and one `PollRevocations` per metadata node, for all shards that it leads, and
+//! one `PollLeadership` for the shards that it follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    GetInodes, KeepAlive, LONG_POLL_DURATION, PollRevocations, Revocation, SessionHandle,
+    GetInodes, KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Revocation,
+    SessionHandle,
 };
 use stripefold_protocol::{Error, NodeId, Request, Result};
 use tokio::sync::Notify;
@@ -21,17 +23,24 @@ const RENEWALS_PER_TERM: u32 = 4;
 const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Limits the rate of retries at a node that leads a shard but refuses its session.
 const REASSIGNMENT_DELAY: Duration = Duration::from_millis(20);
+/// Combines the changes of a burst of new sessions into one `PollLeadership`.
+const LEADERSHIP_POLL_DELAY: Duration = Duration::from_millis(100);
+/// Limits the connection attempts of all idle clients to a follower that is down.
+const LEADERSHIP_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
 
-/// The sessions whose shards one node is believed to lead.
+/// The sessions whose shards one node replicates.
 #[derive(Default)]
 struct NodeSessions {
-    /// The revocation cursor of each session.
+    /// The revocation cursor of each session whose shard the node is believed to lead.
     cursors: Mutex<BTreeMap<SessionHandle, u64>>,
     renewal_due: Notify,
     poll_outdated: Notify,
+    /// The other sessions.
+    followed: Mutex<BTreeSet<SessionHandle>>,
+    followed_grown: Notify,
 }
 
 type SessionResults = Vec<Result<Vec<Revocation>>>;
@@ -44,23 +53,74 @@ impl Metadata {
         }
     }
 
-    fn assign_session(self: &Arc<Self>, node: NodeId, session: SessionHandle) {
-        let mut nodes = self.renewals.0.lock();
-        let sessions = nodes.entry(node).or_insert_with(|| {
+    fn get_node_sessions(self: &Arc<Self>, node: NodeId) -> Arc<NodeSessions> {
+        let start_tasks = || {
             let (metadata, sessions) = (self.clone(), Arc::<NodeSessions>::default());
             let result = sessions.clone();
             self.spawn_background(async move {
-                join(
+                join3(
                     metadata.renew_sessions(node, &sessions),
                     metadata.poll_revocations(node, &sessions),
+                    metadata.poll_leadership(node, &sessions),
                 )
                 .await;
             });
             result
-        });
+        };
+        self.renewals.0.lock().entry(node).or_insert_with(start_tasks).clone()
+    }
+
+    fn assign_session(self: &Arc<Self>, node: NodeId, session: SessionHandle) {
+        let map = self.cluster.get_map();
+        let replicas = map.get_replicas(session.shard.into()).iter();
+        for follower in replicas.filter(|replica| **replica != node) {
+            let sessions = self.get_node_sessions(*follower);
+            sessions.cursors.lock().remove(&session);
+            if sessions.followed.lock().insert(session) {
+                sessions.followed_grown.notify_one();
+            }
+        }
+        let sessions = self.get_node_sessions(node);
+        sessions.followed.lock().remove(&session);
         sessions.cursors.lock().insert(session, 0);
         sessions.renewal_due.notify_one();
         sessions.poll_outdated.notify_one();
+    }
+
+    /// Moves sessions to `node` as soon as it is elected.
+    async fn poll_leadership(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
+        let runtime = self.get_runtime();
+        loop {
+            runtime.sleep(LEADERSHIP_POLL_DELAY).await;
+            let map = self.cluster.get_map();
+            let mut handles = Vec::new();
+            sessions.followed.lock().retain(|handle| {
+                let is_followed = self.find_session(*handle).is_some()
+                    && map.get_replicas(handle.shard.into()).contains(&node);
+                handles.extend(is_followed.then_some(*handle));
+                is_followed
+            });
+            if handles.is_empty() {
+                sessions.followed_grown.notified().await;
+                continue;
+            }
+            let request =
+                PollLeadership { shards: handles.iter().map(|handle| handle.shard).collect() };
+            let poll = self.cluster.call_node(node, &request, 2 * LONG_POLL_DURATION);
+            let result = tokio::select! {
+                biased;
+                result = poll => result,
+                () = sessions.followed_grown.notified() => continue,
+            };
+            let Ok(led_shards) = result else {
+                runtime.sleep(runtime.add_jitter(LEADERSHIP_RETRY_DELAY)).await;
+                continue;
+            };
+            for handle in handles.into_iter().filter(|handle| led_shards.contains(&handle.shard)) {
+                self.cluster.note_leader(handle.shard.into(), node);
+                self.assign_session(node, handle);
+            }
+        }
     }
 
     /// Assigns `session` to the leader of its shard, once there is one.

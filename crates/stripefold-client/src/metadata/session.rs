@@ -198,6 +198,7 @@ impl Metadata {
         }
         let request_time = self.get_runtime().now();
         let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
+        self.record_shard_time(terms.time);
         let state = SessionState { last_mutation_time: request_time, ..SessionState::default() };
         let session =
             Arc::new(Session { terms, is_expired: false.into(), state: Mutex::new(state) });

@@ -119,7 +119,7 @@ impl Leader {
     }
 
     /// Returns once every mutation that was acknowledged before the call is visible to `read`.
-    async fn confirm_leadership(&self) -> Result<()> {
+    pub async fn confirm_leadership(&self) -> Result<()> {
         self.group.confirm_leadership().await?;
         self.check_configured()
     }

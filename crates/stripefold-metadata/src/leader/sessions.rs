@@ -21,6 +21,9 @@ use crate::state::{Command, Exposure, Reply, ShardState};
 
 /// The leader waits longer than a client trusts its lease, since their clocks run at different rates.
 const CLOCK_DRIFT_FACTOR: f64 = 1.01;
+/// How long a read waits for revocations. They can in turn be waiting for the directory lock that the
+/// reader's kernel holds.
+const EXPOSURE_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_SESSION_COUNT: usize = 65_536;
 const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;
 
@@ -129,6 +132,7 @@ impl Leader {
             lease_term: settings.get_effective_lease_term(),
             session_timeout: settings.session_timeout,
             garbage_retention: settings.garbage_retention,
+            time: self.runtime.read_wall_clock(),
         })
     }
 
@@ -232,21 +236,34 @@ impl Leader {
         self.wait_for_each(pending).await
     }
 
-    /// Returns entries of `directory` once no cache hides them.
+    /// Returns entries of `directory` once no cache hides them, or else after `mark_hidden`.
     pub async fn expose_entries<T>(
         &self,
         directory: InodeId,
         entries: Versioned<Exposure<T>>,
+        mark_hidden: impl FnOnce(&mut T),
     ) -> Result<Versioned<T>> {
-        let Versioned { index, value: exposure } = entries;
-        if exposure.index > 0 {
-            let key = LeaseKey::Contents(directory);
-            let pending = self.read(|reader| {
-                reader.state.leases.list_key_revocations(key, exposure.index, None).collect()
-            });
-            self.wait_for_each(pending).await?;
+        let Versioned { index, value: Exposure { mut value, index: entry_index } } = entries;
+        if entry_index > 0 {
+            let revocations = self.wait_for_directory_revocations(directory, entry_index);
+            match self.runtime.run_with_timeout(EXPOSURE_TIMEOUT, revocations).await {
+                Ok(result) => result?,
+                Err(_) => mark_hidden(&mut value),
+            }
         }
-        Ok(Versioned { index, value: exposure.value })
+        Ok(Versioned { index, value })
+    }
+
+    pub async fn wait_for_directory_revocations(
+        &self,
+        directory: InodeId,
+        last_index: u64,
+    ) -> Result<()> {
+        let key = LeaseKey::Contents(directory);
+        let pending = self.read(|reader| {
+            reader.state.leases.list_key_revocations(key, last_index, None).collect()
+        });
+        self.wait_for_each(pending).await
     }
 
     pub(super) async fn wait_for_each(&self, pending: Vec<(SessionId, Revocation)>) -> Result<()> {

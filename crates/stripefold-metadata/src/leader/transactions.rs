@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Shared, join, join_all};
+use futures::future::{OptionFuture, Shared, join, join_all};
 use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, ShardId};
 
@@ -113,12 +113,15 @@ impl Leader {
             };
             self.deliver_step(*shard, id, step, &transaction)
         });
-        // The next round can expose data that a cache must no longer hide, as a split does.
-        let revocations = self.wait_for_revocations(&transaction.lease_keys, transaction.cache);
+        let wait_for_revocations =
+            || self.wait_for_revocations(&transaction.lease_keys, transaction.cache);
+        // After a split, other shards change what the revoked leases cover. Any other transaction
+        // unlocks its names first, because a read that waits for one can block a revocation.
+        let revocations = OptionFuture::from(transaction.is_split().then(wait_for_revocations));
         let (results, revocation_result) = join(join_all(deliveries), revocations).await;
-        revocation_result?;
+        revocation_result.transpose()?;
         let early_effects =
-            match (transaction.predicted_effects, &transaction.outbox[..], &results[..]) {
+            match (transaction.predicted_effects.clone(), &transaction.outbox[..], &results[..]) {
                 (Some(predicted), [(shard, step)], [Ok(output)])
                     if is_rename_decided(*shard, step, &output.value) =>
                 {
@@ -128,12 +131,15 @@ impl Leader {
             };
         // Proposed before the reply, so that the client's next mutation finds the source unlocked.
         let proposal = self.propose(Command::ResumeTransaction { number, round, results });
-        if let Some(effects) = early_effects
-            && let Some(sender) = early_reply.take()
-        {
-            drop(sender.send(effects));
-        }
-        proposal.await.map(drop)
+        let reply_early = async {
+            if let Some(effects) = early_effects
+                && wait_for_revocations().await.is_ok()
+                && let Some(sender) = early_reply.take()
+            {
+                drop(sender.send(effects));
+            }
+        };
+        join(reply_early, proposal).await.1.map(drop)
     }
 
     /// Never gives up: only the step's shard can tell whether the step has taken effect.

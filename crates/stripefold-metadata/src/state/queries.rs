@@ -23,7 +23,7 @@ pub struct Reader<'a> {
     pub index: u64,
 }
 
-/// Entries that may be returned only after their directory's revocations up to `index` are complete.
+/// Entries that may be used only after their directory's revocations up to `index` are complete.
 ///
 /// Otherwise the reader could write and close a file through a new entry while another cache still
 /// denies that the entry exists.
@@ -37,7 +37,7 @@ fn get_exposed_index(directory: InodeId, found: &FoundEntry, entry_index: u64) -
     let is_covered = found
         .inode
         .as_ref()
-        .is_some_and(|inode| inode.kind != FileKind::Directory && inode.parent == directory);
+        .is_some_and(|inode| inode.kind == FileKind::Regular && inode.parent == directory);
     if is_covered { 0 } else { entry_index }
 }
 
@@ -55,7 +55,8 @@ impl Reader<'_> {
 
     fn attach_inode(&self, entry: Entry) -> Result<FoundEntry> {
         let is_local = entry.inode.get_shard() == self.state.id;
-        Ok(FoundEntry { entry, inode: if is_local { self.read_inode(entry.inode)? } else { None } })
+        let inode = if is_local { self.read_inode(entry.inode)? } else { None };
+        Ok(FoundEntry { entry, inode, is_hidden: false })
     }
 
     pub fn read_inode(&self, id: InodeId) -> Result<Option<Inode>> {
@@ -98,8 +99,8 @@ impl Reader<'_> {
             page.is_last = !record.is_locked && page.entries.len() < MAX_PAGE_LENGTH;
             if page.is_last {
                 indexes.extend(record.entry.map(|_| record.index));
-                page.entries
-                    .extend(record.entry.map(|entry| (name, FoundEntry { entry, inode: None })));
+                let found = |entry| FoundEntry { entry, inode: None, is_hidden: false };
+                page.entries.extend(record.entry.map(|entry| (name, found(entry))));
             }
             page.is_last
         })?;

@@ -35,6 +35,10 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub fn is_split(&self) -> bool {
+        matches!(self.workflow, Workflow::Split { .. })
+    }
+
     pub fn get_round(&self) -> usize {
         self.rounds.len()
     }

@@ -31,7 +31,19 @@ pub struct FoundEntry {
     pub entry: Entry,
     /// Included if the inode is in the same shard as the entry.
     pub inode: Option<Inode>,
+    /// Another cache can still deny this entry. No change that the caller makes through it may
+    /// return before [`WaitForRevocations`] with the reply's index has, or a lease term has passed.
+    pub is_hidden: bool,
 }
+
+/// Returns when the revocations of the directory's `Contents` lease up to `index` are complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForRevocations {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    pub index: u64,
+}
+define_request!(119, WaitForRevocations => (), Role::ANY);
 
 /// Returns `None` for an inode that no longer exists. At most [`MAX_PAGE_LENGTH`] inodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]

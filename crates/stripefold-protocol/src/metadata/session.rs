@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CacheId, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, define_request};
+use crate::{
+    CacheId, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, Timestamp, define_request,
+};
 
 /// Grants beyond this count are refused until the session releases leases.
 pub const MAX_LEASES_PER_SESSION: usize = 32_768;
@@ -40,6 +42,8 @@ pub struct SessionTerms {
     pub lease_term: Duration,
     pub session_timeout: Duration,
     pub garbage_retention: Duration,
+    /// The leader's wall clock.
+    pub time: Timestamp,
 }
 
 /// Releases the session's leases, locks and pins and fences its stripes.
@@ -65,6 +69,23 @@ pub struct PollRevocations {
     pub cursors: Vec<(SessionHandle, u64)>,
 }
 define_request!(103, PollRevocations => Vec<Result<Vec<Revocation>>>, Role::ANY);
+
+/// Long poll to a follower. Returns those of `shards` that the node leads, once there is one, so
+/// that an idle lease holder finds a new leader without first detecting that the old one is silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollLeadership {
+    pub shards: Vec<ShardId>,
+}
+define_request!(108, PollLeadership => Vec<ShardId>, Role::ANY);
+
+/// Returns true if a change of `key` by `cache` would have to wait for another cache.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasOtherHolders {
+    pub shard: ShardId,
+    pub key: LeaseKey,
+    pub cache: CacheId,
+}
+define_request!(109, HasOtherHolders => bool, Role::ANY);
 
 /// Sent once no cache of the client, the kernel's included, answers from the revoked leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -63,17 +63,18 @@ fn isolated_node_stalls_creates_for_at_most_one_second() {
 }
 
 #[test]
-fn idle_holder_follows_a_paused_leader_within_a_renewal_interval() {
-    for phase in 0..5 {
+fn idle_holder_delays_a_create_by_at_most_one_second_after_its_leader_is_paused() {
+    for phase in 0..10 {
         run_default_scenario(async |scenario| {
             let Scenario { cluster, a, b } = scenario;
             let location = create_location(ROOT, "file");
             scenario.warm_name(&b.client, &location).await;
-            scenario.sleep(LEASE_TERM / 20 * phase).await;
+            scenario.sleep(LEASE_TERM / 40 * phase).await;
             scenario.get_shard_statistics().await;
             cluster.find_leader(ROOT.get_shard()).unwrap().machine.pause();
             let (result, delay) = scenario.measure_duration(a.write_file(&location, b"")).await;
-            assert!(result.is_ok() && delay < LEASE_TERM / 4 + SETTLE_TIME, "{delay:?}");
+            println!("phase {phase}: {delay:?}");
+            assert!(result.is_ok() && delay <= Duration::from_secs(1), "{delay:?}");
         });
     }
 }

@@ -8,8 +8,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_client::{Client, KernelCache, OpenOptions, Validity};
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 use stripefold_protocol::{InodeId, Name, Role};
+use stripefold_sim_platform::Machine;
 
 use crate::*;
 
@@ -17,9 +18,14 @@ use crate::*;
 struct RecordingKernel {
     invalidated_names: Mutex<Vec<Location>>,
     blocked_directories: Mutex<BTreeSet<InodeId>>,
+    suspended_duration: Mutex<Duration>,
 }
 
 impl KernelCache for RecordingKernel {
+    fn read_suspended_duration(&self) -> Duration {
+        *self.suspended_duration.lock()
+    }
+
     fn invalidate_attributes(&self, _: Vec<InodeId>) -> BoxFuture<'static, ()> {
         std::future::ready(()).boxed()
     }
@@ -34,7 +40,14 @@ impl KernelCache for RecordingKernel {
 }
 
 async fn connect_client(scenario: &Scenario) -> (Client, Arc<RecordingKernel>) {
-    let platform = scenario.cluster.add_machine("c").start(Role::Client);
+    connect_client_on(scenario, &scenario.cluster.add_machine("c")).await
+}
+
+async fn connect_client_on(
+    scenario: &Scenario,
+    machine: &Machine,
+) -> (Client, Arc<RecordingKernel>) {
+    let platform = machine.start(Role::Client);
     let config = scenario.cluster.get_admin().get_config().clone();
     let client = Client::connect(platform.runtime, platform.network, config).await.unwrap();
     let kernel = Arc::<RecordingKernel>::default();
@@ -188,5 +201,56 @@ fn open_reports_whether_pages_and_size_are_current() {
         assert_eq!(open().await.1, (false, true));
         overwrite(a, b"a longer one").await;
         assert_eq!(open().await.1, (false, false));
+    });
+}
+
+#[test]
+fn resume_from_suspend_invalidates_names_whose_lease_has_ended() {
+    run_default_scenario(async |scenario| {
+        let machine = scenario.cluster.add_machine("c");
+        let (client, kernel) = connect_client_on(scenario, &machine).await;
+        let location = create_location(ROOT, "file");
+        cache_stable_name(scenario, &client, &location).await;
+        machine.pause();
+        scenario.sleep(20 * LEASE_TERM).await;
+        *kernel.suspended_duration.lock() = 20 * LEASE_TERM;
+        machine.resume();
+        client.check_for_suspend();
+        scenario.sleep(Duration::from_millis(1)).await;
+        assert_eq!(*kernel.invalidated_names.lock(), [location]);
+    });
+}
+
+#[test]
+fn change_of_a_new_directory_waits_in_place_of_a_lookup_that_blocks_its_revocation() {
+    run_default_scenario(async |scenario| {
+        let (Scenario { a, .. }, (client, kernel)) = (scenario, connect_client(scenario).await);
+        let location = create_location(ROOT, "directory");
+        let timeout = cache_stable_name(scenario, &client, &location).await;
+        kernel.blocked_directories.lock().insert(ROOT);
+        let start = scenario.now();
+        let use_directory = async {
+            scenario.sleep(SETTLE_TIME).await;
+            let LookupReply::Found(reply) = client.lookup(ROOT, &location.1).await.unwrap() else {
+                panic!("the new directory is absent");
+            };
+            assert!(scenario.now() - start < 2 * SETTLE_TIME);
+            let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+            client.set_attributes(reply.attributes.inode.id, None, changes).await.unwrap();
+            assert!(scenario.now() - start >= timeout);
+        };
+        futures::join!(a.make_node(&location, FileKind::Directory), use_directory).0.unwrap();
+    });
+}
+
+#[test]
+fn name_is_invalidated_after_its_deadline_in_case_its_reply_was_applied_late() {
+    run_default_scenario(async |scenario| {
+        let (client, kernel) = connect_client(scenario).await;
+        let location = create_location(ROOT, "file");
+        let timeout = cache_stable_name(scenario, &client, &location).await;
+        scenario.sleep(timeout + Duration::from_secs(1)).await;
+        scenario.a.write_file(&location, b"").await.unwrap();
+        assert_eq!(*kernel.invalidated_names.lock(), [location]);
     });
 }

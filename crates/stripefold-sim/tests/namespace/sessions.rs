@@ -139,3 +139,25 @@ fn statistics_count_user_bytes_and_inodes() {
         assert!(statistics.available_bytes <= statistics.capacity_bytes);
     });
 }
+
+#[test]
+fn times_of_an_uncommitted_write_do_not_follow_the_clock_of_the_mount() {
+    for skew_milliseconds in [3_600_000, -3_600_000] {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, .. } = scenario;
+            let location = create_location(ROOT, "file");
+            let inode = b.write_file(&location, b"old").await.unwrap();
+            a.machine.shift_wall_clock(skew_milliseconds);
+            scenario.warm_name(&a.client, &location).await;
+            scenario.sleep(LEASE_TERM).await;
+
+            let file = a.open_for_writing(inode).await.unwrap();
+            a.client.write(file.handle, 0, b"new").await.unwrap();
+            let get_mtime = async || a.client.get_attributes(inode).await.unwrap().inode.mtime.0;
+            let uncommitted_time = get_mtime().await;
+            file.close().await.unwrap();
+            let advance = get_mtime().await - uncommitted_time;
+            assert!((0..SETTLE_TIME.as_nanos() as i128).contains(&advance), "{advance} ns");
+        });
+    }
+}

@@ -165,7 +165,7 @@ impl Pass<'_> {
     async fn check_entry(
         &self,
         (directory_path, directory): &Directory,
-        (name, FoundEntry { entry, inode }): (Name, FoundEntry),
+        (name, FoundEntry { entry, inode, .. }): (Name, FoundEntry),
     ) -> Result<Option<Directory>> {
         let path = format!("{directory_path}/{}", name.as_bytes().escape_ascii());
         let inode = match inode {

@@ -233,3 +233,29 @@ fn huge_directory_lists_each_entry_once_while_it_changes() {
     let cache_bytes = cluster.read_metric("mount-1", "stripefold_client_metadata_cache_bytes");
     assert!(cache_bytes < 1.1 * CACHE_BYTES as f64, "{cache_bytes}");
 }
+
+/// The kernel keeps each inode that it has looked up, and the mount has no table of them.
+#[test]
+#[ignore = "creates a million files"]
+fn mount_memory_is_bounded_while_the_kernel_holds_a_million_inodes() {
+    const INODE_COUNT: usize = 1_000_000;
+    const THREAD_COUNT: usize = 32;
+    const MAX_BYTES: u64 = (64 + 256) << 20;
+    let cluster = TestCluster::configure()
+        .with_setting("metadata_cache_size=64MiB")
+        .with_lifetime(Duration::from_secs(1800))
+        .start();
+    let directory = cluster.get_mountpoint(1).join("huge");
+    fs::create_dir(&directory).unwrap();
+    fill_directory(&cluster, INODE_COUNT);
+    std::thread::scope(|scope| {
+        for thread_index in 0..THREAD_COUNT {
+            let indexes = (thread_index..INODE_COUNT).step_by(THREAD_COUNT);
+            let mut paths = indexes.map(|index| directory.join(index.to_string()));
+            scope.spawn(move || assert!(paths.all(|path| path.is_file())));
+        }
+    });
+    let peak_bytes = read_peak_memory(&cluster, "mount-1");
+    println!("peak memory of the mount: {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes < MAX_BYTES);
+}

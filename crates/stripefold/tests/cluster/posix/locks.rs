@@ -116,3 +116,14 @@ fn lock_wait_has_no_timeout_and_can_be_interrupted() {
     waiter.unlock().unwrap();
     holder.try_lock().expect("the interrupted wait left a lock behind");
 }
+
+#[test]
+fn strict_locks_are_released_by_a_descriptor_that_was_opened_before_them() {
+    let cluster = TestCluster::configure().with_argument("mount-0", "--strict-locks").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (first, second) = (open_read_write(&a), open_read_write(&b));
+    let reader = File::open(&a).unwrap();
+    control_lock(&first, F_SETLK, F_WRLCK, 0..1).unwrap();
+    close_file(reader).unwrap();
+    control_lock(&second, F_SETLK, F_WRLCK, 0..1).unwrap();
+}

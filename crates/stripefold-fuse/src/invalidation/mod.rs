@@ -1,5 +1,7 @@
 //! Invalidation of the kernel's caches.
 
+mod gates;
+
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -15,8 +17,10 @@ use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 use tokio::sync::SetOnce;
 
+use self::gates::Gates;
 use crate::dispatch::Caller;
 use crate::procfs::{self, ThreadState};
+use crate::suspend;
 
 /// How long entry invalidation waits for the directory lock before it increments the epoch.
 const EPOCH_DELAY: Duration = Duration::from_millis(20);
@@ -59,6 +63,8 @@ struct State {
     /// The last reply to each thread. The kernel applies a reply in the requesting thread, after
     /// the write to /dev/fuse has returned, and so can overwrite an invalidation that follows it.
     sent_replies: [Mutex<FxHashMap<u32, SentReply>>; REPLY_SHARD_COUNT],
+    gates: Gates,
+    initial_suspended_duration: Duration,
 }
 
 impl Invalidator {
@@ -70,6 +76,8 @@ impl Invalidator {
             disconnection: SetOnce::new(),
             use_epoch,
             sent_replies,
+            gates: Gates::default(),
+            initial_suspended_duration: suspend::read_suspended_duration(),
         }))
     }
 
@@ -223,6 +231,14 @@ impl Invalidator {
 }
 
 impl KernelCache for Invalidator {
+    fn block_path_walks(&self, directory: InodeId, deadline: Instant) {
+        self.close_gate(directory, deadline);
+    }
+
+    fn read_suspended_duration(&self) -> Duration {
+        suspend::read_suspended_duration().saturating_sub(self.0.initial_suspended_duration)
+    }
+
     fn invalidate_attributes(&self, inodes: Vec<InodeId>) -> BoxFuture<'static, ()> {
         let this = self.clone();
         Box::pin(async move {

@@ -1,0 +1,134 @@
+//! Cached names in a directory whose lock the kernel holds for a pending request.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::support::*;
+use crate::harness::{TestCluster, wait_until};
+
+/// The entry timeout in a directory is the time for which it has been unchanged.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[test]
+fn pending_rename_does_not_hide_a_file_that_was_closed_below_its_target() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").with_mounts(3).start();
+    let [a, b, c] = [0, 1, 2].map(|index| cluster.get_mountpoint(index).join("parent"));
+    fs::create_dir_all(a.join("old")).unwrap();
+    thread::sleep(Duration::from_millis(500));
+    warm_caches(|| assert!(c.join("old").exists()));
+    // This leaves `c` the lease on the attributes of `old`, which the rename's last step revokes.
+    run_script(&a, "touch other old/other");
+    cluster.pause_process("mount-2");
+    warm_caches(|| assert!(!a.join("new").exists()));
+    thread::sleep(ENTRY_TIMEOUT / 2);
+
+    thread::scope(|scope| {
+        let rename = scope.spawn(|| fs::rename(a.join("old"), a.join("new")));
+        thread::sleep(Duration::from_millis(500));
+        wait_until("the other mount finds the new name", || b.join("new").exists());
+        save_file(b.join("new/file"), "closed").unwrap();
+        let read = scope.spawn(|| fs::read_to_string(a.join("new/file")));
+        thread::sleep(Duration::from_millis(500));
+        cluster.resume_process("mount-2");
+        rename.join().unwrap().unwrap();
+        assert_eq!(read.join().unwrap().unwrap(), "closed");
+    });
+}
+
+/// Gets a directory and the name of its mount.
+type Action = fn(&Path, &str);
+
+/// Runs each action at once on both mounts, in a directory of which both kernels hold many names
+/// with long timeouts.
+fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
+    let mounts = cluster.get_mounts();
+    let cache_names = |directory_name: &str| {
+        for directory in mounts.iter().map(|mount| mount.join(directory_name)) {
+            assert!((0..500).all(|index| !directory.join(index.to_string()).exists()));
+        }
+    };
+    for (name, _) in actions {
+        run_script(&mounts[0], &format!("mkdir {name}; cd {name}; touch old-{{a,b}} pad-{{1..9}}"));
+    }
+    for _ in 0..3 {
+        thread::sleep(Duration::from_millis(500));
+        actions.iter().for_each(|(name, _)| cache_names(name));
+    }
+    thread::sleep(ENTRY_TIMEOUT);
+    for (name, action) in actions {
+        cache_names(name);
+        let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
+        let start = Instant::now();
+        run_concurrently(|| action(&a, "a"), || action(&b, "b"));
+        let duration = start.elapsed();
+        eprintln!("{name}: {duration:?}");
+        assert!(duration < ENTRY_TIMEOUT / 2, "{name} waited {duration:?} for entry timeouts");
+        assert_eq!(list_names(a), list_names(b));
+    }
+}
+
+const CHANGES: [(&str, Action); 7] = [
+    ("create", |directory, mount| save_file(directory.join(mount), mount).unwrap()),
+    ("mkdir", |directory, mount| fs::create_dir(directory.join(mount)).unwrap()),
+    ("unlink", |directory, mount| fs::remove_file(directory.join(format!("old-{mount}"))).unwrap()),
+    ("rename", |directory, mount| {
+        fs::rename(directory.join(format!("old-{mount}")), directory.join(mount)).unwrap()
+    }),
+    ("parallel-relative", |directory, mount| {
+        run_script(directory, &format!("echo {mount}{{1..32}} | xargs -n 4 -P 8 touch"));
+    }),
+    ("mixed", |directory, mount| {
+        let script = r#"
+            mkdir -p shared; mkdir $0.d; echo $0 > $0.tmp; mv $0.tmp $0.d/file; ln $0.d/file $0.link
+            ln -s $0.link $0.symlink; mv $0.d shared/; test "$(cat $0.symlink)" = $0; rm $0.link"#;
+        run_script(
+            directory,
+            &format!("echo {mount}{{1..4}} | xargs -n 1 -P 4 bash -ec '{script}'"),
+        );
+    }),
+    ("same-subdirectory", |directory, mount| {
+        fs::create_dir_all(directory.join("shared")).unwrap();
+        save_file(directory.join("shared").join(mount), mount).unwrap();
+    }),
+];
+
+#[test]
+fn concurrent_changes_of_a_stable_directory_do_not_wait_for_entry_timeouts() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    check_concurrent_actions(&cluster, &CHANGES);
+}
+
+#[test]
+fn concurrent_changes_of_a_stable_split_directory_do_not_wait_for_entry_timeouts() {
+    let builder = TestCluster::configure().with_setting("lease_term=30s");
+    check_concurrent_actions(&builder.with_setting("directory_split_entries=4").start(), &CHANGES);
+}
+
+#[test]
+fn lookup_of_a_new_subdirectory_does_not_block_its_own_invalidation() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    let make_or_list: Action = |directory, mount| match mount {
+        "a" => fs::create_dir(directory.join("new")).unwrap(),
+        _ => while !list_names(directory).contains(&"new".to_owned()) {},
+    };
+    check_concurrent_actions(&cluster, &[("first", make_or_list), ("second", make_or_list)]);
+}
+
+#[test]
+fn racing_creates_of_two_users_in_a_stable_directory_check_the_mode() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    // The loser of the race opens the winner's file, as a member of its supplementary group.
+    let append: Action = |directory, mount| {
+        let uid = if mount == "a" { 1001 } else { 1002 };
+        let user = format!("setpriv --reuid {uid} --regid {uid} --groups 1001,1002");
+        let script = format!("chmod 777 .; {user} bash -c 'umask 002; echo {mount} >> log'");
+        run_script(directory, &script);
+    };
+    check_concurrent_actions(&cluster, &[("first", append), ("second", append), ("third", append)]);
+    assert_eq!(run_script(&cluster.get_mountpoint(0), "cat */log | sort | xargs"), "a a a b b b");
+}

@@ -14,7 +14,8 @@
   each peer's sender pull whatever has accumulated when they run, so batches grow with the load and there
   is no batching delay. Timers, heartbeats and snapshots are ours.
 - *Applying on the thread that learns of the commit* would save two wake-ups of about six. Not built: a
-  state machine can block on the store, and that thread also carries the acknowledgements of all groups.
+  state machine can block on the store, and that thread also carries the acknowledgements of all groups. It was
+  built later, with a fallback for slow applies: see [threading.md](threading.md).
 
 **Figures.** `measure_raft` with 150-byte commands, three hosts sharing one disk, on a VM at a load average
 of 70 to 90. Ranges cover all runs.

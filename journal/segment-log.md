@@ -37,7 +37,7 @@ The 19,517 was the first large run, almost all of it CPU time, and did not repea
 Buffered writes. While the last 32 syncs average at most 48 KiB, a background thread zero-fills a spare
 file, from 2 MiB and doubling up to a quarter of `segment_size`. A removed segment becomes the spare
 file at no cost, which is the steady state of the Raft log. Large streams append, and a new node
-writes nothing in advance. The gain was measured only in this loop, not end to end.
+writes nothing in advance. [small-file-latency.md](small-file-latency.md) has the gain end to end.
 
 Recycled files contain valid old records. A generation number in each header would reject those, but
 not a log that a user has stored as file data, which recovery would meet while it searches behind a

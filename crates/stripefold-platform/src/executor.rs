@@ -30,9 +30,10 @@ pub struct ThreadingOptions {
     /// log write or FUSE request. Off because it costs context switches and CPU time. Turn it on if
     /// reads of the metadata disk often stall. See journal/threading.md.
     pub always_hands_off: bool,
-    /// How long a thread polls for more work before it sleeps, which shortens the latency of a
-    /// single caller. Zero by default, because it takes CPU time from compilers and lowers the
-    /// throughput on shared cores. Set it for nodes with spare cores. See journal/threading.md.
+    /// How long a thread polls for more work before it sleeps, which saves a wake-up if that work
+    /// arrives in time. Zero by default, because it costs up to twice the CPU time and gained at most
+    /// 20% for one caller on shared cores. Try it on nodes with spare cores. See
+    /// journal/threading.md.
     pub busy_poll_duration: Duration,
 }
 

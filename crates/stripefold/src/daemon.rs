@@ -17,6 +17,7 @@ use crate::monitoring::serve_metrics;
 pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+const MAX_BUSY_POLL_DURATION: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -45,8 +46,14 @@ pub struct DaemonOptions {
     always_hands_off: bool,
     /// Poll for more work for this long before a thread sleeps; for machines with spare cores
     #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
-    #[arg(default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "0s", value_parser = parse_busy_poll_duration)]
     busy_poll_duration: Duration,
+}
+
+fn parse_busy_poll_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(duration <= MAX_BUSY_POLL_DURATION, "the limit is {MAX_BUSY_POLL_DURATION:?}");
+    Ok(duration)
 }
 
 impl DaemonOptions {

@@ -112,6 +112,23 @@ fn creates_in_one_directory_spread_over_all_metadata_nodes() {
 }
 
 #[test]
+fn create_in_a_hot_directory_fetches_no_attributes() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
+    run_create_storm(&cluster, |create_count, _| {
+        let count_fetches = || -> f64 {
+            let count = |node| count_requests(&cluster, node, "server", &["GetInodes"]);
+            METADATA_NODES.map(count).iter().sum()
+        };
+        wait_for_creates(create_count, 300);
+        // The directory's times are refreshed by the clock, whatever the rate of creates.
+        let fetch_count = count_fetches();
+        wait_for_creates(create_count, 1000);
+        let fetch_count = count_fetches() - fetch_count;
+        assert!(fetch_count < 700.0, "1,000 creates sent {fetch_count} GetInodes");
+    });
+}
+
+#[test]
 fn create_storm_continues_when_a_metadata_node_is_killed_or_paused() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
     run_create_storm(&cluster, |create_count, longest_create| {

@@ -6,11 +6,11 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::OnceLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use clap::ValueEnum;
-use stripefold_sim::fuzzing::FuzzTarget;
+use stripefold_sim::fuzzing::{FuzzTarget, mutate_input};
 
 const BATCH_LENGTH: usize = 1000;
 const BATCH_FILE_NAME: &str = "batch.hex";
@@ -49,6 +49,16 @@ fn start_target() {
     };
     std::thread::Builder::new().stack_size(8 << 20).spawn(run_batches).unwrap();
 }
+
+libfuzzer_sys::fuzz_mutator!(|buffer: &mut [u8], length: usize, max_length: usize, seed: u32| {
+    if seed.is_multiple_of(2) {
+        return libfuzzer_sys::fuzzer_mutate(buffer, length, max_length);
+    }
+    let mut output = mutate_input(&buffer[..length], seed.into());
+    output.truncate(max_length);
+    buffer[..output.len()].copy_from_slice(&output);
+    output.len()
+});
 
 libfuzzer_sys::fuzz_target!(init: start_target(), |input: &[u8]| {
     let sender = INPUT_SENDER.get().unwrap();

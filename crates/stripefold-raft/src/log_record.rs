@@ -61,6 +61,9 @@ impl ReplayedLog {
                 LogRecord::Group(record) => {
                     self.groups.entry(record.group).or_default().replay_record(position, record)?;
                 }
+                LogRecord::Counters { own_counter: MAX_NUMBER.., .. } => {
+                    return Err(Error::Corrupt(format!("invalid log counter at {position:?}")));
+                }
                 LogRecord::Counters { own_counter, witnessed } => {
                     self.own_counter = Some(own_counter);
                     self.witnessed.extend(witnessed);

@@ -3,30 +3,25 @@
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use stripefold_sim::fuzzing::FuzzTarget;
-
-/// The encodings of values at which lengths, counters and offsets overflow.
-const BOUNDARY_VALUES: [&[u8]; 4] = [
-    &[0],
-    &[0xff, 0xff, 0x03],
-    &[0xff, 0xff, 0xff, 0xff, 0x0f],
-    &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01],
-];
-
-fn mutate_input(mut input: Vec<u8>, random: &mut SmallRng) -> Vec<u8> {
-    let index = random.random_range(0..input.len());
-    match random.random_range(0..8) {
-        0 => input.truncate(index),
-        1..4 => drop(input.splice(index..=index, BOUNDARY_VALUES.choose(random).unwrap().to_vec())),
-        _ => input[index] ^= 1 << random.random_range(0..8),
-    }
-    input
-}
+use stripefold_sim::fuzzing::{FuzzTarget, mutate_input};
 
 fn check_target(target: FuzzTarget, input_count: usize) {
-    let (corpus, mut random) = (target.create_corpus(), SmallRng::seed_from_u64(1));
+    let first_seed = read_variable("STRIPEFOLD_FUZZ_SEED");
+    let corpus = target.create_corpus();
+    for seed in first_seed..first_seed + read_variable("STRIPEFOLD_FUZZ_COUNT") {
+        println!("STRIPEFOLD_FUZZ_SEED={seed}");
+        check_batch(target, &corpus, input_count, seed);
+    }
+}
+
+fn read_variable(name: &str) -> u64 {
+    std::env::var(name).map_or(1, |text| text.parse().unwrap())
+}
+
+fn check_batch(target: FuzzTarget, corpus: &[Vec<u8>], input_count: usize, seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
     let mut inputs = (0..input_count)
-        .map(|_| mutate_input(corpus.choose(&mut random).unwrap().clone(), &mut random));
+        .map(|_| mutate_input(corpus.choose(&mut random).unwrap(), random.random()));
     let success_count = target.run_inputs(&mut inputs);
     assert!(
         (input_count / 50..input_count).contains(&success_count),

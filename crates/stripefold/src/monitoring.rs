@@ -1,11 +1,14 @@
 //! The Prometheus endpoint of a long-running process.
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use metrics_exporter_prometheus::PrometheusBuilder;
 
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const ADDRESS_RETRY_DELAY: Duration = Duration::from_millis(50);
 const PROCESS_METRICS_INTERVAL: Duration = Duration::from_secs(5);
 const HISTOGRAM_BUCKETS: [f64; 18] = [
     25e-6, 50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5,
@@ -42,6 +45,13 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
 
 /// Must be called within a Tokio runtime.
 pub fn serve_metrics(address: SocketAddr, role: &'static str) -> Result<()> {
+    // After `umount` the previous process releases the address asynchronously.
+    let deadline = Instant::now() + ADDRESS_TIMEOUT;
+    while TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
+        && Instant::now() < deadline
+    {
+        std::thread::sleep(ADDRESS_RETRY_DELAY);
+    }
     PrometheusBuilder::new()
         .with_http_listener(address)
         .set_buckets(&HISTOGRAM_BUCKETS)?

@@ -3,26 +3,30 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, FsWord, StatxAttributes, StatxFlags, statfs, statx};
+use rustix::io::Errno;
 
 use crate::daemon::READY_MESSAGE;
 
 pub const MOUNT_HELPER_NAME: &str = "mount.stripefold";
+const FUSE_SUPER_MAGIC: FsWord = 0x6573_5546;
 const DEFAULT_LOG_FILE: &str = "/var/log/stripefold/mount.log";
 /// Options that only mount(8) and systemd act on. Access times are never updated.
 const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users nouser owner group \
-    comment async atime noatime relatime norelatime nodiratime";
+    comment suid dev async atime noatime relatime norelatime nodiratime";
 /// Options that are passed to `stripefold mount` as flags of the same name.
 const FORWARDED_OPTIONS: &str = "credentials allow_other epoch_invalidation strict_locks fuse_threads \
     threads metrics_listen log_level log_format";
-/// The option that sets a flag of `stripefold mount`, and the option that clears it.
+/// The option that sets a flag of `stripefold mount`, and the option that clears it. mount(8) does
+/// not pass `suid` and `dev` on, so those cannot turn a flag on.
 const SWITCHES: [(&str, &str, &str); 4] = [
     ("ro", "rw", "--read-only"),
-    ("suid", "nosuid", "--allow-suid"),
-    ("dev", "nodev", "--allow-devices"),
+    ("allow_suid", "nosuid", "--allow-suid"),
+    ("allow_devices", "nodev", "--allow-devices"),
     ("noexec", "exec", "--no-exec"),
 ];
 
@@ -34,7 +38,7 @@ pub struct MountHelper {
     config_directory: PathBuf,
     /// An existing directory
     mountpoint: PathBuf,
-    /// ro, suid, dev, noexec, allow_other[=BOOL], credentials=FILE, log_file=FILE,
+    /// ro, noexec, allow_suid, allow_devices, allow_other[=BOOL], credentials=FILE, log_file=FILE,
     /// log_level=LEVEL, log_format=FORMAT, metrics_listen=IP:PORT, threads=COUNT,
     /// fuse_threads=COUNT, epoch_invalidation, strict_locks, and the generic options of fstab(5)
     #[arg(short = 'o', value_delimiter = ',')]
@@ -66,6 +70,7 @@ impl MountHelper {
         if self.is_dry_run {
             return Ok(());
         }
+        check_unmounted(&self.mountpoint)?;
         let open_log = || {
             log_path.parent().map(fs::create_dir_all).transpose()?;
             File::options().create(true).append(true).read(true).open(&log_path)
@@ -119,6 +124,19 @@ impl MountHelper {
     }
 }
 
+/// A second mount would hide the first one.
+fn check_unmounted(mountpoint: &Path) -> Result<()> {
+    let path = mountpoint.display();
+    let status = match statx(CWD, mountpoint, AtFlags::STATX_FORCE_SYNC, StatxFlags::TYPE) {
+        Err(Errno::NOTCONN) => bail!("{path} is a dead mount; run `umount -l {path}` first"),
+        result => result.with_context(|| format!("cannot mount on {path}"))?,
+    };
+    let is_mounted = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        && statfs(mountpoint)?.f_type == FUSE_SUPER_MAGIC;
+    ensure!(!is_mounted, "a FUSE file system is already mounted on {path}");
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use clap::Parser;
@@ -134,7 +152,7 @@ mod tests {
     fn options_become_flags() {
         for (options, expected) in [
             ("rw,_netdev,nofail,noatime,x-systemd.automount", ""),
-            ("ro,suid,noexec,rw", "--allow-suid --no-exec"),
+            ("ro,allow_suid,noexec,rw", "--allow-suid --no-exec"),
             ("threads=2,Allow-Other=false,threads=3", "--allow-other=false --threads=3"),
         ] {
             assert_eq!(translate(options).unwrap(), expected);

@@ -134,6 +134,12 @@ impl Leader {
     async fn publish_first_map(&self) {
         while self.get_state().sequence == 0 {
             let founding_map = self.cluster.get_map();
+            if !founding_map.placement_groups.is_empty() {
+                let reason =
+                    "the controller's state is empty, but the cached map has placement groups";
+                self.cluster.get_runtime().exit_process(reason);
+                return std::future::pending().await;
+            }
             let copy_map = |draft: &mut ClusterState| {
                 draft.map = (*founding_map).clone();
                 Ok(())

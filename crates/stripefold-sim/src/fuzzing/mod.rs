@@ -7,13 +7,33 @@ mod fixture;
 mod network;
 mod recorder;
 
-use stripefold_protocol::Role;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use stripefold_protocol::{Role, encode};
 use stripefold_sim_platform::Simulation;
 
 use self::fixture::Fixture;
 
 /// Returns the next input, or `None` after the last one.
 type Inputs<'a> = &'a mut dyn Iterator<Item = Vec<u8>>;
+
+/// Truncates `input`, flips a bit, or replaces a variable-length integer with a boundary value.
+pub fn mutate_input(input: &[u8], seed: u64) -> Vec<u8> {
+    let (mut output, mut random) = (input.to_vec(), SmallRng::seed_from_u64(seed));
+    if input.is_empty() {
+        return output;
+    }
+    let start = random.random_range(0..input.len());
+    let continuation_count = input[start..].iter().take_while(|byte| **byte >= 0x80).count();
+    let end = input.len().min(start + continuation_count + 1);
+    let limit = u64::MAX >> [0, 1, 2, 16, 32, 33, 48, 56, 63][random.random_range(0..9)];
+    match random.random_range(0..8) {
+        0 => output.truncate(start),
+        1..3 => output[start] ^= 1 << random.random_range(0..8),
+        _ => drop(output.splice(start..end, encode(&(limit - random.random_range(0..2))))),
+    }
+    output
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]

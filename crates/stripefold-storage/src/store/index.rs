@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_disk::{LogPosition, RECORD_HEADER_LENGTH};
 use stripefold_platform::{KeyValueStore, WriteBatch};
 use stripefold_protocol::{Error, Result, StripeId, decode, encode};
@@ -249,7 +249,15 @@ impl Index {
     fn write_flushing_layer(&self, unwritten_summary: &mut Option<WriteBatch>) -> Result<()> {
         let Some(mut batch) = unwritten_summary.clone() else { return Ok(()) };
         let changes = self.state.lock().flushing.clone();
+        let mut positions = FxHashSet::default();
         for (key, change) in changes.iter() {
+            let new_position = change.entry.map(|entry| entry.position);
+            for position in change.previous_position.into_iter().chain(new_position) {
+                if !positions.insert(position) {
+                    let reason = format!("two index entries have the position {position:?}");
+                    return Err(self.fail(Error::Corrupt(reason)));
+                }
+            }
             let value = change.entry.map(|entry| Bytes::from(encode(&entry)));
             if let Some(position) = change.previous_position {
                 batch.push((encode_position_key(position), None));

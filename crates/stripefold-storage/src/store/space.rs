@@ -43,8 +43,8 @@ impl SpaceLimits {
         let disk_space = self.disk.get_space()?;
         let index_reserve = MAX_INDEX_RESERVE.min(disk_space.capacity_bytes / 16);
         let summary = index.lock_summary();
-        let used_bytes =
-            summary.written_bytes + summary.total.fragment_count * INDEX_BYTES_PER_FRAGMENT;
+        let index_bytes = summary.total.fragment_count.saturating_mul(INDEX_BYTES_PER_FRAGMENT);
+        let used_bytes = summary.written_bytes.saturating_add(index_bytes);
         let free_bytes = (disk_space.available_bytes.saturating_sub(index_reserve))
             .min(self.capacity_limit.saturating_sub(used_bytes));
         Ok(Space {
@@ -59,6 +59,6 @@ impl Space {
     /// The space that clients cannot use: this node's share of the data of two lost nodes.
     pub fn get_rebuild_reserve(&self, storage_node_count: usize) -> u64 {
         let survivor_count = storage_node_count.saturating_sub(2).clamp(4, 40);
-        self.stored_bytes * 2 / survivor_count as u64
+        self.stored_bytes.saturating_mul(2) / survivor_count as u64
     }
 }

@@ -126,6 +126,7 @@ fn the_mount_helper_returns_once_the_mount_serves() {
     fs::write(cluster.get_mountpoint(0).join("file"), "text").unwrap();
     let mut mount = HelperMount::configure(&cluster, "ro,noexec,_netdev,log_format=json");
     run_command(&mut mount.command);
+    assert!(run_failing_command(&mut mount.command).contains("already mounted"));
     let path = mount.mountpoint.join("file");
     assert_eq!(fs::read(&path).unwrap(), b"text");
     assert_eq!(fs::write(&path, "").unwrap_err().raw_os_error(), Some(libc::EROFS));

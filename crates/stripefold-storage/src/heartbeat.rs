@@ -135,7 +135,7 @@ fn measure_usage(node: &Node) -> Result<StorageUsage> {
         fragment_count: summary.total.fragment_count,
         damaged_fragment_count,
         rebuilt_bytes: node.reports.rebuilt_bytes.load(Ordering::Relaxed),
-        rebuild_remaining_bytes: remaining_bytes.sum(),
+        rebuild_remaining_bytes: remaining_bytes.fold(0, u64::saturating_add),
     })
 }
 

@@ -92,7 +92,9 @@ impl Compactor {
                 && !self.retry_times.contains_key(number)
         };
         let mut segments: Vec<_> = candidates.iter().filter(is_due).collect();
-        segments.sort_by_key(|(_, usage)| usage.live_bytes * 1024 / usage.written_bytes.max(1));
+        segments.sort_by_key(|(_, usage)| {
+            usage.live_bytes.saturating_mul(1024) / usage.written_bytes.max(1)
+        });
         let numbers = segments.into_iter().map(|(number, _)| *number).collect();
         self.previous_candidates = candidates;
         numbers

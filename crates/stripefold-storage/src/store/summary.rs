@@ -144,7 +144,8 @@ impl Summary {
 
     pub(super) fn extend_segment(&mut self, number: u64, length: u64) {
         let usage = self.segments.entry(number).or_default();
-        self.written_bytes += length.saturating_sub(usage.written_bytes);
+        let added_bytes = length.saturating_sub(usage.written_bytes);
+        self.written_bytes = self.written_bytes.saturating_add(added_bytes);
         usage.written_bytes = usage.written_bytes.max(length);
         self.changed_keys.insert(SummaryKey::Segment(number));
     }

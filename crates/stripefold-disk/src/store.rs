@@ -10,7 +10,7 @@ use fjall::{
     AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
 };
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
 
@@ -26,6 +26,9 @@ pub(crate) struct FjallStore {
     keyspace: Keyspace,
     /// The memtables that fjall still uses. fjall does not export their type.
     memtables: Mutex<Vec<Arc<dyn Send + Sync>>>,
+    /// Shared by writes and exclusive in `create_snapshot`. The end of a flush or a compaction makes
+    /// fjall publish the sequence number of a batch that it is still inserting.
+    snapshot_lock: RwLock<()>,
 }
 
 struct FjallSnapshot {
@@ -52,7 +55,12 @@ impl FjallStore {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
-        Ok(Self { database, keyspace, memtables: Mutex::default() })
+        Ok(Self {
+            database,
+            keyspace,
+            memtables: Mutex::default(),
+            snapshot_lock: RwLock::default(),
+        })
     }
 
     /// fjall drops a flushed memtable under a lock that every read needs, which stalls reads for
@@ -95,6 +103,7 @@ impl KeyValueStore for FjallStore {
                 None => transaction.remove(&self.keyspace, &*key),
             }
         }
+        let _guard = self.snapshot_lock.read();
         transaction.commit().map_err(convert_error)
     }
 
@@ -103,6 +112,7 @@ impl KeyValueStore for FjallStore {
     }
 
     fn create_snapshot(&self) -> Box<dyn KeyValueReader> {
+        let _guard = self.snapshot_lock.write();
         Box::new(self.open_snapshot())
     }
 }
@@ -129,7 +139,7 @@ impl KeyValueReader for FjallSnapshot {
 /// Damaged content has the kind `InvalidData`. fjall reports some damage with unrelated codes, such
 /// as `EINVAL` for a seek to a corrupt offset, so only the errors of the environment are listed.
 fn convert_error(error: fjall::Error) -> io::Error {
-    const ENVIRONMENT_ERRORS: [Errno; 9] = [
+    const ENVIRONMENT_ERRORS: [Errno; 11] = [
         Errno::IO,
         Errno::NOSPC,
         Errno::DQUOT,
@@ -139,6 +149,8 @@ fn convert_error(error: fjall::Error) -> io::Error {
         Errno::MFILE,
         Errno::NFILE,
         Errno::NOMEM,
+        Errno::AGAIN,
+        Errno::FBIG,
     ];
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
@@ -149,5 +161,18 @@ fn convert_error(error: fjall::Error) -> io::Error {
         }
         fjall::Error::Locked | fjall::Error::Poisoned => io::Error::other(error),
         _ => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resource_limits_are_not_damage() {
+        let is_damage = |code: Errno| {
+            convert_error(fjall::Error::Io(code.into())).kind() == io::ErrorKind::InvalidData
+        };
+        assert_eq!([Errno::AGAIN, Errno::FBIG, Errno::INVAL].map(is_damage), [false, false, true]);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -60,6 +61,30 @@ fn store_is_ordered_persistent_and_removable() {
     assert_eq!(list_keys(&*disk.open_store("store").unwrap(), b"a", b"z"), b"ac");
     disk.remove_store("store").unwrap();
     assert_eq!(disk.open_store("store").unwrap().get(b"a").unwrap(), None);
+}
+
+/// The batches are large enough that memtable flushes end while one is being inserted.
+#[test]
+fn snapshot_never_contains_part_of_a_batch() {
+    const KEY_COUNT: u32 = 40_000;
+    let directory = tempfile::tempdir().unwrap();
+    let store = SystemDisk::open(directory.path()).unwrap().open_store("store").unwrap();
+    let write_batches = || {
+        for version in 0..24 {
+            let value = Bytes::from(vec![version; 200]);
+            let keys = (0..KEY_COUNT).map(|index| Bytes::copy_from_slice(&index.to_be_bytes()));
+            store.write(keys.map(|key| (key, Some(value.clone()))).collect()).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(write_batches);
+        while !writer.is_finished() {
+            let snapshot = store.create_snapshot();
+            let get_version = |index: u32| Some(snapshot.get(&index.to_be_bytes()).unwrap()?[0]);
+            assert_eq!(get_version(0), get_version(KEY_COUNT - 1));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
 }
 
 #[test]

@@ -65,8 +65,10 @@ pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
 
 /// An ordered store. A crash keeps a prefix of the batches that includes all synced ones.
 pub trait KeyValueStore: KeyValueReader + 'static {
-    /// Atomic, and visible on return.
+    /// Atomic in a crash and in snapshots, and visible on return. A concurrent `get` or `scan` of the
+    /// store itself can see a part of the batch.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+    /// Waits for running writes.
     fn create_snapshot(&self) -> Box<dyn KeyValueReader>;
 }

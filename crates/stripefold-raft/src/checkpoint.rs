@@ -96,8 +96,9 @@ pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
 
 /// Returns false if a segment beyond the retention is still needed.
 async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
-    let numbers = node.segments.list_numbers();
-    let sealed_numbers = &numbers[..numbers.len().saturating_sub(1)];
+    let end_number = node.log_queue.get_first_unindexed_segment();
+    let mut sealed_numbers = node.segments.list_numbers();
+    sealed_numbers.retain(|number| *number < end_number);
     let lengths: Vec<u64> = sealed_numbers
         .iter()
         .map(|number| node.segments.get_file_length(*number))

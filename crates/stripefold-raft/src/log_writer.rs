@@ -37,6 +37,7 @@ pub(crate) struct LogQueue {
     batch_finished: Notify,
     initial_counter: LogCounter,
     durable_counter: AtomicU64,
+    first_unindexed_segment: AtomicU64,
 }
 
 impl LogQueue {
@@ -53,11 +54,18 @@ impl LogQueue {
             batch_finished: Notify::new(),
             initial_counter: LogCounter { incarnation, at_start: counter, current: counter },
             durable_counter: AtomicU64::new(counter),
+            first_unindexed_segment: AtomicU64::new(0),
         }
     }
 
     pub fn get_counter(&self) -> LogCounter {
         LogCounter { current: self.durable_counter.load(Ordering::Acquire), ..self.initial_counter }
+    }
+
+    /// Segments from this one on can have records that are in no group's entry log yet, because a
+    /// batch of several appends seals segments before it ends.
+    pub fn get_first_unindexed_segment(&self) -> u64 {
+        self.first_unindexed_segment.load(Ordering::Acquire)
     }
 
     /// Returns the batch that will hold the group's changes.
@@ -203,6 +211,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
                 let position = buffer.positions[record_index];
                 group.update(&node, |replica| replica.finish_write(position, previous_index, last));
             }
+            queue.first_unindexed_segment.store(log.get_end().segment, Ordering::Release);
         });
     }
 }

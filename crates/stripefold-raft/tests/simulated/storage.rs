@@ -41,6 +41,27 @@ fn idle_groups_and_groups_without_a_quorum_do_not_pin_the_log() {
     });
 }
 
+/// A batch of several appends seals segments before its records are in the groups' indexes.
+#[test]
+fn a_segment_is_not_removed_while_its_batch_is_being_written() {
+    for delay_milliseconds in [500, 700, 900, 1100] {
+        Simulation::new(7).run(|world| async move {
+            let cluster = Cluster::start(world.clone(), 1, 1, create_small_log_settings()).await;
+            let disk = cluster.machines[0].get_disk();
+            world.sleep(Duration::from_secs(3)).await;
+            // The checkpoint starts one second after this write.
+            cluster.write(0, GROUP, 100).await.unwrap();
+            disk.set_sync_latency(Duration::from_millis(200)..=Duration::from_millis(200));
+            world.sleep(Duration::from_millis(delay_milliseconds)).await;
+            cluster.write(0, GROUP, MAX_COMMAND_LENGTH).await.unwrap();
+            world.sleep(Duration::from_millis(700)).await;
+            cluster.machines[0].cut_power();
+            cluster.start_node(0);
+            cluster.check_convergence(GROUP).await;
+        });
+    }
+}
+
 #[test]
 fn a_follower_catches_up_from_the_disk_of_a_restarted_leader() {
     Simulation::new(2).run(|world| async move {

@@ -219,11 +219,14 @@ impl ClientConnection {
     fn try_write_inline(&self) -> bool {
         let Some(mut output) = self.output.try_lock() else { return false };
         let Some((writer, batch)) = output.as_mut() else { return false };
-        // The task is waiting for the socket, and a poll here would replace its waker.
-        if batch.get_length() > 0 {
+        let mut state = self.state.lock();
+        // The task can be waiting for the socket, and a poll here would replace its waker. While
+        // `needs_write` is set, `request_write` would not wake it again.
+        if batch.get_length() > 0 || state.needs_write {
             return false;
         }
-        batch.append(&mut self.state.lock().queue);
+        batch.append(&mut state.queue);
+        drop(state);
         let write = batch.poll_write(writer, &mut Context::from_waker(Waker::noop()));
         matches!(write, Poll::Ready(Ok(())))
     }

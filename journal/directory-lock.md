@@ -46,3 +46,8 @@ and opens it on the first. The open failed with `ENOENT`.
 
 Holding a GETATTR is safe here, unlike during a revocation: the pending request owns the lock, so no
 thread that sends a GETATTR can hold it.
+
+The first version counted a thread that was blocked after its reply as unfinished for 200 ms, as
+invalidations do. Eight threads that renamed between two directories then fell from 7 ms to about 75 ms
+per rename: the previous renamer was waiting for the lock of the held one. The kernel takes no sleeping
+lock between the reply to a rename and the move of its entry, so a blocked renamer has finished.

@@ -93,19 +93,16 @@ impl Call {
                     Either::Right(_) => None,
                 }
             };
-            if result.is_some() {
-                self.release_gates();
-            }
             match result {
-                Some(Ok(response)) => response.send(reply, &self),
-                Some(Err(error)) => self.send_error(reply, &error),
+                Some(Ok(response)) => self.release_gates(|| response.send(reply, &self)),
+                Some(Err(error)) => self.release_gates(|| self.send_error(reply, &error)),
                 None => {
                     reply.send_error(Errno::Interrupted);
                     if let Ok(response) = operation.await {
                         response.discard(&self.adapter);
                         self.invalidate_changes().await;
                     }
-                    self.release_gates();
+                    self.release_gates(|| {});
                 }
             }
             if is_registered {
@@ -143,9 +140,14 @@ impl Call {
         });
     }
 
-    fn release_gates(&self) {
-        for (directory, _) in &self.entries {
-            self.adapter.invalidator.release_gate(*directory, self.caller);
+    fn release_gates(&self, send_reply: impl FnOnce()) {
+        let invalidator = &self.adapter.invalidator;
+        let gated_directories: Vec<_> = (self.entries.iter().map(|(directory, _)| *directory))
+            .filter(|directory| invalidator.prepare_gate_release(*directory, self.caller))
+            .collect();
+        send_reply();
+        for directory in gated_directories {
+            invalidator.release_gate(directory, self.caller, self.rename_mode.is_some());
         }
     }
 

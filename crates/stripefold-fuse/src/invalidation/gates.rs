@@ -17,6 +17,9 @@ use crate::dispatch::Caller;
 
 /// How often a held request checks whether the kernel has applied the change.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread that is blocked this long after the reply has applied it. Before that it can block only
+/// while it allocates the inode, and afterwards it often waits for a lock of a held request.
+const BLOCKED_APPLY_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 struct Gate {
@@ -25,6 +28,8 @@ struct Gate {
     deadline: Instant,
     /// The reply to the change, once it is being sent.
     reply: Option<SentReply>,
+    /// Set once the reply has woken its thread: how long that thread can block before it applies it.
+    blocked_apply_delay: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -43,7 +48,12 @@ impl Invalidator {
                 gates.retain(|_, gate| now < gate.deadline);
             }
             let pending = gates.get(&directory).filter(|gate| gate.reply.is_none()).copied();
-            let gate = pending.unwrap_or(Gate { closing_time: now, deadline, reply: None });
+            let gate = pending.unwrap_or(Gate {
+                closing_time: now,
+                deadline,
+                reply: None,
+                blocked_apply_delay: None,
+            });
             gates.insert(directory, Gate { deadline: deadline.max(gate.deadline), ..gate });
         }
         // The kernel also discards the attributes in replies to the requests that it has sent so far.
@@ -53,15 +63,28 @@ impl Invalidator {
         self.0.gates.changed.notify_waiters();
     }
 
-    /// Call before the reply to a change of `directory`. Its gate opens when that is applied.
-    pub fn release_gate(&self, directory: InodeId, caller: Caller) {
+    /// Call before the reply to a change of `directory`. Returns false if it has no gate.
+    pub fn prepare_gate_release(&self, directory: InodeId, caller: Caller) -> bool {
         if self.find_gate(directory).is_none_or(|gate| gate.reply.is_some()) {
-            return;
+            return false;
         }
         let cached = Cached::Attributes(directory);
         self.record_reply(caller, cached);
         if let Some(gate) = self.0.gates.directories.write().get_mut(&directory) {
             gate.reply = Some(SentReply { caller, time: self.0.runtime.now(), cached });
+        }
+        true
+    }
+
+    /// Call after that reply. The gate opens when the kernel has applied it.
+    pub fn release_gate(&self, directory: InodeId, caller: Caller, is_rename: bool) {
+        let is_own = |reply: SentReply| reply.caller.request_id == caller.request_id;
+        // The next change can have closed the gate again.
+        if let Some(gate) = self.0.gates.directories.write().get_mut(&directory)
+            && gate.reply.is_some_and(is_own)
+        {
+            gate.blocked_apply_delay =
+                Some(if is_rename { Duration::ZERO } else { BLOCKED_APPLY_DELAY });
         }
         self.0.gates.changed.notify_waiters();
     }
@@ -83,16 +106,13 @@ impl Invalidator {
         let mut initial_cpu_time = None;
         loop {
             let changed = gates.changed.notified();
-            let Some(Gate { deadline, reply, .. }) = self.find_gate(inode).filter(is_same) else {
-                return;
-            };
-            let now = runtime.now();
-            if now >= deadline
-                || reply.is_some_and(|reply| self.is_applied(&reply, &mut initial_cpu_time))
-            {
+            let Some(gate) = self.find_gate(inode).filter(is_same) else { return };
+            let (now, reply) = (runtime.now(), gate.reply.zip(gate.blocked_apply_delay));
+            let is_applied = |(reply, delay)| self.is_applied(&reply, delay, &mut initial_cpu_time);
+            if now >= gate.deadline || reply.is_some_and(is_applied) {
                 break;
             }
-            let wake_time = if reply.is_some() { now + POLL_INTERVAL } else { deadline };
+            let wake_time = if reply.is_some() { now + POLL_INTERVAL } else { gate.deadline };
             drop(runtime.run_until(wake_time, changed).await);
         }
         let mut directories = gates.directories.write();

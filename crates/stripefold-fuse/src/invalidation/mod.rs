@@ -177,7 +177,9 @@ impl Invalidator {
             replies.extend(affected.map(|reply| (*reply, None)));
         }
         loop {
-            replies.retain_mut(|(reply, cpu_time)| !self.is_applied(reply, cpu_time));
+            replies.retain_mut(|(reply, cpu_time)| {
+                !self.is_applied(reply, UNOBSERVED_APPLY_DELAY, cpu_time)
+            });
             if replies.is_empty() {
                 return;
             }
@@ -185,8 +187,14 @@ impl Invalidator {
         }
     }
 
-    /// `initial_cpu_time` is the thread's CPU time at the first call.
-    fn is_applied(&self, reply: &SentReply, initial_cpu_time: &mut Option<u64>) -> bool {
+    /// A blocked thread counts from `blocked_delay` on. `initial_cpu_time` is the thread's CPU time
+    /// at the first call.
+    fn is_applied(
+        &self,
+        reply: &SentReply,
+        blocked_delay: Duration,
+        initial_cpu_time: &mut Option<u64>,
+    ) -> bool {
         let Caller { thread_id, request_id } = reply.caller;
         let age = self.0.runtime.now() - reply.time;
         if !reply.caller.is_visible() {
@@ -204,7 +212,7 @@ impl Invalidator {
                     cpu_time >= *initial_cpu_time.get_or_insert(cpu_time) + APPLY_CPU_NANOSECONDS
                 })
             }
-            ThreadState::Blocked => age >= UNOBSERVED_APPLY_DELAY,
+            ThreadState::Blocked => age >= blocked_delay,
             ThreadState::Inactive => true,
         }
     }

@@ -161,8 +161,8 @@ impl Metadata {
         shard: ShardId,
         directory: InodeId,
         name: &Name,
-    ) {
-        drop(self.flush_creates(shard, |cache| cache.find_deferred_by_name(directory, name)).await);
+    ) -> Result<()> {
+        self.flush_creates(shard, |cache| cache.find_deferred_by_name(directory, name)).await
     }
 
     /// Flushes the creates in all partitions of `directory`, or in all directories.
@@ -179,14 +179,15 @@ impl Metadata {
         join_all(flushes.collect::<Vec<_>>()).await.into_iter().collect()
     }
 
-    /// Flushes the creates that have to precede `operation`.
+    /// Flushes the creates that have to precede `operation`. Fails if the create of one of its names
+    /// fails, because that name can then belong to another client's file.
     pub(super) async fn flush_preceding_creates(
         self: &Arc<Self>,
         shard: ShardId,
         operation: &Operation,
-    ) {
+    ) -> Result<()> {
         for (shard, directory, name) in list_changed_names(shard, operation).into_iter().flatten() {
-            self.flush_name_create(shard, directory, name).await;
+            self.flush_name_create(shard, directory, name).await?;
         }
         match operation {
             Operation::Link { target, .. } => {
@@ -205,5 +206,6 @@ impl Metadata {
             Operation::SetPinned { inodes, .. } => self.flush_file_creates(shard, inodes).await,
             _ => {}
         }
+        Ok(())
     }
 }

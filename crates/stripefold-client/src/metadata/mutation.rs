@@ -88,9 +88,13 @@ impl Metadata {
         for (shard, directory, name) in changed_names.into_iter().flatten() {
             self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
         }
-        self.flush_preceding_creates(shard, operation).await;
-        self.hide_previous_names(shard, operation);
-        let result = self.retry_mutation(session, operation, deadline).await;
+        let result = match self.flush_preceding_creates(shard, operation).await {
+            Ok(()) => {
+                self.hide_previous_names(shard, operation);
+                self.retry_mutation(session, operation, deadline).await
+            }
+            Err(error) => Err(error),
+        };
         for (shard, directory, name) in changed_names.into_iter().flatten() {
             self.access_cache(shard, |cache| cache.end_name_change(directory, name));
         }

@@ -107,7 +107,7 @@ impl Metadata {
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
         self.access_cache(shard, |cache| cache.record_miss(partition));
-        self.flush_name_create(shard, directory, name).await;
+        self.flush_name_create(shard, directory, name).await?;
         let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
         let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {

@@ -1,0 +1,160 @@
+//! Creates under an exclusive lease.
+
+use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
+use stripefold_protocol::{Errno, NodeKind, Timestamp};
+use stripefold_sim::OpenHandle;
+
+use crate::*;
+
+fn run_exclusive_scenario(test: impl AsyncFnOnce(&Scenario)) {
+    run_scenario(1, |settings| settings.exclusive_leases = true, test);
+}
+
+/// Returns the location of a new, empty directory and a file in it whose create is still deferred.
+async fn defer_create(scenario: &Scenario, name: &str) -> (Location, Location, OpenHandle) {
+    let a = &scenario.a;
+    let directory = a.make_directory(ROOT, name).await.unwrap();
+    a.unlink(&create_files(a, directory, "first", 1).await[0]).await.unwrap();
+    scenario.sleep(SETTLE_TIME).await;
+    let location = create_location(directory, "file");
+    let file = a.create_file(&location).now_or_never().expect("a create without a message");
+    (create_location(ROOT, name), location, file.unwrap())
+}
+
+#[test]
+fn other_mount_sees_a_deferred_file() {
+    run_exclusive_scenario(async |scenario| {
+        let b = &scenario.b;
+        let (_, location, file) = defer_create(scenario, "lookup").await;
+        assert_eq!(b.lookup(&location).await.unwrap(), Some(file.inode));
+        let (_, location, file) = defer_create(scenario, "listing").await;
+        assert_eq!(b.list_directory(location.0).await.unwrap()[0].entry.inode, file.inode);
+        let (_, location, file) = defer_create(scenario, "create").await;
+        assert_eq!(b.write_file(&location, b"b").await, Err(Errno::Exists.into()));
+        file.close().await.unwrap();
+    });
+}
+
+#[test]
+fn deferred_file_prevents_rmdir() {
+    run_exclusive_scenario(async |scenario| {
+        for mount in [&scenario.a, &scenario.b] {
+            let (directory, _, file) = defer_create(scenario, mount.machine.get_name()).await;
+            assert_eq!(mount.remove_directory(&directory).await, Err(Errno::NotEmpty.into()));
+            file.close().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn close_fails_after_the_lease_has_timed_out() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (_, location, file) = defer_create(scenario, "directory").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        let (result, delay) = scenario.measure_duration(b.write_file(&location, b"b")).await;
+        assert!(result.is_ok() && delay < LEASE_TERM * 11 / 10, "{result:?} after {delay:?}");
+        // The name is absent again, but both mounts have relied on `O_EXCL`.
+        b.unlink(&location).await.unwrap();
+        cluster.get_world().get_network().heal_partitions();
+        assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
+        assert_eq!(a.lookup(&location).await.unwrap(), None);
+    });
+}
+
+#[test]
+fn create_survives_a_lapsed_term_without_a_recall() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (_, location, file) = defer_create(scenario, "directory").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        scenario.sleep(2 * LEASE_TERM).await;
+        cluster.get_world().get_network().heal_partitions();
+        let inode = file.inode;
+        file.close().await.unwrap();
+        assert_eq!(b.lookup(&location).await.unwrap(), Some(inode));
+    });
+}
+
+#[test]
+fn recall_survives_a_failover() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (_, location, file) = defer_create(scenario, "directory").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        let fail_over = async {
+            scenario.sleep(SETTLE_TIME).await;
+            cluster.find_leader(location.0.get_shard()).unwrap().machine.cut_power();
+            scenario.sleep(LEASE_TERM / 2).await;
+            cluster.get_world().get_network().heal_partitions();
+        };
+        let (inode, ()) = futures::join!(b.lookup(&location), fail_over);
+        assert_eq!(inode.unwrap(), Some(file.inode));
+        file.close().await.unwrap();
+    });
+}
+
+#[test]
+fn open_file_is_saved_and_the_idle_lease_is_released() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (_, location, file) = defer_create(scenario, "directory").await;
+        scenario.sleep(Duration::from_secs(1)).await;
+        a.machine.kill();
+        let (entries, delay) = scenario.measure_duration(b.list_directory(location.0)).await;
+        assert_eq!(entries.unwrap()[0].entry.inode, file.inode);
+        assert!(delay < SETTLE_TIME, "the listing took {delay:?}");
+    });
+}
+
+#[test]
+fn directory_times_follow_a_deferred_create() {
+    run_exclusive_scenario(async |scenario| {
+        let client = &scenario.a.client;
+        let (_, (directory, _), file) = defer_create(scenario, "directory").await;
+        let saved = scenario.b.client.get_attributes(directory).await.unwrap().inode;
+        let reply = client.get_attributes(directory).await.unwrap();
+        assert!(reply.inode.mtime > saved.mtime);
+        assert_eq!(reply.validity.get_timeout(client.get_runtime().now()), Duration::ZERO);
+
+        let mtime = Some(TimeChange::At(Timestamp(7)));
+        let changes = AttributeChanges { mtime, ..AttributeChanges::default() };
+        client.set_attributes(directory, None, changes).await.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(client.get_attributes(directory).await.unwrap().inode.mtime, Timestamp(7));
+    });
+}
+
+/// Returns the mean time for a new file of `length` bytes, with a round trip and a sync of 0.5 ms.
+fn measure_file_time(exclusive_leases: bool, length: usize) -> Duration {
+    const FILE_COUNT: u32 = 200;
+    let mut file_time = Duration::ZERO;
+    let configure = |settings: &mut Settings| settings.exclusive_leases = exclusive_leases;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { cluster, a, .. } = scenario;
+        let latency = Duration::from_micros(250);
+        cluster.get_world().get_network().set_latency(latency..=latency);
+        for node in
+            [NodeKind::Metadata, NodeKind::Storage].iter().flat_map(|k| cluster.get_nodes(*k))
+        {
+            node.machine.get_disk().set_sync_latency(2 * latency..=2 * latency);
+        }
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        let start = scenario.now();
+        for index in 0..FILE_COUNT {
+            let location = create_location(directory, index.to_string());
+            a.write_file(&location, &vec![1; length]).await.unwrap();
+        }
+        file_time = (scenario.now() - start) / FILE_COUNT;
+    });
+    file_time
+}
+
+#[test]
+fn exclusive_lease_saves_one_log_write_per_file() {
+    for (length, max_ratio) in [(100, 0.55), (16 << 10, 0.7)] {
+        let [off, on] = [false, true].map(|is_enabled| measure_file_time(is_enabled, length));
+        println!("{length} bytes: {off:?} without exclusive leases, {on:?} with them");
+        assert!(on < off.mul_f64(max_ratio));
+    }
+}

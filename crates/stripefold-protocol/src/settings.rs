@@ -130,7 +130,7 @@ impl Default for Settings {
             written_cache_size: ByteSize::mib(32),
 
             metadata_cache_size: ByteSize::mib(128),
-            exclusive_leases: false,
+            exclusive_leases: true,
             request_timeout: Duration::from_secs(20),
         }
     }

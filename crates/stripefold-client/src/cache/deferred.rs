@@ -58,6 +58,12 @@ impl ShardCache {
         if !self.has_lease(contents_key) && !self.is_lease_requested(contents_key) {
             return;
         }
+        // A grant and its release are log entries too, which only frequent creates repay.
+        let now = self.now;
+        let previous_time = self.ensure_unit(contents_key).names.create_time.replace(now);
+        if previous_time.is_none_or(|time| now - time >= EXCLUSIVE_IDLE_TIMEOUT) {
+            return;
+        }
         self.request_inode_numbers();
         // The creates of a lease that has ended must not pass as those of a new one.
         if !self.has_deferred_creates(directory) {

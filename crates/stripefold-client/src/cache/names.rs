@@ -62,6 +62,8 @@ pub(super) struct Names {
     own_change_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
+    /// The time of the last own create of a file that was not deferred.
+    pub create_time: Option<Instant>,
 }
 
 fn get_name_bytes(name: &Name) -> usize {

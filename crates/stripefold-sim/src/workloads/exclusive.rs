@@ -87,10 +87,11 @@ impl Exclusive {
         let world = &mount.world;
         let name = create_unique_location(mount, self.root);
         let directory = mount.make_node(&name, FileKind::Directory).await?;
-        // The first create requests the lease. Its removal lets a later rmdir find no entry.
-        let first_location = create_unique_location(mount, directory);
-        mount.make_node(&first_location, FileKind::Regular).await?;
-        mount.unlink(&first_location).await?;
+        // The second create requests the lease. The removals let a later rmdir find no entry.
+        for location in [(); 2].map(|()| create_unique_location(mount, directory)) {
+            mount.make_node(&location, FileKind::Regular).await?;
+            mount.unlink(&location).await?;
+        }
         for index in 0..*world.choose_item(&[1, 2, 4, 16]) {
             let location = create_location(directory, format!("f{index}"));
             self.verify_name(mount, &location).await?;

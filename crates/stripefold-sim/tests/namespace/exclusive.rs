@@ -14,7 +14,9 @@ fn run_exclusive_scenario(test: impl AsyncFnOnce(&Scenario)) {
 async fn defer_create(scenario: &Scenario, name: &str) -> (Location, Location, OpenHandle) {
     let a = &scenario.a;
     let directory = a.make_directory(ROOT, name).await.unwrap();
-    a.unlink(&create_files(a, directory, "first", 1).await[0]).await.unwrap();
+    for location in create_files(a, directory, "first", 2).await {
+        a.unlink(&location).await.unwrap();
+    }
     scenario.sleep(SETTLE_TIME).await;
     let location = create_location(directory, "file");
     let file = a.create_file(&location).now_or_never().expect("a create without a message");

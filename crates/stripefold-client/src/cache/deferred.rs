@@ -16,8 +16,8 @@ use super::{CacheRequest, Partition, ShardCache};
 
 /// How long a create waits for the file's first commit, and how often that is checked.
 pub(crate) const DEFERRAL_PERIOD: Duration = Duration::from_millis(50);
-/// An unused exclusive lease is released after this time, so that later users need no recall.
-const EXCLUSIVE_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// An unused exclusive lease is released after this time, so that other clients can cache again.
+const EXCLUSIVE_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_DEFERRED_CREATE_COUNT: usize = 1024;
 /// Further inode numbers are reserved when fewer than this are left.
 const MIN_INODE_NUMBER_COUNT: u64 = 1024;

@@ -17,7 +17,7 @@ async fn defer_create(scenario: &Scenario, name: &str) -> (Location, Location, O
     for location in create_files(a, directory, "first", 2).await {
         a.unlink(&location).await.unwrap();
     }
-    scenario.sleep(SETTLE_TIME).await;
+    scenario.sleep(Duration::from_millis(50)).await;
     let location = create_location(directory, "file");
     let file = a.create_file(&location).now_or_never().expect("a create without a message");
     (create_location(ROOT, name), location, file.unwrap())

@@ -20,3 +20,11 @@
 - `rename("a/b", "a")` conflicted with its own lock on `b` forever. The kernel rejects that call itself, but the client library has no kernel in front of it.
 
 **Temporary names.** In a split directory, write-then-rename is cross-shard with probability (n-1)/n. Hashing only the part of a name before its first dot would fix that for most tools, but puts all of `file.1`, `file.2`, ... into one partition. Ignoring a fixed list of suffixes has no such skew, and does nothing for random temporary names, which get the reply after two log writes.
+
+## Why 65,000 links to one file take minutes
+
+The kernel locks the file during `link`, so the calls run one at a time. Once the directory has split, most
+names are in another shard than the inode, and such a link takes three sequential log writes. In a debug
+build on quiet cores a link took 1.45 ms within a shard, and 3.0 ms on average over 2,500 links with a split
+at 1,000. On a machine with a load of 140, all 65,000 took 316 s even on tmpfs, with 4.3 to 6.5 ms per link
+and no trend after the first 10,000. So the cause is latency, not the disk or a cost that grows with the count.

@@ -210,7 +210,7 @@ fn permissions_apply_to_each_user() {
 }
 
 #[test]
-#[ignore = "makes 65,000 durable changes in sequence"]
+#[ignore = "makes 65,000 links in sequence, most with three log writes, in over three minutes"]
 fn link_count_is_limited() {
     let cluster = TestCluster::configure().with_lifetime(Duration::from_secs(1800)).start();
     let mount = cluster.get_mountpoint(0);

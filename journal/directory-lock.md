@@ -19,9 +19,14 @@ about 11.5 s (`lease_term=30s`), a debug build, and a machine with a load of 140
 | Drop the own names before every change of a stable directory | Not built. A build in its own tree would lose its cached names at each output |
 | Ask the shard for other holders; if there are any, answer `ESTALE` and drop the own names | Chosen. 17 to 38 ms for a create, `mkdir`, `unlink` or `rename` on both mounts |
 
-The question costs one round trip, and only if names have long timeouts and the mount has not changed the
+The question costs one round trip, and only if the kernel holds names and the mount has not changed the
 partition within 200 ms. The `ESTALE` uses up the kernel's one repetition, which a lost race to create a
 file also needs for its permission check. In that case the adapter checks the mode itself.
+
+At first only names with more than the minimum timeout were dropped. Four mounts that unlink files which
+they have just read (`bench run --workers 64 --duration 1s create read-cold unlink`, debug build, four runs)
+then reached 1,980 to 2,590 unlinks/s with stalls of 510 to 800 ms. Dropping any cached names gives 3,010 to
+4,250 unlinks/s. Two of those four runs still had one stall of 330 to 370 ms, whose cause was not traced.
 
 ## One mount changes, the other reads
 

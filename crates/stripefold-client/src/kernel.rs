@@ -13,7 +13,7 @@ use stripefold_protocol::{InodeId, Name};
 /// one invalidation.
 const MAX_RECORDS_PER_LEASE: usize = 65_536;
 /// A kernel timeout is rounded to timer ticks and starts only when the requesting thread runs.
-pub(crate) const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
+const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
 /// A starved thread exceeds that slack, so a revocation still invalidates a record for this long
 /// after its deadline. If that is blocked, it waits only for the slack.
 const RECORD_RETENTION: Duration = Duration::from_secs(2);

@@ -10,7 +10,6 @@ use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
 use super::{CacheRequest, Charge, ShardCache};
 use crate::Validity;
-use crate::kernel::KERNEL_TIMEOUT_SLACK;
 
 /// A longer partition is cached name by name.
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
@@ -276,13 +275,12 @@ impl ShardCache {
         recorded.max(invalidating).filter(|deadline| *deadline > self.now)
     }
 
-    /// True if a blocked invalidation of this partition's names would last longer than it does in
-    /// a directory that has just changed.
-    pub fn has_long_kernel_timeouts(&self, directory: InodeId) -> bool {
+    /// True if a blocked invalidation of this partition's names would last beyond `duration`.
+    pub fn has_kernel_names(&self, directory: InodeId, duration: Duration) -> bool {
         let key = LeaseKey::Contents(directory);
         let recorded = self.units.get(&key).map(|unit| unit.kernel.get_names_deadline());
         let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
-        recorded.max(invalidating) > Some(self.now + MIN_NAME_TIMEOUT + KERNEL_TIMEOUT_SLACK)
+        recorded.max(invalidating) > Some(self.now + duration)
     }
 
     /// True if other kernels can hold names of the partition only with the minimum timeout.

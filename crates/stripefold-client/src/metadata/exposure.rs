@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
@@ -13,6 +14,9 @@ use stripefold_protocol::{InodeId, ShardId};
 
 use super::Metadata;
 use crate::cache::Partition;
+
+/// How long a read may block an invalidation of its directory.
+const MAX_BLOCKING_DURATION: Duration = Duration::from_millis(300);
 
 type Exposure = Shared<BoxFuture<'static, ()>>;
 
@@ -52,7 +56,7 @@ impl Metadata {
         };
         // The kernel holds the directory lock during this read. If that blocks an invalidation for
         // long, the wait moves to this client's mutations.
-        if self.list_long_timeout_shards(directory).is_empty() {
+        if self.list_kernel_name_shards(directory, MAX_BLOCKING_DURATION).is_empty() {
             return exposure.await;
         }
         let exposure = exposure.boxed().shared();

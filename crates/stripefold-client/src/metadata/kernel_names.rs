@@ -24,7 +24,7 @@ impl Metadata {
     ) -> Option<BoxFuture<'static, ()>> {
         let mut partitions = Vec::new();
         for &(directory, _) in names {
-            let shards = self.list_long_timeout_shards(directory);
+            let shards = self.list_kernel_name_shards(directory, Duration::ZERO);
             partitions.extend(shards.into_iter().map(|shard| (shard, directory)));
         }
         if partitions.is_empty() {
@@ -45,19 +45,17 @@ impl Metadata {
         Some(join_all(invalidations).map(drop).boxed())
     }
 
-    /// The partitions of `directory` whose names the kernel holds beyond the minimum timeout.
-    pub(super) fn list_long_timeout_shards(self: &Arc<Self>, directory: InodeId) -> Vec<ShardId> {
+    /// The partitions of `directory` whose names the kernel holds for longer than `duration`.
+    pub(super) fn list_kernel_name_shards(
+        self: &Arc<Self>,
+        directory: InodeId,
+        duration: Duration,
+    ) -> Vec<ShardId> {
         let (partitions, home_shard) = (self.get_partitions(directory), [directory.get_shard()]);
-        let has_long_timeouts = |shard: &ShardId| {
-            self.access_cache(*shard, |cache| cache.has_long_kernel_timeouts(directory))
+        let has_names = |shard: &ShardId| {
+            self.access_cache(*shard, |cache| cache.has_kernel_names(directory, duration))
         };
-        partitions
-            .as_deref()
-            .unwrap_or(&home_shard)
-            .iter()
-            .copied()
-            .filter(has_long_timeouts)
-            .collect()
+        partitions.as_deref().unwrap_or(&home_shard).iter().copied().filter(has_names).collect()
     }
 
     async fn is_leased_by_others(self: &Arc<Self>, directory: InodeId, name: &Name) -> bool {

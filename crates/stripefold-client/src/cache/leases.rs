@@ -200,7 +200,7 @@ impl ShardCache {
         self.next_sweep = Instant::default();
         let kernel = self.context.kernel.get().filter(|_| records.get_deadline() > self.now);
         let Some(kernel) = kernel.cloned() else { return };
-        let previous_deadline = self.invalidations.get(&key).map(|(deadline, _)| *deadline);
+        let previous_deadline = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
         let names_deadline =
             records.get_names_deadline().max(previous_deadline.unwrap_or_default());
         let runtime = &self.context.runtime;

@@ -254,3 +254,28 @@ fn name_is_invalidated_after_its_deadline_in_case_its_reply_was_applied_late() {
         assert_eq!(*kernel.invalidated_names.lock(), [location]);
     });
 }
+
+#[test]
+fn rename_does_not_wait_for_a_timeout_that_was_already_invalidated() {
+    run_default_scenario(async |scenario| {
+        let (a, (client, kernel)) = (&scenario.a, connect_client(scenario).await);
+        let [source, target] = ["source", "target"].map(|name| create_location(ROOT, name));
+        a.write_file(&source, b"").await.unwrap();
+        scenario.warm_name(&a.client, &source).await;
+        cache_stable_name(scenario, &client, &source).await;
+        client.prepare_change(std::slice::from_ref(&source)).await.unwrap().await;
+        get_name_validity(&client, &source).await;
+        scenario.sleep(Duration::from_millis(20)).await;
+        get_name_validity(&client, &source).await;
+        kernel.blocked_directories.lock().insert(ROOT);
+
+        let rename = async {
+            scenario.sleep(Duration::from_millis(20)).await;
+            let rename = client.rename(ROOT, &source.1, ROOT, &target.1, RenameMode::Replace);
+            scenario.measure_duration(rename).await
+        };
+        let other = create_location(ROOT, "other");
+        let ((result, delay), _) = futures::join!(rename, a.write_file(&other, b""));
+        assert!(result.is_ok() && delay < 2 * SETTLE_TIME, "{delay:?}");
+    });
+}

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{BoxFuture, Join, Ready, join, ready};
 use futures::stream::{FuturesUnordered, unfold};
-use stripefold_platform::Connection;
+use stripefold_platform::{Connection, Runtime};
 use stripefold_protocol::{Error, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
@@ -22,6 +22,8 @@ use crate::server::ServerState;
 
 /// Longer than the client's idle timeout, so that the client normally closes first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Limits how long a client that stops within a frame holds its share of the server's budget.
+const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// No request is read while the peer leaves this many response bytes unread.
 const MAX_UNSENT_LENGTH: usize = 16 << 20;
 /// Responses are written when no request is readable, or after this many requests or bytes.
@@ -77,6 +79,7 @@ struct IncomingFrame {
 }
 
 async fn read_frame(
+    runtime: &Runtime,
     reader: &mut Reader,
     connection_budget: &RequestBudget,
     server_budget: Option<&RequestBudget>,
@@ -90,7 +93,11 @@ async fn read_frame(
         }
     };
     let admission = admission.await;
-    let (message, payload) = header.read_body(reader, || ()).await?;
+    let timeout = if server_budget.is_some() { BODY_TIMEOUT } else { IDLE_TIMEOUT };
+    let body = runtime.run_with_timeout(timeout, header.read_body(reader, || ())).await;
+    let (message, payload) = body.map_err(|_| {
+        io::Error::new(io::ErrorKind::TimedOut, format!("frame is incomplete after {timeout:?}"))
+    })??;
     Ok(IncomingFrame { header, message, payload, admission })
 }
 
@@ -126,7 +133,7 @@ async fn serve_requests(
     // Clients' requests wait for Raft and repair traffic, so they must not be able to block it.
     let server_budget = (peer.role != Role::Node).then_some(&state.budget);
     let mut frames = pin!(unfold(reader, |mut reader| async move {
-        Some((read_frame(&mut reader, connection_budget, server_budget).await, reader))
+        Some((read_frame(&state.runtime, &mut reader, connection_budget, server_budget).await, reader))
     }));
     let mut queue = SendQueue::default();
     let (mut needs_flush, mut unflushed_request_count) = (false, 0);

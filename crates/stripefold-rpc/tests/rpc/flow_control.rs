@@ -7,7 +7,7 @@ use stripefold_platform::NodePlatform;
 use stripefold_protocol::{Address, Error};
 use stripefold_rpc::{RpcClient, Server};
 use stripefold_sim_platform::{Machine, Simulation, World};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 
@@ -78,6 +78,29 @@ fn bulk_requests_over_the_budget_wait() {
             .map(|_| client.call_with_payload(&address, &request, vec![payload.clone()], TIMEOUT));
         assert_eq!(FuturesUnordered::from_iter(calls).map(Result::unwrap).count().await, 100);
         assert!(world.now() >= Duration::from_secs(2), "100 MiB were admitted at once");
+    });
+}
+
+#[test]
+fn clients_that_stop_within_a_frame_release_the_budget() {
+    simulate(|Fixture { world, client, address, .. }| async move {
+        let network = world.add_machine("stopped").start(Role::Client).network;
+        // A request header that announces a payload of 8 MiB less the budget's overhead.
+        let payload_length: u32 = (8 << 20) - 2048;
+        let header = [&[1][..], &[0; 14], &payload_length.to_le_bytes()].concat();
+        let mut connections = Vec::new();
+        for _ in 0..64 {
+            let mut connection = network.connect(&address).await.unwrap();
+            let mut greeting = [0; 17];
+            connection.reader.read_exact(&mut greeting).await.unwrap();
+            connection.writer.write_all(&[&greeting[..], &header].concat()).await.unwrap();
+            connections.push(connection);
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        let write = || client.call_with_payload(&address, &Echo(1), vec!["bulk".into()], TIMEOUT);
+        assert!(write().await.is_err(), "the budget is not exhausted");
+        world.sleep(Duration::from_secs(15)).await;
+        write().await.unwrap();
     });
 }
 

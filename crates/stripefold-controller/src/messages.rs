@@ -75,7 +75,7 @@ pub struct LeaderReport {
     pub term: u64,
     pub members: GroupMembers,
     /// Every voter answers and has caught up.
-    pub is_whole: bool,
+    pub is_fully_replicated: bool,
 }
 
 /// Returns the node's identity and the groups that it leads now.

@@ -85,6 +85,17 @@ impl Runtime {
         self.0.spawn_thread(name, Box::pin(task));
     }
 
+    /// Runs `task`, which may block on the disk, to completion on a new thread.
+    pub async fn run_on_thread<T: Send + 'static>(
+        &self,
+        name: &str,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        self.spawn_thread(name, async move { drop(sender.send(task.await)) });
+        receiver.await.map_err(|_| Error::Unavailable("the process is exiting".into()))?
+    }
+
     /// Like [`Self::spawn`] for a task whose first poll is too short to be worth another thread.
     pub fn spawn_inline(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn_inline(Box::pin(task));

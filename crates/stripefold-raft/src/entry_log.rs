@@ -174,9 +174,9 @@ fn take_entries<'a>(
 ) -> Vec<Entry> {
     let mut size = 0;
     let is_within_limits = |entry: &&Entry| {
-        let has_room = size <= max_size;
+        let is_within_size = size <= max_size;
         size += get_entry_size(entry) as u64;
-        has_room && entry.index < end
+        is_within_size && entry.index < end
     };
     entries.take_while(is_within_limits).cloned().collect()
 }

@@ -20,7 +20,7 @@ use crate::lifecycle::Lifecycle;
 use crate::log_record::{ReplayedGroup, ReplayedLog};
 use crate::log_writer::{LogQueue, run_log_writer};
 
-use crate::node::{Counters, Node, Timing, run_on_thread};
+use crate::node::{Counters, Node, Timing};
 use crate::replica::Replica;
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
@@ -60,7 +60,7 @@ impl RaftHost {
     ) -> Result<Self> {
         let runtime = platform.runtime.clone();
         let recovery = recover_node(platform, rpc, node, settings.clone());
-        let node = run_on_thread(&runtime, recovery).await?;
+        let node = runtime.run_on_thread("raft-recovery", recovery).await?;
         let state = HostState { node, peer_tasks: Mutex::default(), group_locks: Mutex::default() };
         let log_queue = &state.node.log_queue;
         log_queue.wait_until_durable(log_queue.request_batch()).await;
@@ -165,7 +165,7 @@ impl RaftHost {
         let lock = self.0.group_locks.lock().entry(id).or_default().clone();
         let guard = lock.lock_owned().await;
         let change = change(node.clone());
-        run_on_thread(&node.runtime, async move { (change.await, guard).0 }).await
+        node.runtime.run_on_thread("raft-group", async move { (change.await, guard).0 }).await
     }
 }
 

@@ -105,7 +105,7 @@ impl LogQueue {
         state.is_writing.then_some(state.last_batch_start)
     }
 
-    /// Witnessed counters ride on other batches. Only an idle log gets a batch for them.
+    /// Witnessed counters are written with other batches. Only an idle log gets a batch for them.
     pub fn flush_idle_witnesses(&self, node: &Node, now: Instant) {
         let is_idle = now - self.state.lock().last_batch_start > node.timing.heartbeat_interval;
         if is_idle && node.witnesses.lock().has_unwritten() {
@@ -139,7 +139,7 @@ impl RecordBuffer {
         self.positions.len() + self.records.len() - 1
     }
 
-    /// Waits for space on a full disk, while the other replicas carry on.
+    /// Waits for space on a full disk, while the other replicas continue.
     async fn append_to(&mut self, node: &Node, log: &mut SegmentLog) -> Result<()> {
         loop {
             match log.append(&self.records).await {
@@ -192,7 +192,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
                 buffer.append_to(&node, &mut log).await?;
             }
         }
-        // A batch of witnessed counters alone is not counted, or idle nodes would never settle.
+        // A batch of witnessed counters alone is not counted, or idle nodes would write forever.
         let own_counter = queue.get_counter().current + u64::from(!groups.is_empty());
         let witnessed = node.witnesses.lock().take_unwritten();
         if !groups.is_empty() || !witnessed.is_empty() || batch == 1 {

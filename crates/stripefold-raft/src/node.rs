@@ -9,9 +9,9 @@ use metrics::{Counter, counter};
 use parking_lot::{Mutex, RwLock};
 use stripefold_disk::Segments;
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{Error, NodeId, RaftGroupId, Result, Settings};
+use stripefold_protocol::{NodeId, RaftGroupId, Result, Settings};
 use stripefold_rpc::RpcClient;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::apply::ApplyQueues;
 use crate::checkpoint::CheckpointSignals;
@@ -148,7 +148,7 @@ impl Node {
 
     pub async fn sync_store(&self) -> Result<()> {
         let store = self.store.clone();
-        run_on_thread(&self.runtime, async move { store.sync().await }).await
+        self.runtime.run_on_thread("raft-sync", async move { store.sync().await }).await
     }
 
     pub async fn run_timer(self: Arc<Self>) -> Result<()> {
@@ -169,14 +169,4 @@ impl Node {
             self.log_queue.flush_idle_witnesses(&self, now);
         }
     }
-}
-
-/// Runs `task`, which may block on the disk, to completion on a new thread.
-pub(crate) async fn run_on_thread<T: Send + 'static>(
-    runtime: &Runtime,
-    task: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let (sender, receiver) = oneshot::channel();
-    runtime.spawn_thread("raft-job", async move { drop(sender.send(task.await)) });
-    receiver.await.map_err(|_| Error::Unavailable("the process is exiting".into()))?
 }

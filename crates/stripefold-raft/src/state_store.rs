@@ -65,12 +65,12 @@ pub(crate) struct StateStore {
 }
 
 impl StateStore {
-    fn check<T>(&self, result: io::Result<T>) -> Result<T> {
+    fn convert_result<T>(&self, result: io::Result<T>) -> Result<T> {
         result.map_err(|error| self.lifecycle.report_disk_error(error))
     }
 
     pub fn get(&self, key_space: KeySpace, key: &[u8]) -> Result<Option<Bytes>> {
-        self.check(self.store.get(&key_space.add_prefix(key)))
+        self.convert_result(self.store.get(&key_space.add_prefix(key)))
     }
 
     pub fn scan(
@@ -81,7 +81,7 @@ impl StateStore {
         visitor: ScanVisitor<'_>,
     ) -> Result<()> {
         let (start, end) = (key_space.add_prefix(start), key_space.add_prefix(end));
-        self.check(
+        self.convert_result(
             self.store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value)),
         )
     }
@@ -95,13 +95,13 @@ impl StateStore {
         visitor: ScanVisitor<'_>,
     ) -> Result<()> {
         let (start, end) = (key_space.add_prefix(start), key_space.get_end_key());
-        self.check(
+        self.convert_result(
             reader.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value)),
         )
     }
 
     pub fn write(&self, batch: WriteBatch) -> Result<()> {
-        self.check(self.store.write(batch))
+        self.convert_result(self.store.write(batch))
     }
 
     pub fn write_checkpoint(
@@ -116,7 +116,7 @@ impl StateStore {
 
     pub async fn sync(&self) -> Result<()> {
         // A later sync could succeed without the writes that this one lost.
-        let result = self.check(self.store.sync().await);
+        let result = self.convert_result(self.store.sync().await);
         result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
     }
 
@@ -125,15 +125,19 @@ impl StateStore {
         reader: &dyn KeyValueReader,
         group: RaftGroupId,
     ) -> Result<Checkpoint> {
-        decode(&self.check(reader.get(&get_checkpoint_key(group)))?.unwrap_or_default())
+        decode(&self.convert_result(reader.get(&get_checkpoint_key(group)))?.unwrap_or_default())
     }
 
     pub fn read_checkpoints(&self) -> Result<BTreeMap<RaftGroupId, Checkpoint>> {
         let mut pairs = Vec::new();
-        self.check(self.store.scan(&[], &FIRST_KEY_SPACE.add_prefix(&[]), &mut |key, value| {
-            pairs.push((KeySpace::from_key(key), decode(value)));
-            ControlFlow::Continue(())
-        }))?;
+        self.convert_result(self.store.scan(
+            &[],
+            &FIRST_KEY_SPACE.add_prefix(&[]),
+            &mut |key, value| {
+                pairs.push((KeySpace::from_key(key), decode(value)));
+                ControlFlow::Continue(())
+            },
+        ))?;
         let parse = |(key, checkpoint): (Option<KeySpace>, Result<Checkpoint>)| {
             let key = key.ok_or_else(|| Error::Corrupt("checkpoint key is too short".into()))?;
             Ok((RaftGroupId(key.0 as u32), checkpoint?))
@@ -144,7 +148,7 @@ impl StateStore {
     /// Returns the first key space from `start` that holds a key.
     fn find_key_space(&self, start: KeySpace, end: KeySpace) -> Result<Option<KeySpace>> {
         let mut found = None;
-        self.check(self.store.scan(
+        self.convert_result(self.store.scan(
             &start.add_prefix(&[]),
             &end.add_prefix(&[]),
             &mut |key, _| {

@@ -266,7 +266,7 @@ fn check_header(node: &Node, header: &Header) -> Result<()> {
             own_counter.at_start, witnessed.current
         )));
     }
-    if !node.witnesses.lock().witness(sender, header.sender_counter) {
+    if !node.witnesses.lock().record_counter(sender, header.sender_counter) {
         return Err(Error::Unavailable(format!("the disk of node {sender} is rolled back")));
     }
     Ok(())

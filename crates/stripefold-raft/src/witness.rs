@@ -41,7 +41,7 @@ impl WitnessTable {
     }
 
     /// Returns false, and keeps the evidence, if `reported` shows a rollback.
-    pub fn witness(&mut self, node: NodeId, reported: LogCounter) -> bool {
+    pub fn record_counter(&mut self, node: NodeId, reported: LogCounter) -> bool {
         match self.get_counter(node) {
             Some(known) if reported.is_rolled_back(known) => return false,
             Some(known) if known.current >= reported.current => {}
@@ -54,7 +54,7 @@ impl WitnessTable {
         true
     }
 
-    /// Makes room by dropping the nodes that have left the cluster.
+    /// Drops the nodes that have left the cluster once the table is half full.
     pub fn drop_retired(&mut self, is_peer: impl Fn(&NodeId) -> bool) {
         if self.counters.len() > MAX_WITNESSED_COUNT / 2 {
             self.counters.retain(|node, _| is_peer(node));

@@ -133,7 +133,10 @@ async fn serve_requests(
     // Clients' requests wait for Raft and repair traffic, so they must not be able to block it.
     let server_budget = (peer.role != Role::Node).then_some(&state.budget);
     let mut frames = pin!(unfold(reader, |mut reader| async move {
-        Some((read_frame(&state.runtime, &mut reader, connection_budget, server_budget).await, reader))
+        Some((
+            read_frame(&state.runtime, &mut reader, connection_budget, server_budget).await,
+            reader,
+        ))
     }));
     let mut queue = SendQueue::default();
     let (mut needs_flush, mut unflushed_request_count) = (false, 0);

@@ -143,7 +143,7 @@ impl Context {
         files
     }
 
-    /// Seals the open batches if they hold so much of the write budget that uploads run dry.
+    /// Seals the open batches if they hold so much of the write budget that no upload starts.
     fn relieve_write_pressure(&self) {
         let files = self.list_files();
         let get_open_length = |file: &Arc<File>| {

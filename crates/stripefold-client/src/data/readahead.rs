@@ -200,7 +200,7 @@ impl Prefetches {
 }
 
 impl Context {
-    /// Returns false if there is no room for `span`.
+    /// Returns false if `span` would exceed `read_ahead_size`.
     pub(super) fn prefetch(&self, span: &Span) -> bool {
         let piece = span.range;
         let limit = self.get_settings().read_ahead_size.as_u64() as usize;

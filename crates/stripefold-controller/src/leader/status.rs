@@ -103,8 +103,9 @@ impl StatusBuilder<'_> {
                 continue;
             };
             let voters = &report.members.voters;
-            let is_whole = report.is_whole && voters.iter().all(|id| self.live_ids.contains(id));
-            degraded_count += usize::from(!is_whole);
+            let is_fully_replicated =
+                report.is_fully_replicated && voters.iter().all(|id| self.live_ids.contains(id));
+            degraded_count += usize::from(!is_fully_replicated);
             small_count +=
                 usize::from(voters.len() < replicas::get_min_replica_count(self.settings));
             moving_count +=

@@ -28,10 +28,7 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    let job = job(platform.disk.clone());
-    platform.runtime.spawn_thread("controller-disk", async move { drop(sender.send(job.await)) });
-    receiver.await.map_err(|_| Error::Disk("the disk thread has ended".into()))?
+    platform.runtime.run_on_thread("controller-disk", job(platform.disk.clone())).await
 }
 
 /// Creates an identity if the disk has no readable one.

@@ -33,22 +33,23 @@ pub trait AnyReplica: Send + Sync {
 pub struct Replica<M> {
     group: Group<M>,
     /// When all voters had last caught up.
-    last_whole_time: Mutex<Option<Instant>>,
+    last_caught_up_time: Mutex<Option<Instant>>,
 }
 
 impl<M: StateMachine> AnyReplica for Replica<M> {
     fn build_report(&self, now: Instant) -> Option<LeaderReport> {
         let GroupStatus { leadership, members, followers, .. } = self.group.get_status();
         let voters = || followers.iter().filter(|(id, _)| members.voters.contains(id));
-        let mut last_whole_time = self.last_whole_time.lock();
+        let mut last_caught_up_time = self.last_caught_up_time.lock();
         if !leadership.is_serving || voters().any(|(_, follower)| !follower.is_active) {
-            *last_whole_time = None;
+            *last_caught_up_time = None;
         } else if voters().all(|(_, follower)| follower.is_caught_up) {
-            *last_whole_time = Some(now);
+            *last_caught_up_time = Some(now);
         }
-        let is_whole = last_whole_time.is_some_and(|time| now - time < LAG_TOLERANCE);
+        let is_fully_replicated =
+            last_caught_up_time.is_some_and(|time| now - time < LAG_TOLERANCE);
         let (group, term) = (self.group.get_id(), leadership.term);
-        leadership.is_serving.then_some(LeaderReport { group, term, members, is_whole })
+        leadership.is_serving.then_some(LeaderReport { group, term, members, is_fully_replicated })
     }
 
     fn continue_handover(&self) -> bool {
@@ -84,7 +85,7 @@ enum Step {
 
 impl<M: StateMachine> Replica<M> {
     pub fn new(group: Group<M>) -> Self {
-        Self { group, last_whole_time: Mutex::default() }
+        Self { group, last_caught_up_time: Mutex::default() }
     }
 
     /// Ends when the group is removed. Calls `notify` when the replica's report changes.
@@ -109,7 +110,7 @@ impl<M: StateMachine> Replica<M> {
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());
             let step = choose_membership_step(&status, &targets, node_id).or_else(|| {
-                // The controller's leader keeps the failure detector's state, so it stays put.
+                // The controller's leader keeps the failure detector's state, so it is not balanced.
                 let preferred_leader =
                     *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
                 balancer.choose_transfer(runtime, &map, &status, preferred_leader)

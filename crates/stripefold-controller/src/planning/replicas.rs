@@ -71,7 +71,7 @@ pub fn plan_replicas(
             planner.drop_leaving_replicas(group);
         }
         planner.replace_lost_replicas(group);
-        if report.is_some_and(|report| report.is_whole)
+        if report.is_some_and(|report| report.is_fully_replicated)
             && planner.map.get_replicas(group).len() == targets.len()
         {
             stable_groups.push(group);

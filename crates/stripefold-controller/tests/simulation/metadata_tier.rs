@@ -204,11 +204,11 @@ fn replicas_converge_after_faults_in_the_middle_of_moves() {
                 assert_eq!(machine.get_exit_reason(), None);
                 cluster.start_metadata(machine);
             }
-            let is_whole = |status: &ClusterStatus| {
+            let is_fully_replicated = |status: &ClusterStatus| {
                 status.health == Health::Ok
                     && list_live_nodes(status, NodeKind::Metadata).len() == cluster.metadata.len()
             };
-            cluster.wait_for_status(30 * SECOND, is_whole).await;
+            cluster.wait_for_status(30 * SECOND, is_fully_replicated).await;
             cluster.check_and_raise_shards(round).await;
         }
         for machine in &cluster.metadata {

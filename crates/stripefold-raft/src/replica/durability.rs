@@ -19,7 +19,7 @@ use crate::message::SnapshotChunk;
 use crate::node::Node;
 use crate::state_store::Checkpoint;
 
-/// Bounds how long an applier keeps readers out.
+/// Bounds how long an applier blocks readers.
 const MAX_APPLY_BATCH_LENGTH: usize = 128;
 const TARGET_RECORD_SIZE: usize = 1 << 20;
 

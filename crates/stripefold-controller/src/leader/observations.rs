@@ -19,11 +19,21 @@ const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
 const URGENT_TIMEOUT_DIVISOR: u32 = 6;
 const RATE_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum ProbeState {
+    #[default]
+    Answered,
+    Failed,
+    /// A heartbeat has followed a failed probe, so only the direct link to the node is broken.
+    Relayed,
+}
+
 #[derive(Default)]
 pub struct Observation {
     /// The time without a heartbeat during which this leader was running.
     silence: Duration,
     has_reported: bool,
+    probe_state: ProbeState,
     /// The last heartbeat of a storage node, with the highest log counter of its process.
     pub heartbeat: Option<StorageHeartbeat>,
     led_groups: Vec<LeaderReport>,
@@ -51,7 +61,23 @@ impl Observations {
     fn record_contact(&mut self, id: NodeId) -> &mut Observation {
         let observation = self.0.entry(id).or_default();
         (observation.silence, observation.has_reported) = (Duration::ZERO, true);
+        if observation.probe_state == ProbeState::Failed {
+            observation.probe_state = ProbeState::Relayed;
+        }
         observation
+    }
+
+    pub fn clear_probe_failure(&mut self, id: NodeId) {
+        self.0.entry(id).or_default().probe_state = ProbeState::Answered;
+    }
+
+    /// Returns false if the node's heartbeats are relayed, so that the failure proves nothing.
+    pub fn record_probe_failure(&mut self, id: NodeId) -> bool {
+        let state = &mut self.0.entry(id).or_default().probe_state;
+        if *state == ProbeState::Answered {
+            *state = ProbeState::Failed;
+        }
+        *state == ProbeState::Failed
     }
 
     pub fn record_storage_heartbeat(&mut self, mut heartbeat: StorageHeartbeat, now: Instant) {

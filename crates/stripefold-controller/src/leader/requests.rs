@@ -115,6 +115,9 @@ impl Leader {
         if !is_admitted && description.kind == NodeKind::Storage {
             *self.last_join_time.lock() = self.cluster.get_runtime().now();
         }
+        if is_starting {
+            self.observations.lock().clear_probe_failure(description.id);
+        }
         record();
         drop(guard);
         Ok(HeartbeatVerdict::Accepted { map_version: self.get_state().map.version })
@@ -181,9 +184,15 @@ impl Leader {
                     .collect()
             };
             let answers = join_all(nodes.iter().map(|node| self.probe_node(node))).await;
-            let failures =
-                nodes.iter().zip(answers).filter(|(node, answer)| *answer != Ok(node.id));
-            *last_probe = (start_time, failures.map(|(node, _)| node.id).collect());
+            let mut observations = self.observations.lock();
+            *last_probe = (start_time, BTreeSet::new());
+            for (node, answer) in nodes.iter().zip(answers) {
+                if answer == Ok(node.id) {
+                    observations.clear_probe_failure(node.id);
+                } else if observations.record_probe_failure(node.id) {
+                    last_probe.1.insert(node.id);
+                }
+            }
         }
         last_probe.1.clone()
     }

@@ -69,7 +69,7 @@ fn a_paused_or_isolated_controller_declares_no_storage_node_down() {
         let leader = cluster.find_controller_leader().await.clone();
         cluster.world.get_network().partition_machines(&[leader], &storage);
         cluster.wait_for_status(5 * SECOND, |status| status.health != Health::Ok).await;
-        // Another replica takes over, and hears them.
+        // The followers relay their heartbeats.
         cluster.wait_until_settled(30 * SECOND).await;
 
         let map = cluster.fetch_map().await;

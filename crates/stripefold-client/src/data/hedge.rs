@@ -25,6 +25,12 @@ impl RequestClass {
     pub fn for_write(length: usize) -> Self {
         Self(2 + usize::from(length > MAX_SMALL_REQUEST_LENGTH))
     }
+
+    /// A large write is usually slow because the disks are saturated. A hedge adds to that load, and
+    /// in a small cluster leaves a stripe with a smaller k.
+    pub fn is_hedged_when_slow(self) -> bool {
+        self.0 != Self::for_write(usize::MAX).0
+    }
 }
 
 /// Smoothed like TCP's round-trip time (RFC 6298).

@@ -184,7 +184,10 @@ impl StorageNodes {
                 self.update_node(call.node.id, |state| state.impaired_until = now + DISK_PENALTY);
                 return "stalled";
             }
-            if now - start >= hedge_delay && self.state.lock().policy.try_spend_hedge() {
+            if call.class.is_hedged_when_slow()
+                && now - start >= hedge_delay
+                && self.state.lock().policy.try_spend_hedge()
+            {
                 return "slow";
             }
             previous_check = now;

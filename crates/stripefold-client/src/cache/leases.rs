@@ -30,7 +30,7 @@ impl ShardCache {
             self.units.get(&key).is_some_and(|unit| unit.grant.is_some() || unit.is_requested);
         if is_needless
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
-            || !self.record_unleased_read(key)
+            || !self.record_unleased_reads(key, 1)
                 && self.context.refusals.is_backing_off(key, self.now)
         {
             return;
@@ -41,11 +41,11 @@ impl ShardCache {
     }
 
     /// Returns true if the lease of `key` has become urgent.
-    fn record_unleased_read(&mut self, key: LeaseKey) -> bool {
+    pub fn record_unleased_reads(&mut self, key: LeaseKey, count: u32) -> bool {
         let (LeaseKey::Contents(_), Some(unit)) = (key, self.units.get_mut(&key)) else {
             return false;
         };
-        unit.names.unleased_read_count += 1;
+        unit.names.unleased_read_count = unit.names.unleased_read_count.saturating_add(count);
         unit.names.unleased_read_count >= URGENT_READ_COUNT
     }
 

@@ -308,6 +308,12 @@ impl Metadata {
                 false => {}
             });
         }
+        // Each entry of a listing is likely to be followed by a `stat`.
+        self.access_cache(shard, |cache| {
+            if !cache.has_lease(key) && cache.record_unleased_reads(key, entries.len() as u32) {
+                cache.request_lease(key);
+            }
+        });
         let is_leased = self.wait_for_lease(shard, key).await;
         Ok(PartitionPage { entries, is_last: page.is_last, is_leased })
     }

@@ -207,9 +207,15 @@ impl Adapter {
         retrying_thread: Option<u32>,
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
-            match self.client.create(directory, name, inode.clone()).await {
+            let is_exclusive = flags.0 & libc::O_EXCL != 0;
+            let result = if is_exclusive {
+                self.client.create_exclusively(directory, name, inode.clone()).await
+            } else {
+                self.client.create(directory, name, inode.clone()).await
+            };
+            match result {
                 Ok((entry, file)) => return Ok((entry, self.describe_open_file(file, flags))),
-                Err(Error::Posix(Errno::Exists)) if flags.0 & libc::O_EXCL == 0 => {}
+                Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
                 Err(error) => return Err(error),
             }
             let LookupReply::Found(mut entry) = self.client.lookup(directory, name).await? else {

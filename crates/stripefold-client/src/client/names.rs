@@ -142,8 +142,8 @@ impl Client {
         Ok(self.create_entry_reply(self.0.metadata.locate_name(directory, name), name, inode))
     }
 
-    /// Creates and opens a regular file. Fails with `Exists` if the name is present. Without
-    /// `O_EXCL` the caller then looks the name up again, checks permissions and opens it.
+    /// Creates and opens a regular file. Fails with `Exists` if the name is present. The
+    /// caller then looks the name up again, checks permissions and opens it.
     ///
     /// Under an exclusive lease the file is durable only after `flush` or `fsync`, which report a
     /// failure of the create.
@@ -153,12 +153,33 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<(EntryReply, OpenReply)> {
+        self.create_and_open(directory, name, inode, true).await
+    }
+
+    /// Like [`Self::create`], but the name is durable on return, as `O_EXCL` requires: a deferred
+    /// create is lost with its lease, and a second client could then create the name too.
+    pub async fn create_exclusively(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+    ) -> Result<(EntryReply, OpenReply)> {
+        self.create_and_open(directory, name, inode, false).await
+    }
+
+    async fn create_and_open(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        inode: NewInode,
+        can_defer: bool,
+    ) -> Result<(EntryReply, OpenReply)> {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
         let metadata = &self.0.metadata;
         let (parent, inode) = self.apply_inheritance(directory, inode).await?;
-        let deferred = metadata.defer_create(&parent, name, &inode);
+        let deferred = can_defer.then(|| metadata.defer_create(&parent, name, &inode)).flatten();
         let inode = match &deferred {
             Some(create) => create.inode.clone(),
             None => self.create_inode(directory, name, inode).await?,
@@ -168,7 +189,8 @@ impl Client {
         let file = self.0.files.open(inode);
         match deferred {
             Some(create) => file.set_deferred_create(create),
-            None => metadata.request_exclusive_lease(partition),
+            None if can_defer => metadata.request_exclusive_lease(partition),
+            None => {}
         }
         let options = OpenOptions { is_writable: true, should_truncate: false };
         Ok((entry, self.add_handle(file, options)))

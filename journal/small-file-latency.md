@@ -75,6 +75,24 @@ Also without a gain:
 Not built: the lookup before a create is a round trip under the directory lock, but a LOOKUP does not say that a
 CREATE follows. Answering CREATE before its entry is committed would break `O_EXCL` across a failover.
 
+## The stall at the start of a storm
+
+An open-loop run with a paused storage node had a p99 of 600 ms. The wrong guess was slow hedging: the log
+showed the node avoided after 70 ms, and the timeline put the stall in the first second, before the pause. Mounts
+that start to write into a new directory together all get its lease, and then wait 300 ms for each other's
+cached names ([directory-lock.md](directory-lock.md)). Now a lease gives no timeouts in its first 100 ms to
+names that are probably being changed. The longest operation in ms, in alternating runs of 1 s on the loaded VM:
+
+| | Before | After |
+|---|---|---|
+| Create, closed loop | 91, 413, 91 | 117, 83, 100 |
+| Create, 1,000 per s | 36, 49, 18, 17, 311, 19 | 37, 34, 24, 19, 23, 27 |
+| Write-then-rename | 413, 443, 772 | 471, 141, 207 |
+| Unlink after other mounts have read | 80, 78, 141 | 170, 422, 87 |
+
+It is a partial fix. Write-then-rename still had a stall of 375 to 490 ms in the first second of three of four
+longer runs, whose cause was not found, and unlink gained nothing.
+
 ## A storage node fails
 
 One run each on the idle VM, 64 threads in a closed loop for 3 s, with the signal in the middle.
@@ -85,11 +103,12 @@ One run each on the idle VM, 64 threads in a closed loop for 3 s, with the signa
 | No fault, then SIGSTOP | 4154, 4503 | 40.4, 32.1 | 61, 64 |
 
 In an open loop at 800 per second on the loaded VM, p99 was 41 ms with a kill and 28 ms with a pause, against
-31 to 57 ms in four runs without a fault. The longest creates took 44 and 33 ms.
+31 to 57 ms in four runs without a fault. The longest creates took 44 and 33 ms. With 6 nodes at 1,500 per
+second, the longest create in the second of the pause took 37, 28 and 31 ms.
 
 ## Untar
 
 A file of git's source costs 9.3 FUSE requests, 2.3 log entries, 1.9 fragment writes and 8.9 syncs, in 3
 sequential steps. The change of threading took it from 129 to 63 context switches. It took 22 s before and 28 s
-after, in single runs half an hour apart on the loaded VM, which says nothing about the change. It was not
-timed on the idle VM.
+after, in single runs half an hour apart on the loaded VM, which says nothing about the change. One run on 32
+idle cores, before the change, took 12.3 s.

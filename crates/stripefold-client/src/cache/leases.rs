@@ -106,7 +106,7 @@ impl ShardCache {
             Some(grant) if is_current => {
                 unit.grant = Some(grant);
                 unit.abandoned_grant_index = None;
-                unit.names.change_time = now;
+                (unit.names.change_time, unit.names.grant_time) = (now, now);
                 self.grant_count += 1;
                 self.consider_listing_fetch(key);
             }

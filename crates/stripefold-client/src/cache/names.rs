@@ -21,6 +21,10 @@ const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 /// The kernel timeout of a name is at most this, or the time since its directory last changed. An
 /// entry invalidation can be blocked, and the revocation then waits for that timeout.
 const MIN_NAME_TIMEOUT: Duration = Duration::from_millis(200);
+/// For this long after a grant, the kernel caches no name of a partition that is being changed.
+/// Mounts that start to change a directory together all get the lease, and with cached names each
+/// would block the invalidation that the others wait for.
+const NEW_LEASE_DURATION: Duration = Duration::from_millis(100);
 
 /// The part of a directory in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +62,7 @@ pub(super) struct Names {
     kernel_exclusion_end: Instant,
     /// The time of the grant or of the last own change.
     pub change_time: Instant,
+    pub grant_time: Instant,
     own_change_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
@@ -254,7 +259,12 @@ impl ShardCache {
     ) -> Validity {
         let key = LeaseKey::Contents(partition.directory);
         let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
-        if entry.is_some() && self.now < unit.names.kernel_exclusion_end {
+        // The lookup of an absent name precedes each create.
+        let may_be_changing =
+            entry.is_none() || self.now < unit.names.own_change_time + MIN_NAME_TIMEOUT;
+        if (may_be_changing && self.now < unit.names.grant_time + NEW_LEASE_DURATION)
+            || (entry.is_some() && self.now < unit.names.kernel_exclusion_end)
+        {
             unit.kernel.record_uncacheable_name(name);
             return Validity::default();
         }

@@ -15,6 +15,9 @@ use crate::Validity;
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 /// A listing costs about as much as one lookup per this many entries.
 const ENTRIES_PER_MISS: u64 = 16;
+/// A split directory is large or has many clients, most of which use few of its names. Listing it
+/// at their first miss would cost clients times entries (journal/scale.md).
+const MIN_SPLIT_MISS_COUNT: u64 = 64;
 /// How long a directory keeps its names out of the kernel after a rename to an unleased name.
 const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 
@@ -165,10 +168,19 @@ impl ShardCache {
 
     /// Requests the lease and, when it is worth its cost, the listing.
     pub fn record_miss(&mut self, partition: Partition) {
+        self.record_misses(partition, 1);
+    }
+
+    /// For the first page of a listing that is short enough to be cached.
+    pub fn record_page_miss(&mut self, partition: Partition) {
+        self.record_misses(partition, MIN_SPLIT_MISS_COUNT + 1);
+    }
+
+    fn record_misses(&mut self, partition: Partition, new_count: u64) {
         let key = LeaseKey::Contents(partition.directory);
         self.request_lease(key);
         let names = &mut self.ensure_unit(key).names;
-        names.misses = Some((partition, names.misses.map_or(0, |(_, count)| count) + 1));
+        names.misses = Some((partition, names.misses.map_or(0, |(_, count)| count) + new_count));
         self.consider_listing_fetch(key);
     }
 
@@ -182,9 +194,10 @@ impl ShardCache {
             count @ ..=MAX_LISTING_LENGTH => count / ENTRIES_PER_MISS,
             count => count,
         };
+        let min_miss_count = if partition.is_split { MIN_SPLIT_MISS_COUNT } else { 0 };
         if names.is_complete(partition, unchanged_since) {
             names.misses = None;
-        } else if !names.is_fetching && miss_count > required_miss_count {
+        } else if !names.is_fetching && miss_count > required_miss_count.max(min_miss_count) {
             names.is_fetching = true;
             self.requests.push(CacheRequest::FetchListing(partition));
         }

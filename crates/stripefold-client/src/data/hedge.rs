@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stripefold_platform::Instant;
+use stripefold_protocol::NodeId;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// Applies until the first response of a class arrives.
@@ -12,6 +13,11 @@ const MIN_STALL_DELAY: Duration = Duration::from_millis(60);
 const RESPONSES_PER_HEDGE: u32 = 100;
 const MAX_SAVED_HEDGES: u32 = 32;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
+const MARGIN_STEP: Duration = Duration::from_millis(10);
+const MAX_MARGIN: Duration = Duration::from_secs(2);
+const MARGIN_HALF_LIFE: Duration = Duration::from_secs(5);
+/// Stalls on three nodes within this time are attributed to overload and not to disks.
+const STALL_WINDOW: Duration = Duration::from_secs(10);
 
 /// Requests with comparable latency.
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +52,20 @@ pub(super) struct HedgePolicy {
     estimates: [Option<LatencyEstimate>; 4],
     /// In units of one response.
     budget: u32,
+    /// The margin at the time of the last false alarm.
+    margin: (Duration, Instant),
+    /// The last two nodes with a stall, newest first.
+    stalls: [Option<(NodeId, Instant)>; 2],
 }
 
 impl Default for HedgePolicy {
     fn default() -> Self {
-        Self { estimates: [None; 4], budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE }
+        Self {
+            estimates: [None; 4],
+            budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE,
+            margin: Default::default(),
+            stalls: [None; 2],
+        }
     }
 }
 
@@ -85,7 +100,35 @@ impl HedgePolicy {
     /// which points to one node's disk and not to overload.
     pub fn is_stalled(&self, class: RequestClass, start: Instant, now: Instant) -> bool {
         self.estimates[class.0].is_some_and(|estimate| estimate.latest_answered_start >= start)
-            && now - start >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class))
+            && now - start
+                >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class)) + self.get_margin(now)
+    }
+
+    /// Extends the delays of the hedges that are exempt from the budget. On a saturated network
+    /// healthy nodes look silent or stalled, and each such hedge would saturate it further.
+    pub fn get_margin(&self, now: Instant) -> Duration {
+        let (margin, alarm_time) = self.margin;
+        margin.mul_f64((-(now - alarm_time).div_duration_f64(MARGIN_HALF_LIFE)).exp2())
+    }
+
+    /// A healthy node has looked faulty for `delay`.
+    pub fn record_false_alarm(&mut self, delay: Duration, now: Instant) {
+        let margin = self.get_margin(now);
+        let raised_margin = (2 * margin + MARGIN_STEP).min(2 * delay).min(MAX_MARGIN);
+        self.margin = (margin.max(raised_margin), now);
+    }
+
+    pub fn record_stall(&mut self, node: NodeId, delay: Duration, now: Instant) {
+        let is_other_node = |stall: &Option<(NodeId, Instant)>| {
+            stall.is_some_and(|(id, time)| id != node && now - time < STALL_WINDOW)
+        };
+        if self.stalls.iter().all(is_other_node) {
+            self.record_false_alarm(delay, now);
+        }
+        if is_other_node(&self.stalls[0]) {
+            self.stalls[1] = self.stalls[0];
+        }
+        self.stalls[0] = Some((node, now));
     }
 
     pub fn try_spend_hedge(&mut self) -> bool {
@@ -110,6 +153,19 @@ mod tests {
             );
         }
         assert!((100..=100 + MAX_SAVED_HEDGES).contains(&hedge_count), "{hedge_count}");
+    }
+
+    #[test]
+    fn margin_grows_only_with_repeated_false_alarms_and_decays() {
+        let (mut policy, now) = (HedgePolicy::default(), Instant::default());
+        let delay = Duration::from_millis(300);
+        (0..20).for_each(|index| policy.record_stall(NodeId(index % 2), delay, now));
+        assert_eq!(policy.get_margin(now), Duration::ZERO);
+        policy.record_false_alarm(Duration::from_secs(10), now);
+        assert_eq!(policy.get_margin(now), MARGIN_STEP);
+        (2..20).for_each(|index| policy.record_stall(NodeId(index), delay, now));
+        assert_eq!(policy.get_margin(now), 2 * delay);
+        assert!(policy.get_margin(now + 6 * MARGIN_HALF_LIFE) < MARGIN_STEP);
     }
 
     #[test]

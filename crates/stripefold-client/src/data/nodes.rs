@@ -182,6 +182,7 @@ impl StorageNodes {
             }
             if self.state.lock().policy.is_stalled(call.class, start, now) {
                 self.update_node(call.node.id, |state| state.impaired_until = now + DISK_PENALTY);
+                self.state.lock().policy.record_stall(call.node.id, now - start, now);
                 return "stalled";
             }
             if call.class.is_hedged_when_slow()
@@ -202,11 +203,14 @@ impl StorageNodes {
         }
         let (nodes, node) = (self.clone(), node.clone());
         self.runtime.spawn(async move {
-            let rpc = nodes.cluster.get_rpc();
+            let (rpc, start) = (nodes.cluster.get_rpc(), nodes.runtime.now());
             let response = pin!(rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT));
             let result = match select(response, pin!(nodes.detect_silence(&node))).await {
                 Either::Left((result, _)) => result,
-                Either::Right(((), response)) => response.await,
+                Either::Right(((), response)) => response.await.inspect(|_| {
+                    let now = nodes.runtime.now();
+                    nodes.state.lock().policy.record_false_alarm(now - start, now);
+                }),
             };
             let error = result.map_or_else(Some, |id| (id != node.id).then_some(Error::WrongNode));
             nodes.record_outcome(&node, error.as_ref());
@@ -227,6 +231,16 @@ impl StorageNodes {
                 self.runtime.sleep(MIN_CHECK_INTERVAL).await;
             }
             self.runtime.sleep_until(busy_until + MIN_CHECK_INTERVAL).await;
+            // False alarms of other probes can raise the margin during the wait.
+            let silence_end = self.runtime.now();
+            loop {
+                let now = self.runtime.now();
+                let margin_end = silence_end + self.state.lock().policy.get_margin(now);
+                if margin_end <= now + MIN_CHECK_INTERVAL {
+                    break;
+                }
+                self.runtime.sleep_until(margin_end).await;
+            }
             if !self.has_answered_since(node.id, start) {
                 return self.suspect(node, Health::Silent);
             }

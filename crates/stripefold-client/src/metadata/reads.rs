@@ -304,7 +304,9 @@ impl Metadata {
         if may_be_leased && is_partition_start {
             self.access_cache(shard, |cache| match page.is_last {
                 true => cache.insert_listing(partition, &entries, index),
-                false if page.entry_count <= MAX_LISTING_LENGTH => cache.record_miss(partition),
+                false if page.entry_count <= MAX_LISTING_LENGTH => {
+                    cache.record_page_miss(partition)
+                }
                 false => {}
             });
         }

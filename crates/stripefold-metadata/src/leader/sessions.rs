@@ -266,28 +266,43 @@ impl Leader {
         self.wait_for_each(pending).await
     }
 
-    pub(super) async fn wait_for_each(&self, pending: Vec<(SessionId, Revocation)>) -> Result<()> {
-        for (id, revocation) in pending {
-            let find_deadline = |timer: &mut SessionTimer, state: &ShardState| {
-                let is_pending = state.leases.is_pending(id, revocation);
-                let deadline = is_pending
-                    .then(|| timer.get_deadline(revocation, self.get_lease_term()))
-                    .flatten();
-                Ok(deadline.map(|deadline| (deadline, timer.changed.clone().notified_owned())))
-            };
-            // A session that has ended holds no lease.
-            while let Ok(Some((deadline, changed))) = self.update_timer(id, find_deadline) {
-                if deadline <= self.runtime.now() {
-                    break;
-                }
-                if self.run_while_leading(self.runtime.run_until(deadline, changed)).await?.is_err()
-                {
-                    metrics::counter!("stripefold_metadata_revocation_timeouts_total").increment(1);
-                    break;
-                }
+    pub(super) async fn wait_for_each(
+        &self,
+        mut pending: Vec<(SessionId, Revocation)>,
+    ) -> Result<()> {
+        while let Some((deadline, changed)) = self.find_incomplete_revocation(&mut pending) {
+            if self.run_while_leading(self.runtime.run_until(deadline, changed)).await?.is_err() {
+                metrics::counter!("stripefold_metadata_revocation_timeouts_total").increment(1);
             }
         }
         Ok(())
+    }
+
+    /// Removes complete revocations from the end of `pending`, and returns the deadline of the next
+    /// one. It locks once, because hundreds of mutations can each wait for thousands of holders.
+    fn find_incomplete_revocation(
+        &self,
+        pending: &mut Vec<(SessionId, Revocation)>,
+    ) -> Option<(Instant, OwnedNotified)> {
+        if pending.is_empty() {
+            return None;
+        }
+        let (mut timers, lease_term) = (self.timers.lock(), self.get_lease_term());
+        self.read(|reader| {
+            let now = self.runtime.now();
+            while let Some(&(id, revocation)) = pending.last() {
+                // A session that has ended holds no lease.
+                if reader.state.leases.is_pending(id, revocation)
+                    && let Ok(timer) = timers.get_timer(reader.state, id, now)
+                    && let Some(deadline) = timer.get_deadline(revocation, lease_term)
+                    && deadline > now
+                {
+                    return Some((deadline, timer.changed.clone().notified_owned()));
+                }
+                pending.pop();
+            }
+            None
+        })
     }
 
     /// Logs acknowledgements, lapsed terms and expired sessions. `stall` is the time for which this

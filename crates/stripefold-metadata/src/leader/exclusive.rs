@@ -46,14 +46,15 @@ impl Leader {
         let key = LeaseKey::Exclusive(directory);
         let list_revocations = || -> Vec<_> {
             self.read(|reader| {
-                reader.state.leases.list_key_revocations(key, u64::MAX, None).collect()
+                reader.state.leases.list_key_revocations(key, Default::default()).collect()
             })
         };
         if list_revocations().is_empty() {
             self.propose(Command::RecallExclusiveLease(directory)).await?;
         }
         let revocations = list_revocations();
-        self.wait_for_each(revocations.clone()).await?;
+        let last_index = revocations.last().map_or(0, |(_, revocation)| revocation.index);
+        self.wait_for_key(key, last_index, None).await?;
         self.propose(Command::ForgetRevocations(revocations)).await.map(drop)
     }
 }

@@ -51,7 +51,12 @@ impl SessionTimer {
 }
 
 #[derive(Default)]
-pub struct SessionTimers(BTreeMap<SessionId, SessionTimer>);
+pub struct SessionTimers {
+    sessions: BTreeMap<SessionId, SessionTimer>,
+    /// The revocations of a key before this index and session are complete. Without it, each
+    /// request would examine every dead holder until that session expires (journal/scale.md).
+    cursors: BTreeMap<LeaseKey, (u64, SessionId)>,
+}
 
 impl SessionTimers {
     fn get_timer(
@@ -61,7 +66,7 @@ impl SessionTimers {
         now: Instant,
     ) -> Result<&mut SessionTimer> {
         let is_lapsed = state.get_session(id)?.is_lapsed;
-        Ok(self.0.entry(id).or_insert_with(|| SessionTimer {
+        Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
             renewed_at: now,
             can_have_term: !is_lapsed,
             is_lapsed,
@@ -73,7 +78,7 @@ impl SessionTimers {
     }
 
     pub fn notify_sessions(&self, sessions: &[SessionId]) {
-        for timer in sessions.iter().filter_map(|id| self.0.get(id)) {
+        for timer in sessions.iter().filter_map(|id| self.sessions.get(id)) {
             timer.changed.notify_waiters();
         }
     }
@@ -226,14 +231,11 @@ impl Leader {
         keys: &[LeaseKey],
         cache: CacheId,
     ) -> Result<()> {
-        let pending: Vec<_> = self.read(|reader| {
-            keys.iter()
-                .flat_map(|key| {
-                    reader.state.leases.list_key_revocations(*key, u64::MAX, Some(cache))
-                })
-                .collect()
-        });
-        self.wait_for_each(pending).await
+        let last_index = self.read(|reader| reader.index);
+        for key in keys {
+            self.wait_for_key(*key, last_index, Some(cache)).await?;
+        }
+        Ok(())
     }
 
     /// Returns entries of `directory` once no cache hides them, or else after `mark_hidden`.
@@ -259,18 +261,19 @@ impl Leader {
         directory: InodeId,
         last_index: u64,
     ) -> Result<()> {
-        let key = LeaseKey::Contents(directory);
-        let pending = self.read(|reader| {
-            reader.state.leases.list_key_revocations(key, last_index, None).collect()
-        });
-        self.wait_for_each(pending).await
+        self.wait_for_key(LeaseKey::Contents(directory), last_index, None).await
     }
 
-    pub(super) async fn wait_for_each(
+    /// Waits for the revocations of `key` up to `last_index`, except those of `exempt_cache`.
+    pub(super) async fn wait_for_key(
         &self,
-        mut pending: Vec<(SessionId, Revocation)>,
+        key: LeaseKey,
+        last_index: u64,
+        exempt_cache: Option<CacheId>,
     ) -> Result<()> {
-        while let Some((deadline, changed)) = self.find_incomplete_revocation(&mut pending) {
+        while let Some((deadline, changed)) =
+            self.find_incomplete_revocation(key, last_index, exempt_cache)
+        {
             if self.run_while_leading(self.runtime.run_until(deadline, changed)).await?.is_err() {
                 metrics::counter!("stripefold_metadata_revocation_timeouts_total").increment(1);
             }
@@ -278,28 +281,34 @@ impl Leader {
         Ok(())
     }
 
-    /// Removes complete revocations from the end of `pending`, and returns the deadline of the next
-    /// one. It locks once, because hundreds of mutations can each wait for thousands of holders.
     fn find_incomplete_revocation(
         &self,
-        pending: &mut Vec<(SessionId, Revocation)>,
+        key: LeaseKey,
+        last_index: u64,
+        exempt_cache: Option<CacheId>,
     ) -> Option<(Instant, OwnedNotified)> {
-        if pending.is_empty() {
+        if !self.read(|reader| reader.state.leases.has_revocations(key)) {
             return None;
         }
         let (mut timers, lease_term) = (self.timers.lock(), self.get_lease_term());
         self.read(|reader| {
-            let now = self.runtime.now();
-            while let Some(&(id, revocation)) = pending.last() {
-                // A session that has ended holds no lease.
-                if reader.state.leases.is_pending(id, revocation)
-                    && let Ok(timer) = timers.get_timer(reader.state, id, now)
+            let (leases, now) = (&reader.state.leases, self.runtime.now());
+            let cursor = timers.cursors.get(&key).copied().unwrap_or_default();
+            let revocations = leases.list_key_revocations(key, cursor);
+            let mut is_prefix_complete = true;
+            for (id, revocation) in revocations.take_while(|row| row.1.index <= last_index) {
+                if is_prefix_complete {
+                    timers.cursors.insert(key, (revocation.index, id));
+                }
+                if let Ok(timer) = timers.get_timer(reader.state, id, now)
                     && let Some(deadline) = timer.get_deadline(revocation, lease_term)
                     && deadline > now
                 {
-                    return Some((deadline, timer.changed.clone().notified_owned()));
+                    if leases.get_revoked_cache(id, revocation) != exempt_cache {
+                        return Some((deadline, timer.changed.clone().notified_owned()));
+                    }
+                    is_prefix_complete = false;
                 }
-                pending.pop();
             }
             None
         })
@@ -328,7 +337,8 @@ impl Leader {
         let session_timeout =
             self.cluster.get_settings().session_timeout.mul_f64(CLOCK_DRIFT_FACTOR);
         let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
-        timers.0.retain(|id, _| state.sessions.contains_key(id));
+        timers.sessions.retain(|id, _| state.sessions.contains_key(id));
+        timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
         for &session in state.sessions.keys() {
             let Ok(timer) = timers.get_timer(state, session, now) else { continue };
             timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));

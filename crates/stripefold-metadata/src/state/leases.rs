@@ -68,7 +68,9 @@ impl Leases {
     pub fn has_other_holders(&self, key: LeaseKey, cache: CacheId) -> bool {
         let mut holders = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
         holders.any(|(_, holder)| holder.cache != cache)
-            || self.list_key_revocations(key, u64::MAX, Some(cache)).next().is_some()
+            || self.list_key_revocations(key, Default::default()).any(|(session, revocation)| {
+                self.get_revoked_cache(session, revocation) != Some(cache)
+            })
     }
 
     pub fn list_session_revocations(&self, session: SessionId) -> impl Iterator<Item = Revocation> {
@@ -76,17 +78,23 @@ impl Leases {
         rows.map_while(move |((holder, revocation), _)| (*holder == session).then_some(*revocation))
     }
 
-    /// The revocations of `key` up to `last_index` that a request of `cache` has to wait for.
+    /// The revocations of `key` in the order of index and session, from `start` on.
     pub fn list_key_revocations(
         &self,
         key: LeaseKey,
-        last_index: u64,
-        cache: Option<CacheId>,
+        start: (u64, SessionId),
     ) -> impl Iterator<Item = (SessionId, Revocation)> {
         self.revocations_by_key
-            .range((key, 0, SessionId(0))..=(key, last_index, SessionId(u64::MAX)))
+            .range((key, start.0, start.1)..=(key, u64::MAX, SessionId(u64::MAX)))
             .map(|&(key, index, session)| (session, Revocation { index, key }))
-            .filter(move |row| self.revocations.get(row).copied() != cache)
+    }
+
+    pub fn has_revocations(&self, key: LeaseKey) -> bool {
+        self.list_key_revocations(key, Default::default()).next().is_some()
+    }
+
+    pub fn get_revoked_cache(&self, session: SessionId, revocation: Revocation) -> Option<CacheId> {
+        self.revocations.get(&(session, revocation)).copied()
     }
 
     /// The session and cache of each holder of `key`.
@@ -100,7 +108,7 @@ impl Leases {
         &self,
         key: LeaseKey,
     ) -> impl Iterator<Item = (SessionId, CacheId)> {
-        let rows = self.list_key_revocations(key, u64::MAX, None);
+        let rows = self.list_key_revocations(key, Default::default());
         rows.filter_map(|row| Some((row.0, *self.revocations.get(&row)?)))
     }
 

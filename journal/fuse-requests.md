@@ -38,7 +38,7 @@ safe direction, and a warm open, read and close waits for one request instead of
 ## Cached listings: not built
 
 `FOPEN_CACHE_DIR` would cut a repeated listing from five requests to two. But a listing that the kernel
-serves from its cache sends no READDIRPLUS, which is what renews up to 128 names in one request. After
+serves from its cache sends no READDIRPLUS, which is what renews about 200 names in one request. After
 the entries time out, `git status` or `find` would send one LOOKUP per file. This is reasoning from the
 kernel source, not a measurement.
 

@@ -19,7 +19,7 @@ mod workloads;
 pub use cluster::{ClusterOptions, SimulatedCluster, SimulatedNode};
 pub use faults::FaultKind;
 pub use kernel::LocalChange;
-pub use mount::{Location, OpenHandle, SimulatedMount, create_location};
+pub use mount::{Location, OpenHandle, SimulatedMount, create_location, describe_new_inode};
 pub use plan::Overrides;
 pub use run::{Report, run_seed};
 pub use workloads::{WorkloadKind, generate_content};

@@ -1,8 +1,8 @@
 //! Creates under an exclusive lease.
 
 use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
-use stripefold_protocol::{Errno, NodeKind, Timestamp};
-use stripefold_sim::OpenHandle;
+use stripefold_protocol::{Errno, FileKind, NodeKind, Timestamp};
+use stripefold_sim::{OpenHandle, describe_new_inode};
 
 use crate::*;
 
@@ -56,11 +56,25 @@ fn close_fails_after_the_lease_has_timed_out() {
         cluster.get_world().get_network().isolate_machine(&a.machine);
         let (result, delay) = scenario.measure_duration(b.write_file(&location, b"b")).await;
         assert!(result.is_ok() && delay < LEASE_TERM * 11 / 10, "{result:?} after {delay:?}");
-        // The name is absent again, but both mounts have relied on `O_EXCL`.
+        // The name is absent again, but both mounts have been told that they created it.
         b.unlink(&location).await.unwrap();
         cluster.get_world().get_network().heal_partitions();
         assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
         assert_eq!(a.lookup(&location).await.unwrap(), None);
+    });
+}
+
+#[test]
+fn exclusive_create_holds_its_name_after_the_lease_has_timed_out() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (_, (directory, _), _deferred_file) = defer_create(scenario, "directory").await;
+        let (_, name) = create_location(directory, "lock");
+        let inode = describe_new_inode(FileKind::Regular);
+        a.client.create_exclusively(directory, &name, inode.clone()).await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        let result = b.client.create_exclusively(directory, &name, inode).await;
+        assert_eq!(result.err(), Some(Errno::Exists.into()));
     });
 }
 

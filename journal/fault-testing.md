@@ -26,3 +26,10 @@ reply carries a larger size, it evidently sets the size before it has dropped th
 
 Appends on the readers' own mount still gave zeros in 2 of 10,956 reads, so a direct write that extends a
 file with readers now drops the page before its reply. After that, none of 40,571 reads had zeros.
+
+That was not the end: the regression test failed once more on a loaded machine, in the range of an append on the
+readers' own mount. The client had recorded the new end of the padding when it took the append, before the page was
+dropped, so a concurrent GETATTR saw no growth and raised the size. It now records it after the drop, and looks for
+padding after the write instead of before it.
+
+With 8 copies of the test running at once, 11 of 24 runs failed before that change and 0 of 48 after it.

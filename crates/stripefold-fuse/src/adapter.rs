@@ -151,8 +151,22 @@ impl Adapter {
                 .await
                 .is_ok()
         {
-            self.client.confirm_growth(inode, &growth);
+            self.client.confirm_growth(inode, growth.new_size);
         }
+    }
+
+    /// Call after a write that ends at `end`, before its reply. The kernel raises the size before it
+    /// drops the padded last page, which a reader can have loaded while a direct write was pending.
+    pub async fn finish_write(&self, inode: InodeId, end: u64, is_direct: bool) {
+        // A write through the page cache has replaced the padding, and holds the page's lock.
+        if is_direct
+            && let Some(start) = self.client.find_padding(inode, end)
+            && self.invalidator.drop_pages_from(inode, start).await.is_err()
+        {
+            return;
+        }
+        // Not earlier: a concurrent GETATTR would raise the size over the padding.
+        self.client.confirm_growth(inode, end);
     }
 
     pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {

@@ -293,26 +293,19 @@ impl Filesystem for RequestHandler {
     ) {
         let call = self.begin(request, inode);
         let (inode, handle) = (to_id(inode), to_handle(handle));
-        // Only a direct write has an owner. It holds no page lock, and the kernel can raise the size
-        // before it drops the padded last page.
-        let end = offset.saturating_add(data.len() as u64);
-        let padding = owner.and_then(|_| self.0.client.find_padding(inode, end));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        if flags.0 & libc::O_DSYNC == 0
-            && padding.is_none()
-            && let Some(result) =
-                self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never()
-        {
-            return call.run(reply, std::future::ready(result));
-        }
-        let data = data.to_vec();
-        respond!(call, reply, |adapter| {
-            let result = adapter.write(inode, handle, offset, &data, write_flags, flags).await;
-            if let Some(start) = padding {
-                let _ = adapter.invalidator.drop_pages_from(inode, start).await;
-            }
-            result
-        });
+        let write = || self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never();
+        let result = (flags.0 & libc::O_DSYNC == 0).then(write).flatten();
+        let data = if result.is_none() { data.to_vec() } else { Vec::new() };
+        respond!(call, reply, |adapter| async {
+            let length = match result {
+                Some(result) => result?,
+                None => adapter.write(inode, handle, offset, &data, write_flags, flags).await?,
+            };
+            // Only a direct write has an owner.
+            adapter.finish_write(inode, offset.saturating_add(length.into()), owner.is_some()).await;
+            Ok(length)
+        }.await);
     }
 
     fn flush(

@@ -146,18 +146,12 @@ impl Client {
     }
 
     pub async fn write(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
-        let handle = self.get_writable_handle(handle)?;
-        handle.file.write(offset, data).await?;
-        handle.inode.padding.record_min_size(offset + data.len() as u64);
-        Ok(())
+        self.get_writable_handle(handle)?.file.write(offset, data).await
     }
 
     /// Writes at the end of the file as the shard finds it (`O_APPEND`).
     pub async fn append(&self, handle: FileHandle, data: &[u8]) -> Result<()> {
-        let handle = self.get_writable_handle(handle)?;
-        handle.file.append(data).await?;
-        handle.inode.padding.record_append(data.len() as u64);
-        Ok(())
+        self.get_writable_handle(handle)?.file.append(data).await
     }
 
     pub async fn allocate(

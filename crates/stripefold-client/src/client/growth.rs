@@ -41,10 +41,6 @@ impl Padding {
         self.start.fetch_max(size, SeqCst);
     }
 
-    pub fn record_append(&self, length: u64) {
-        self.start.fetch_add(length, SeqCst);
-    }
-
     pub fn record_truncation(&self, size: u64) {
         self.start.store(size, SeqCst);
     }
@@ -74,10 +70,10 @@ impl Client {
         Ok(data.first().map(|&last_byte| Growth { old_size, new_size, last_byte }))
     }
 
-    /// The kernel has dropped the padded page.
-    pub fn confirm_growth(&self, inode: InodeId, growth: &Growth) {
+    /// The kernel no longer has a page whose padding starts below `new_size`.
+    pub fn confirm_growth(&self, inode: InodeId, new_size: u64) {
         if let Some(open) = self.0.open_inodes.find(inode) {
-            open.padding.record_min_size(growth.new_size);
+            open.padding.record_min_size(new_size);
         }
     }
 }

@@ -73,7 +73,8 @@ What remains, for about 500 compilations:
 | WRITE, mostly from `as` and `ld`, which seek between short writes | 21,000 |
 | LOOKUP, since names in a changing directory time out after 200 ms | 17,000 |
 
-How the other 2.2 s divide among these was not measured.
+How the other 2.2 s divide among these was not measured. In one run on a loaded machine, the part after the archive
+`libgit.a` was written, where little runs in parallel, took 4.5 s against 1.7 s, so start there.
 
 ## Rejected
 

@@ -32,7 +32,7 @@ struct Retry {
 #[derive(Default)]
 pub struct Retries {
     threads: Mutex<FxHashMap<u32, Retry>>,
-    /// The length of `threads`, which spares path walks the lock.
+    /// The length of `threads`, so that path walks need no lock.
     thread_count: AtomicUsize,
 }
 

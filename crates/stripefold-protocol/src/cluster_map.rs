@@ -36,7 +36,7 @@ pub struct Node {
     pub address: Address,
     pub failure_domain: String,
     pub membership: Membership,
-    /// The failure detector's opinion. A hint: clients keep their own, faster one.
+    /// The failure detector's result. Only a hint: clients have their own, faster detector.
     pub is_up: bool,
     /// Used share of the disk, coarsely rounded so that it rarely changes the map.
     pub used_percent: u8,

@@ -92,8 +92,8 @@ pub struct Settings {
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
     pub metadata_cache_size: ByteSize,
-    /// In a directory that one client uses alone, a create is saved together with the file's first
-    /// commit. Turn it off if a file must be durable when `open` returns
+    /// In a directory that one client uses alone, a create without `O_EXCL` is saved together with
+    /// the file's first commit. Turn it off if every file must be durable when `open` returns
     /// (journal/exclusive-leases.md).
     pub exclusive_leases: bool,
     /// How long a file system call retries before it fails with `EIO`.

@@ -48,7 +48,7 @@ impl Lifecycle {
     }
 
     /// Only a failed checksum counts as damage. A command that a state machine cannot decode does
-    /// not, because it would make every replica give up its data.
+    /// not, because it would make every replica discard its data.
     pub fn report_disk_error(&self, error: io::Error) -> Error {
         match error.kind() {
             io::ErrorKind::InvalidData => self.report_damage(format!("state store: {error}")),

@@ -106,7 +106,7 @@ impl Peer {
         self.exchange(node, Vec::<Heartbeat>::new(), node.timing.election_timeout).await.map(drop)
     }
 
-    /// Two followers have no other reason to talk, but one can be the other's only witness.
+    /// Two followers exchange no other messages, but one can be the other's only witness.
     async fn query_witness_until_answered(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
         while self.query_witness(&node).await.is_err() {
             node.runtime.sleep(node.timing.election_timeout * 2).await;

@@ -244,7 +244,7 @@ impl Client {
     }
 
     async fn try_lock(&self, handle: &Arc<OpenHandle>, request: HeldLock) -> Result<()> {
-        // A downgrade admits readers, and a failed conversion admits anyone.
+        // A downgrade admits readers, and a failed conversion admits any waiter.
         self.0.files.commit(handle.inode.id).await?;
         let deadline = self.0.metadata.create_deadline();
         let update = self.get_runtime().run_until(deadline, self.begin_lock_update(handle)).await?;

@@ -12,7 +12,7 @@ type Location<'a> = (InodeId, &'a Name);
 
 impl Client {
     /// Returns true, once per rename, if the kernel should look the names up again first: their
-    /// new timeouts of zero spare [`Self::rename`] the wait for the old ones.
+    /// new timeouts of zero let [`Self::rename`] skip the wait for the old ones.
     pub async fn prepare_rename(
         &self,
         source_directory: InodeId,

@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MAX_BATCH_LENGTH: usize = 4 << 20;
 /// Covers the memory of a change, so that tiny writes are bounded too.
 const MIN_CHARGE: usize = 64;
-/// The share of one file, so that a stream leaves room for other files.
+/// The share of one file, so that a stream leaves buffer space for other files.
 const FILE_SHARE_DIVISOR: usize = 4;
 const MAX_FILE_LIMIT: usize = 1 << 30;
 

@@ -1,4 +1,4 @@
-//! Requests to storage nodes, and this client's own opinion of their health.
+//! Requests to storage nodes, and this client's own failure detector.
 //!
 //! A node that leaves a request unanswered is probed. If it answers nothing at all it is suspected,
 //! and requests avoid it until it answers again. Probes are sent only on behalf of requests, so an
@@ -28,7 +28,7 @@ const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(25);
 const SILENT_CHECK_COUNT: u32 = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a response outweighs the cluster map's opinion that the node is down.
+/// How long a response overrides the node's down state in the cluster map.
 const RESPONSE_VALIDITY: Duration = Duration::from_secs(1);
 /// How long a stalled, failing or full disk is avoided.
 const DISK_PENALTY: Duration = Duration::from_secs(1);

@@ -44,7 +44,7 @@ impl Metadata {
                 });
             }
         }
-        // The kernel puts an append at its own idea of the file's end, which can be wrong.
+        // The kernel puts an append at its cached file size, which can be stale.
         if let Operation::Commit { inode, changes, .. }
         | Operation::CreateAndCommit { file: ReservedFile { id: inode, .. }, changes, .. } =
             operation

@@ -31,7 +31,7 @@ impl Metadata {
 
     /// Like `mutate`, but fails with `SessionExpired` if `session` has ended without applying the
     /// operation, and with `Unavailable` if the outcome is unknown. `reservations` are dropped once
-    /// the outcome is known or given up.
+    /// the outcome is known or the mutation is abandoned.
     pub async fn mutate_in_session(
         self: &Arc<Self>,
         session: &Arc<Session>,
@@ -173,7 +173,7 @@ impl Metadata {
             Operation::SetLock { .. } | Operation::SetPinned { .. } | Operation::AdvanceWatermarks
         );
         if is_cache_affected {
-            tracing::warn!(%shard, %error, "gave up a mutation whose outcome is unknown");
+            tracing::warn!(%shard, %error, "abandoned a mutation whose outcome is unknown");
             // The mutation can still take effect, and would not revoke the leases of this cache id.
             self.cache_id.store(self.get_runtime().generate_u64(), Ordering::SeqCst);
             for shard in self.iterate_shards() {

@@ -62,7 +62,7 @@ impl Metadata {
         self.access_cache(directory.get_shard(), |cache| cache.get_partitions(directory))
     }
 
-    /// The partition that is believed to hold `name`. A request to it corrects a wrong belief.
+    /// The partition of `name` in the cached partition list. A request to it corrects a stale list.
     pub fn locate_name(self: &Arc<Self>, directory: InodeId, name: &Name) -> Partition {
         let partitions = self.get_partitions(directory);
         let shard = get_entry_shard(directory, partitions.as_deref().unwrap_or_default(), name);

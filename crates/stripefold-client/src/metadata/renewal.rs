@@ -34,7 +34,7 @@ pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
 /// The sessions whose shards one node replicates.
 #[derive(Default)]
 struct NodeSessions {
-    /// The revocation cursor of each session whose shard the node is believed to lead.
+    /// The revocation cursor of each session whose shard has this node as last known leader.
     cursors: Mutex<BTreeMap<SessionHandle, u64>>,
     renewal_due: Notify,
     poll_outdated: Notify,

@@ -50,7 +50,7 @@ struct SessionState {
 struct Sequences {
     next: u64,
     pending: BTreeSet<u64>,
-    /// One more than the largest number that was given up.
+    /// One more than the largest number that was abandoned.
     abandoned_end: u64,
     /// The largest watermark that the shard has logged.
     logged_watermark: u64,
@@ -147,7 +147,7 @@ impl Session {
     }
 
     /// True if a mutation without an effect would let the shard sweep abandoned stripes or refuse a
-    /// mutation that was given up, and none was sent since `idle_since`.
+    /// mutation that was abandoned, and none was sent since `idle_since`.
     pub(super) fn should_advance_watermarks(&self, idle_since: Instant) -> bool {
         let state = self.state.lock();
         state.last_mutation_time <= idle_since

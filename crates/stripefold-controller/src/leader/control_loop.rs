@@ -23,7 +23,7 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 const REPLAN_INTERVAL: Duration = Duration::from_secs(10);
 /// After a node joins, placement depends on the time for at most this long.
 const JOIN_PLANNING_DURATION: Duration = Duration::from_secs(6);
-/// A leader that hears no majority of the storage nodes for this long lets another replica try.
+/// Leadership is transferred after this time without heartbeats from a majority of storage nodes.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Optional moves per node at a time. A move of a small slot is mostly waiting for heartbeats.
 const LARGE_SLOT_MOVE_LIMIT: u32 = 4;
@@ -53,7 +53,7 @@ struct ControlLoop<'a> {
     leader: &'a Leader,
     last_tick_time: Instant,
     last_record_time: Instant,
-    /// When a majority of the storage nodes was last heard.
+    /// When a majority of the storage nodes last had recent heartbeats.
     last_contact_time: Instant,
     /// The time and the map version of the last planning of slots.
     last_plan: (Instant, u64),

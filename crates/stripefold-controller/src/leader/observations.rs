@@ -1,4 +1,4 @@
-//! What the leader has heard from each node, and the failure detector.
+//! The last heartbeat of each node, and the failure detector.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

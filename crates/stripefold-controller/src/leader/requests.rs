@@ -156,7 +156,7 @@ impl Leader {
         }
     }
 
-    /// Fails with `Busy` while a new leader has not heard from every node yet.
+    /// Fails with `Busy` while a new leader lacks the first heartbeat of some node.
     fn compute_status(&self, unanswered_ids: &BTreeSet<NodeId>) -> Result<ClusterStatus> {
         let state = self.get_state();
         let observations = self.observations.lock();

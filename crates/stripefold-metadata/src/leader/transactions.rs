@@ -142,7 +142,7 @@ impl Leader {
         join(reply_early, proposal).await.1.map(drop)
     }
 
-    /// Never gives up: only the step's shard can tell whether the step has taken effect.
+    /// Retries indefinitely: only the step's shard can tell whether the step has taken effect.
     async fn deliver_step(
         &self,
         shard: ShardId,

@@ -115,7 +115,7 @@ pub struct Output {
 pub struct Events {
     /// Sessions with a new revocation, and closed sessions.
     pub notified_sessions: Vec<SessionId>,
-    /// Changes that make a lease unattractive for other caches.
+    /// Changes after which other caches are refused a lease.
     pub contention: Vec<Contention>,
     pub started_transactions: Vec<u64>,
     /// Directories whose exclusive lease has to end.

@@ -18,7 +18,7 @@ pub const MAX_COMMIT_INLINE_BYTES: u64 = 1 << 20;
 ///
 /// After a transient error the client sends the same `sequence` again, to any leader. Every other
 /// error means that this sequence had no effect, except for `SessionExpired` on a repeated attempt.
-/// A client that gives up on a mutation drops its leases and takes a new [`CacheId`], because the
+/// A client that abandons a mutation drops its leases and takes a new [`CacheId`], because the
 /// mutation can still take effect and would not revoke them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mutate {

@@ -107,7 +107,7 @@ pub struct AcquireLeases {
 }
 define_request!(105, AcquireLeases => Vec<Option<Grant>>, Role::ANY);
 
-/// Gives up leases that no cache uses any more. Each key is paired with its [`Grant::index`].
+/// Releases leases that no cache uses any more. Each key is paired with its [`Grant::index`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseLeases {
     pub session: SessionHandle,

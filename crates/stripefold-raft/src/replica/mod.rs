@@ -207,7 +207,7 @@ impl Replica {
         if let Err(error) = self.raft.step(message.into_raft(sender)) {
             tracing::debug!(group = %self.group, %sender, %error, "Raft refused a message");
         }
-        // A vote can carry the only news that a membership change is committed.
+        // A vote can be the only message that shows that a membership change is committed.
         if let Some(id) = voter_commit.filter(|id| id.term > 0)
             && self.raft.state != StateRole::Leader
         {

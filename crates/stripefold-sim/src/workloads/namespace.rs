@@ -298,7 +298,7 @@ async fn verify_listing(
         let location = create_location(directory, format!("n{index}"));
         tree.lock().check_entry(&location, listed.remove(&location), start);
     }
-    assert!(listed.is_empty(), "[listing] nobody created {listed:x?}");
+    assert!(listed.is_empty(), "[listing] unexpected entries {listed:x?}");
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! A create storm in one directory while a metadata node fails.
+//! Concurrent creates in one directory while a metadata node fails.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -105,7 +105,7 @@ fn schedule_jobs(node: &Arc<Node>, jobs: &mut BTreeMap<SlotId, Job>) -> Option<I
     }
     due_jobs.sort_by_key(|(_, job)| Reverse(job.damage));
     for (slot, job) in due_jobs {
-        // A job that keeps failing must not keep interrupting others, so retries get extra room.
+        // A job that keeps failing must not keep interrupting others, so retries get extra tasks.
         let is_retry = job.attempt_count > 0;
         if running_jobs.len() >= SLOT_CONCURRENCY + usize::from(is_retry) * RETRY_CONCURRENCY {
             running_jobs.sort_by_key(|running| Reverse(running.damage));

@@ -19,7 +19,7 @@ const LISTING_ENTRY_BYTES: u64 = 64;
 pub const MAX_PULL_LENGTH: usize = 256;
 /// A response ends with the fragment that reaches this length.
 const MAX_PULL_BYTES: u64 = 4 << 20;
-/// Covers the source's rate limit. A silent source is given up sooner, through its pings.
+/// Covers the source's rate limit. Pings detect a silent source sooner.
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 

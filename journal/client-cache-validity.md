@@ -25,7 +25,8 @@ the item that would have corrected a late reply.
 - **An own mutation in flight cannot matter, as it has not returned.** Another client can find a new
   directory, close a file in it and report that while the `mkdir` reply is still lost. Nothing revokes the
   creator's cached absence. A name is now not answered while it is being changed. The kernel's own
-  negative entry has the same window, and cannot be invalidated while the call holds the directory lock.
+  negative entry has the same window, and cannot be invalidated while the call holds the directory lock;
+  [directory-lock.md](directory-lock.md) has the fix.
 - **Evicting items bounds the memory.** A key stays while the kernel depends on it, and 300 such keys
   exceeded a cache of 256 KiB (262,528 bytes). They may now fill half the cache; beyond that, replies get a
   kernel timeout of 0.
@@ -43,3 +44,5 @@ An idle holder polls a paused leader until its next renewal, and the new leader'
 In the simulator, with a term of 5 s, a create that revoked such a lease took 1.67 s when a slow renewal
 started a leader search after 150 ms. Checking the connection's suspicion every 50 ms instead keeps it
 below 1.55 s. Pinging while idle would remove the rest, at the cost of constant traffic from 2,000 clients.
+A long poll on each follower, which returns when that node is elected, was added later for that purpose
+([design](../docs/design/client.md#sessions-and-mutations)).

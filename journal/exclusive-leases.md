@@ -44,7 +44,7 @@ exclusive lease for 4 s. Shared directories neither gain nor lose. Write-then-re
 durable writes, which the noise hides.
 
 **Decision.** On by default. The price is in [the semantics](../docs/semantics.md#new-files): a mount that
-fails within 100 ms of a create can lose it, and a dead holder can delay reads as well as changes.
+fails within 100 ms of a create without `O_EXCL` can lose it, and a dead holder can delay reads as well as changes.
 
 **Wrong guesses.**
 

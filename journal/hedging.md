@@ -45,3 +45,4 @@ large share of all requests. So the cause has to be identified, and two causes a
 A hedge avoids the late node, so in a small cluster it can have a smaller k, and that stripe keeps its
 overhead. On a machine with twice as many runnable threads as cores, 1 to 16 of the 256 stripes of a
 1 GiB file were rewritten. Stored bytes, orphans included, were at most 3.5% above the code's 1.5 GiB.
+Large writes have since stopped being hedged for mere slowness ([streams.md](streams.md)).

@@ -39,4 +39,4 @@ record stores the index on a quorum, before it returns.
 
 **Checking the tests.** Each of these changes made the simulated tests fail: acknowledging before the
 sync, using an expired lease, and truncating the log without syncing the store. For a fourth that did not
-at first, see leader-lease-reads.md.
+at first, see [leader-lease-reads.md](leader-lease-reads.md).

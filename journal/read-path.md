@@ -2,7 +2,8 @@
 
 Unless stated otherwise, figures are three alternating runs on 16 cores of an idle VM, which hold the whole
 cluster (3 metadata nodes, 8 storage nodes, 4 mounts) and the load. Exclusive leases were off. FUSE requests were
-counted with `perf record -e fuse:fuse_request_send` on a loaded machine.
+counted with `perf record -e fuse:fuse_request_send` on a loaded machine. The rates of `stat`, lookups and reads
+come from a separate black-box C benchmark, which is not in this repository.
 
 ## Roofline
 

@@ -26,7 +26,8 @@ that blocks delays its whole connection, which is why Raft uses connections of i
 rustls reads about 4 KiB per system call, so the first version put a 128 KiB buffer under it that was
 released whenever the socket was empty. CPU per 1 MiB call, four alternating runs: 1.3, 1.3, 1.3, 1.4 ms
 with the buffer and 1.3, 1.4, 1.4, 1.5 ms without; no difference at 16 KiB. The extra copy costs about what
-the system calls do, so those 70 lines were removed.
+the system calls do, so those 70 lines were removed. A second version was added later and stays, although its
+gain is also within the noise: see [streams.md](streams.md).
 
 A profile of 1 MiB calls shows 30% AES-GCM, 10% user-space copies and most of the rest in the kernel's TCP
 path. One connection reached 0.9 GB/s on that loaded machine; a client spreads a stripe over k+m of them.

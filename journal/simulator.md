@@ -35,7 +35,7 @@ Steps at random times rarely overlapped each other or a fault, because a step ta
 
 No seed has lost data or returned a wrong answer on unmodified code. That is why the deliberate bugs matter: they show that the checks can fail.
 
-Not fixed: a client that cannot reach a leader, while the leader's followers can, gets `EIO` for that shard. Nothing relays client requests. The fault schedule counts this as a fault of the client.
+A client that could not reach a leader, while the leader's followers could, at first got `EIO` for that shard, and the fault schedule counts this as a fault of the client. The relay for steps was later extended to all requests; `tests/partial_partition.rs` covers both ([fault-testing.md](fault-testing.md)).
 
 ## Wrong guesses
 

@@ -36,4 +36,4 @@ In one further run a single stream wrote 418 MiB/s (627 with parity) and was rea
 same shared disk seconds later, so the disk was the limit. The distance to the FUSE limit has to be
 measured on an idle machine. A file keeps at most 32 MiB in flight, which at 2 GB/s requires an upload
 and a commit within 16 ms: `MAX_CONCURRENT_LARGE_UPLOADS` and the file's share of the write buffer are
-the first values to try there.
+the first values to try there. Neither mattered: see [streams.md](streams.md).

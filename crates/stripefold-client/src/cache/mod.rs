@@ -95,6 +95,9 @@ pub(crate) struct ShardCache {
     /// result, and no revocation tells this cache, so it does not answer for these names.
     changing_names: FxHashMap<(InodeId, Name), u32>,
     deferred: DeferredCreates,
+    /// The partitions of the latest split directories. A full cache can evict their unit at once,
+    /// and a redirected request would then never reach the right shard.
+    recent_splits: FxHashMap<InodeId, Arc<[ShardId]>>,
     /// The log index of the newest own mutation.
     own_index: u64,
     /// `own_index` when items were last dropped. An older reply may predate an own mutation that
@@ -167,6 +170,7 @@ impl ShardCache {
             inodes: FxHashMap::default(),
             changing_names: FxHashMap::default(),
             deferred: DeferredCreates::default(),
+            recent_splits: FxHashMap::default(),
             own_index: 0,
             min_index: 0,
             grant_count: 0,

@@ -18,6 +18,7 @@ const ENTRIES_PER_MISS: u64 = 16;
 /// A split directory is large or has many clients, most of which use few of its names. Listing it
 /// at their first miss would cost clients times entries (journal/scale.md).
 const MIN_SPLIT_MISS_COUNT: u64 = 64;
+const MAX_RECENT_SPLIT_COUNT: usize = 64;
 /// How long a directory keeps its names out of the kernel after a rename to an unleased name.
 const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 
@@ -118,13 +119,20 @@ impl Names {
 impl ShardCache {
     /// Call it on the cache of the directory's home shard.
     pub fn get_partitions(&self, directory: InodeId) -> Option<Arc<[ShardId]>> {
-        self.units.get(&LeaseKey::Attributes(directory))?.partitions.clone()
+        let unit = self.units.get(&LeaseKey::Attributes(directory));
+        unit.and_then(|unit| unit.partitions.as_ref())
+            .or_else(|| self.recent_splits.get(&directory))
+            .cloned()
     }
 
     pub fn set_partitions(&mut self, directory: InodeId, partitions: &[ShardId]) {
         if !partitions.is_empty() {
             let unit = self.ensure_unit(LeaseKey::Attributes(directory));
-            unit.partitions.get_or_insert_with(|| partitions.into());
+            let partitions = unit.partitions.get_or_insert_with(|| partitions.into()).clone();
+            if self.recent_splits.len() >= MAX_RECENT_SPLIT_COUNT {
+                self.recent_splits.clear();
+            }
+            self.recent_splits.insert(directory, partitions);
         }
     }
 

@@ -200,3 +200,13 @@ fn eviction_returns_the_memory_and_releases_the_lease() {
         assert_eq!(cache.take_lease_batch().unwrap().leases_to_release, [(KEY, 10)]);
     });
 }
+
+#[test]
+fn redirect_to_a_partition_survives_eviction() {
+    run_test(|cache, _| {
+        let partitions = [ShardId(0), ShardId(1)];
+        cache.set_partitions(DIRECTORY, &partitions);
+        cache.evict_unit(LeaseKey::Attributes(DIRECTORY));
+        assert_eq!(cache.get_partitions(DIRECTORY).as_deref(), Some(&partitions[..]));
+    });
+}

@@ -32,10 +32,12 @@ Steps at random times rarely overlapped each other or a fault, because a step ta
 | 2 in about 15,000 | `EIO` on a read with one storage node down | The client's map poll waited on a paused metadata node, so its map lacked a new placement group | A failed read asks other nodes for the map; `tests/stale_map.rs` |
 | 1 in about 15,000 | A cross-shard rename timed out | Two leaders could not reach each other, and each kept its quorum through the third node | Another replica relays the step; `tests/partial_partition.rs` |
 | 1 in about 20,000 | A rebuild never finished | It waited for a half-deleted stripe to become `Dead`. The deletion waited for a dead holder, whose slot could not move before that rebuild finished | The shard answers `Unreferenced`, and a rebuild skips such a stripe |
+| 1 in 10,000 | `EIO` in a split directory | A full cache evicted the partition list of each redirect at once | The latest lists are kept outside the cache |
+| 1 in 10,000 | A read under a lock lacked a closed write | The client was paused past its session with the lock's reply unread, and then reported the lock as taken | A lock is taken again unless its session is still alive after the reply |
 
-No seed has lost data or returned a wrong answer on unmodified code. That is why the deliberate bugs matter: they show that the checks can fail.
+The last is the only wrong answer that a seed has given on unmodified code, and no seed has lost data. That is why the deliberate bugs matter: they show that the checks can fail.
 
-A client that could not reach a leader, while the leader's followers could, at first got `EIO` for that shard, and the fault schedule counts this as a fault of the client. The relay for steps was later extended to all requests; `tests/partial_partition.rs` covers both ([fault-testing.md](fault-testing.md)).
+A client that could not reach a leader, while the leader's followers could, at first got `EIO` for that shard, and the fault schedule excused this. The relay for steps was later extended to all requests; `tests/partial_partition.rs` covers both ([fault-testing.md](fault-testing.md)).
 
 ## Wrong guesses
 

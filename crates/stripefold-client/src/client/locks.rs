@@ -104,6 +104,17 @@ impl LockUpdate {
         Ok(())
     }
 
+    /// A reply that a pause has delayed can be for a lock that has since ended with its session.
+    async fn take_lock(&self, session: &Arc<Session>, lock: FileLock) -> Result<()> {
+        self.send_lock(session, lock).await?;
+        match self.metadata.verify_session(session, self.metadata.create_deadline()).await {
+            Err(error) if error != Error::SessionExpired => {
+                Err(Error::Unavailable(format!("cannot confirm the lock's session: {error}")))
+            }
+            result => result,
+        }
+    }
+
     async fn acquire_lock(mut self, request: HeldLock) -> Result<Acquisition> {
         if self.locks.held.len() >= MAX_HELD_RANGE_COUNT {
             return Err(Errno::NoLocks.into());
@@ -114,7 +125,7 @@ impl LockUpdate {
                 Some(session) => session,
                 None => self.metadata.get_session(self.handle.inode.id.get_shard()).await?,
             };
-            let result = self.send_lock(&session, request.lock).await;
+            let result = self.take_lock(&session, request.lock).await;
             self.locks.session = Some(session);
             let can_reopen = self.locks.is_empty() && self.metadata.get_runtime().now() < deadline;
             if result != Err(Error::SessionExpired) || !can_reopen {

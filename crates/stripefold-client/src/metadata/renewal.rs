@@ -160,7 +160,7 @@ impl Metadata {
 
     /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
     /// outcome unknown, so a session that may have expired is tested before it is used.
-    pub(super) async fn verify_session(
+    pub async fn verify_session(
         self: &Arc<Self>,
         session: &Session,
         deadline: Instant,

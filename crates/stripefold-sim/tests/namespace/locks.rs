@@ -160,3 +160,29 @@ fn release_keeps_the_locks_taken_through_another_handle() {
         assert_eq!(conflict.map(|lock| lock.start), Some(20));
     });
 }
+
+#[test]
+fn lock_whose_reply_outlasts_its_session_is_taken_again() {
+    let configure = |settings: &mut Settings| settings.session_timeout = Duration::from_secs(6);
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (paused, other) = open_on_both(scenario).await;
+        let mut locking = pin!(set_lock(a, &paused, LockClass::Flock, LockMode::Exclusive));
+        assert!(poll!(&mut locking).is_pending());
+        scenario.sleep(Duration::from_micros(100)).await;
+        a.machine.pause();
+        scenario.sleep(Duration::from_secs(1)).await;
+        let lock = create_lock(&other, LockClass::Flock, LockMode::Exclusive);
+        assert_eq!(
+            b.client.set_lock(other.handle, lock, false).await,
+            Err(Errno::WouldBlock.into())
+        );
+
+        b.client.set_lock(other.handle, lock, true).await.unwrap();
+        b.client.write(other.handle, 0, &[7]).await.unwrap();
+        other.close().await.unwrap();
+        a.machine.resume();
+        locking.await.unwrap();
+        assert_eq!(a.client.read(paused.handle, 0, 1).await.unwrap(), [7].as_slice());
+    });
+}

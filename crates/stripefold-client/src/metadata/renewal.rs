@@ -139,9 +139,14 @@ impl Metadata {
     }
 
     /// The errors of a `KeepAlive` are per session, so an empty read does the search for it.
-    async fn find_leader(&self, session: SessionHandle, deadline: Instant) -> Result<NodeId> {
+    async fn wait_for_leader(&self, session: SessionHandle, deadline: Instant) -> Result<()> {
         let request = GetInodes { shard: session.shard, inodes: Vec::new() };
-        self.cluster.call_leader(session.shard, &request, deadline).await?;
+        self.cluster.call_leader(session.shard, &request, deadline).await.map(drop)
+    }
+
+    /// Can fail before `deadline`, because a concurrent call can clear the leader hint.
+    async fn find_leader(&self, session: SessionHandle, deadline: Instant) -> Result<NodeId> {
+        self.wait_for_leader(session, deadline).await?;
         self.cluster.get_leader_hint(session.shard.into()).ok_or(Error::NotLeader { leader: None })
     }
 
@@ -167,7 +172,7 @@ impl Metadata {
     ) -> Result<()> {
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
         while !session.is_expired() && session.get_term_end() <= self.get_runtime().now() {
-            self.find_leader(handle, deadline).await?;
+            self.wait_for_leader(handle, deadline).await?;
             let (request, request_time) =
                 (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
             let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;

@@ -25,29 +25,28 @@ means the same for a copy and for a decode from k sources.
 
 ## Measurements
 
-Release build, 8 storage nodes on one disk, two of them killed, on a 32-core VM with a load average of
-75 to 88 from other work. The time runs from the first incomplete slot to health `ok`. The client load
-was `stripefold bench run create --rate N` on two mounts.
+Release build, 8 storage nodes on one disk and 16 cores, 8 files of 256 MiB, two nodes killed. The time runs
+from the first incomplete slot to health `ok`. The client load was one `stripefold bench run create --rate 2000`
+of 4 KiB files on two mounts; each p99 comes from its timeline and covers at least 7,800 requests.
 
-| Data | Client load | Rebuilt | Per survivor | Client p99 before, during, after |
+| `min_rebuild_rate` | Other load | Per survivor | Client p99 before, during | Ratio |
 |---|---|---|---|---|
-| 8 files of 256 MiB | 500 creates/s, near saturation | 851 MB in 3.0 s | 47 MB/s | 94, 965, 173 ms |
-| The same | 300 creates/s | 834 MB in 3.6 s | 38 MB/s | 55, 136, 3,204 ms |
-| The same, on 12 reserved cores, disk still shared | 300 creates/s | 876 MB in 3.1 s | 47 MB/s | 164, 31, 20 ms |
-| The same | 300 creates/s | 887 MB in 3.2 s | 46 MB/s | 22, 29, 26 ms |
-| The same | 300 creates/s | 859 MB in 3.1 s | 46 MB/s | 68, 38, 21 ms |
-| 58,000 files of 2 KiB | none | 94 MB in 0.8 s | 20 MB/s, 9,000 fragments/s | |
+| 40 MiB | none | 35 MB/s | 22, 55 ms | 2.6 |
+| 40 MiB | none | 37 MB/s | 20, 49 ms | 2.4 |
+| 40 MiB | light | 32 MB/s | 29, 102 ms | 3.6 |
+| 20 MiB | light | 20 MB/s | 28, 33 ms | 1.2 |
+| 20 MiB | a test suite | 19 MB/s | 102, 123 ms | 1.2 |
+| 12 MiB | a test suite, rising during the run | 11 MB/s | 37, 246 ms; 139 ms after | not comparable |
 
-The rates match the floor of 40 MiB/s. On reserved cores, p99 during the rebuild was 1.6, 1.3 and 1.8
-times the better of the two samples without one, each of only 750 requests. So the target of 1.5x is not
-shown. All eight nodes share one disk here, which carries the rebuild traffic of all of them.
+The rates follow the floor, so the floor and not the rate control decides the latency here. One disk carries the
+rebuild traffic of six nodes. Earlier ratios of 1.3 to 1.8 at 40 MiB came from 750 requests on a loaded machine.
 
-With `STRIPEFOLD_FULL_SIZE=1`, a debug build had a million files of 200 bytes fully redundant 11.5 s
-after two disks were destroyed, detection included, and read all back with two more nodes stopped.
+The default stays at 40 MiB. With a machine per node it kept the ratio below 2, while the mean rate at 8+3 was
+only 15% above the promised one ([figures and extrapolation](../docs/scale.md#rebuild)). A lower floor has not been
+measured there.
 
-Extrapolated: 12 TB over 399 survivors is 30 GB each, 12 minutes at the floor. A source that belongs to
-twice the mean number of affected groups doubles that for its groups. 100 million fragments are
-250,000 per survivor, so the fragment rate is no limit.
+58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
+are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.
 
 ## Mistakes
 
@@ -59,3 +58,6 @@ twice the mean number of affected groups doubles that for its groups. 100 millio
 - Damaged fjall files were expected to give checksum errors. Damaging each file of a real index showed
   `EEXIST` for a missing version file and `EINVAL` for a flipped bit, and the node refused to start
   instead of rebuilding the index. Now every error that the environment cannot explain counts as damage.
+- The test with 20,000 stripes in flight paused all storage nodes and counted nothing. A client stops sending to
+  silent nodes, so its writes waited unsent. With paused metadata nodes and an asserted count, it found a race: after
+  a lapsed lease term, a commit failed with `EIO` if another call had just cleared the leader hint.

@@ -153,7 +153,7 @@ impl Metadata {
                 if error == Error::SessionExpired {
                     self.record_session_expiry(handle);
                 }
-                Err(self.give_up_mutation(handle.shard, operation, &error))
+                Err(self.abandon_mutation(handle.shard, operation, &error))
             }
             Err(error) => {
                 self.apply_refusal(handle.shard, operation, &error);
@@ -162,7 +162,7 @@ impl Metadata {
         }
     }
 
-    fn give_up_mutation(
+    fn abandon_mutation(
         self: &Arc<Self>,
         shard: ShardId,
         operation: &Operation,

@@ -115,14 +115,14 @@ impl ControlLoop<'_> {
         let leader = self.leader;
         let _guard = leader.lock_state().await?;
         let state = leader.get_state();
-        let settled_duration = now - *leader.last_join_time.lock();
+        let stable_duration = now - *leader.last_join_time.lock();
         if self.last_plan.1 == state.map.version
             && now - self.last_plan.0 < REPLAN_INTERVAL
-            && settled_duration > JOIN_PLANNING_DURATION
+            && stable_duration > JOIN_PLANNING_DURATION
         {
             return Ok(());
         }
-        let is_settled = settled_duration >= cohorts::compute_settling_time(&state);
+        let is_settled = stable_duration >= cohorts::compute_settling_time(&state);
         let move_limit = if is_settled { self.choose_move_limit(&state) } else { 0 };
         let runtime = leader.cluster.get_runtime();
         let mut random = Random::seed_from_u64(runtime.generate_u64());
@@ -131,7 +131,7 @@ impl ControlLoop<'_> {
         let plan = move || {
             nodes::retire_replaced_nodes(&mut draft);
             moves::plan_moves(&mut draft, move_limit, &mut random);
-            cohorts::create_groups(&mut draft, &settings, settled_duration, &mut random);
+            cohorts::create_groups(&mut draft, &settings, stable_duration, &mut random);
             draft
         };
         leader.commit_draft(&state, &runtime.run_blocking(plan).await).await?;

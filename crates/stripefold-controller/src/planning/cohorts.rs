@@ -57,11 +57,11 @@ pub fn choose_preferred_code(state: &ClusterState, settings: &Settings) -> Erasu
 }
 
 /// Creates the first groups, more groups for a grown cluster, or groups with another code.
-/// `settled_duration` is the time since a node last joined.
+/// `stable_duration` is the time since a node last joined.
 pub fn create_groups(
     state: &mut ClusterState,
     settings: &Settings,
-    settled_duration: Duration,
+    stable_duration: Duration,
     random: &mut Random,
 ) {
     let current_code = get_current_code(state);
@@ -84,8 +84,8 @@ pub fn create_groups(
     });
     if data_count == 0
         || is_narrowed_by_outage
-        || settled_duration < compute_settling_time(state)
-        || (code != preferred_code && settled_duration < NARROWED_CODE_DELAY)
+        || stable_duration < compute_settling_time(state)
+        || (code != preferred_code && stable_duration < NARROWED_CODE_DELAY)
     {
         return;
     }

@@ -155,17 +155,17 @@ fn slots_follow_capacity() {
 fn a_rebuild_spreads_over_most_nodes() {
     for (node_count, domain_count) in [(400, 20), (1000, 50)] {
         let mut farm = Farm::new(node_count, domain_count);
-        let victim = farm.get_id(7);
+        let failed_node = farm.get_id(7);
         // An empty replacement must not become the only receiver.
         farm.add_nodes(1, 12 << 40);
-        nodes::mark_out(&mut farm.state, victim);
+        nodes::mark_out(&mut farm.state, failed_node);
         farm.plan(4);
         farm.check_domains();
         let (mut received_counts, mut read_counts) = (BTreeMap::new(), BTreeMap::new());
         for (node, assignment) in farm.list_incomplete_slots() {
             *received_counts.entry(node).or_insert(0) += 1;
             let group = farm.state.map.get_placement_group(assignment.group).unwrap();
-            assert_eq!(group.slots[usize::from(assignment.slot)].previous_holders, [victim]);
+            assert_eq!(group.slots[usize::from(assignment.slot)].previous_holders, [failed_node]);
             for slot in group.slots.iter().filter(|slot| slot.is_complete) {
                 *read_counts.entry(slot.holder).or_insert(0) += 1;
             }
@@ -230,11 +230,11 @@ fn a_lost_failure_domain_is_rebuilt_in_shared_domains_until_it_returns() {
 #[test]
 fn a_completion_counts_only_for_the_current_assignment() {
     let mut farm = Farm::new(8, 8);
-    let victim = farm.get_id(0);
-    nodes::mark_out(&mut farm.state, victim);
+    let failed_node = farm.get_id(0);
+    nodes::mark_out(&mut farm.state, failed_node);
     farm.plan(0);
     let (node, assignment) = farm.list_incomplete_slots()[0];
-    slots::complete_slot(&mut farm.state, victim, &assignment);
+    slots::complete_slot(&mut farm.state, failed_node, &assignment);
     slots::mark_rolled_back(&mut farm.state, node);
     slots::complete_slot(&mut farm.state, node, &assignment);
     let current = SlotAssignment { group_epoch: assignment.group_epoch + 1, ..assignment };
@@ -310,8 +310,8 @@ fn a_large_state_replicates_reloads_and_reaches_watchers_as_deltas() {
         assert!(watched_map == machine.state.map);
 
         farm.state = ClusterState::clone(&machine.state);
-        let victim = farm.get_id(0);
-        nodes::mark_out(&mut farm.state, victim);
+        let failed_node = farm.get_id(0);
+        nodes::mark_out(&mut farm.state, failed_node);
         farm.plan(0);
     }
     assert!(update_lengths[0] < 6 << 20 && update_lengths[1] < 70 << 10, "{update_lengths:?}");

@@ -40,16 +40,16 @@ fn founding_survives_a_power_loss_at_any_disk_operation() {
     for seed in list_seeds(120) {
         Simulation::new(seed).run(async |world| {
             let mut cluster = Cluster::new(world, 3);
-            let victim = cluster.metadata[seed as usize % 3].clone();
-            victim.get_disk().crash_after_operations(seed / 3 % 60, CrashKind::PowerLoss);
+            let failed_node = cluster.metadata[seed as usize % 3].clone();
+            failed_node.get_disk().crash_after_operations(seed / 3 % 60, CrashKind::PowerLoss);
             cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
             (0..6).for_each(|_| cluster.add_storage());
-            assert!(cluster.world.wait_until(60 * SECOND, || !victim.is_running()).await);
+            assert!(cluster.world.wait_until(60 * SECOND, || !failed_node.is_running()).await);
             if cluster.world.generate_bool(0.3) {
-                victim.get_disk().wipe();
+                failed_node.get_disk().wipe();
             }
             cluster.world.sleep(cluster.world.generate_duration(Duration::ZERO..=SECOND)).await;
-            cluster.start_metadata(&victim);
+            cluster.start_metadata(&failed_node);
             cluster.wait_until_settled(30 * SECOND).await;
             cluster.check_and_raise_shards(0).await;
         });

@@ -17,25 +17,34 @@ fn is_balanced(status: &ClusterStatus) -> bool {
 /// Applies `damage` to a stopped node, which must return under a new identity with every write.
 fn check_identity_replacement<T>(prepare: impl Fn(&Machine) -> T, damage: impl Fn(&Machine, T)) {
     run_scenario(3, 6, async |cluster| {
-        let victim = cluster.world.choose_item(&cluster.metadata);
-        let old_id = cluster.find_id(victim).await;
+        let failed_node = cluster.world.choose_item(&cluster.metadata);
+        let old_id = cluster.find_id(failed_node).await;
         cluster.check_and_raise_shards(0).await;
-        let preparation = prepare(victim);
+        let preparation = prepare(failed_node);
         cluster.check_and_raise_shards(1).await;
         cluster.world.sleep(3 * SECOND).await;
-        victim.kill();
-        damage(victim, preparation);
-        cluster.start_metadata(victim);
+        failed_node.kill();
+        damage(failed_node, preparation);
+        cluster.start_metadata(failed_node);
 
         let is_replaced = |status: &ClusterStatus| {
             status.health == Health::Ok && status.nodes.iter().all(|entry| entry.node.id != old_id)
         };
         cluster.wait_for_status(NODE_OUT_TIMEOUT / 2, is_replaced).await;
         let has_no_old_files = || {
-            victim.get_disk().list_files().iter().all(|name| !name.contains(&old_id.to_string()))
+            failed_node
+                .get_disk()
+                .list_files()
+                .iter()
+                .all(|name| !name.contains(&old_id.to_string()))
         };
         assert!(cluster.world.wait_until(3 * SECOND, has_no_old_files).await);
-        cluster.metadata.iter().find(|other| other.get_name() != victim.get_name()).unwrap().kill();
+        cluster
+            .metadata
+            .iter()
+            .find(|other| other.get_name() != failed_node.get_name())
+            .unwrap()
+            .kill();
         cluster.check_and_raise_shards(2).await;
     });
 }
@@ -72,16 +81,16 @@ fn corrupt_identity_and_map_files_replace_the_old_identity() {
 #[test]
 fn a_disk_of_a_replaced_identity_joins_again() {
     run_scenario(3, 6, async |cluster| {
-        let victim = &cluster.metadata[0];
-        let snapshot = victim.get_disk().create_snapshot();
+        let failed_node = &cluster.metadata[0];
+        let snapshot = failed_node.get_disk().create_snapshot();
         for should_restore in [false, true] {
-            let old_id = cluster.find_id(victim).await;
-            victim.kill();
-            victim.get_disk().wipe();
+            let old_id = cluster.find_id(failed_node).await;
+            failed_node.kill();
+            failed_node.get_disk().wipe();
             if should_restore {
-                victim.get_disk().restore_snapshot(&snapshot);
+                failed_node.get_disk().restore_snapshot(&snapshot);
             }
-            cluster.start_metadata(victim);
+            cluster.start_metadata(failed_node);
             cluster
                 .wait_for_status(10 * SECOND, |status| count_assignments(status, old_id) == 0)
                 .await;
@@ -96,15 +105,15 @@ fn a_disk_of_a_replaced_identity_joins_again() {
 fn a_dead_replica_is_replaced_and_returns_to_its_share() {
     run_scenario(4, 6, async |cluster| {
         cluster.check_and_raise_shards(0).await;
-        let victim = cluster.find_controller_leader().await;
-        let id = cluster.find_id(victim).await;
-        victim.kill();
+        let failed_node = cluster.find_controller_leader().await;
+        let id = cluster.find_id(failed_node).await;
+        failed_node.kill();
         cluster.wait_for_status(5 * SECOND, |status| status.health == Health::Degraded).await;
         let status = cluster.wait_until_settled(NODE_OUT_TIMEOUT + 10 * SECOND).await;
         assert_eq!(count_assignments(&status, id), 0);
         cluster.check_and_raise_shards(1).await;
 
-        cluster.start_metadata(victim);
+        cluster.start_metadata(failed_node);
         let has_returned =
             |status: &ClusterStatus| count_assignments(status, id) > 0 && is_balanced(status);
         cluster.wait_for_status(30 * SECOND, has_returned).await;
@@ -186,19 +195,19 @@ fn replicas_converge_after_faults_in_the_middle_of_moves() {
             assert!(matches!(result, Ok(()) | Err(Error::Invalid(_))), "{result:?}");
             world.sleep(world.generate_duration(SECOND / 100..=SECOND)).await;
 
-            let victim = world.choose_item(&cluster.metadata);
+            let failed_node = world.choose_item(&cluster.metadata);
             let fault_index = world.generate_in_range(0..5);
             match fault_index {
-                0 => victim.pause(),
-                1 => world.get_network().isolate_machine(victim),
+                0 => failed_node.pause(),
+                1 => world.get_network().isolate_machine(failed_node),
                 2 => cluster.metadata.iter().for_each(Machine::cut_power),
-                _ => victim.cut_power(),
+                _ => failed_node.cut_power(),
             }
             if fault_index == 3 {
-                victim.get_disk().wipe();
+                failed_node.get_disk().wipe();
             }
             world.sleep(world.generate_duration(SECOND / 100..=2 * NODE_OUT_TIMEOUT)).await;
-            victim.resume();
+            failed_node.resume();
             world.get_network().heal_partitions();
             for machine in cluster.metadata.iter().filter(|machine| !machine.is_running()) {
                 assert_eq!(machine.get_exit_reason(), None);

@@ -17,9 +17,9 @@ fn stall_rebuilds(cluster: &Cluster, is_stalled: bool) {
 #[test]
 fn health_is_degraded_from_a_kill_until_the_rebuild_completes() {
     run_scenario(3, 8, async |cluster| {
-        let victim = &cluster.storage[3];
+        let failed_node = &cluster.storage[3];
         stall_rebuilds(&cluster, true);
-        victim.machine.kill();
+        failed_node.machine.kill();
         assert_eq!(cluster.get_status().await.unwrap().health, Health::Degraded);
         cluster.world.sleep(NODE_OUT_TIMEOUT).await;
         assert_eq!(cluster.get_status().await.unwrap().incomplete_slot_count, 0);
@@ -29,12 +29,12 @@ fn health_is_degraded_from_a_kill_until_the_rebuild_completes() {
 
         stall_rebuilds(&cluster, false);
         let status = cluster.wait_until_settled(4 * SECOND).await;
-        assert_eq!(count_assignments(&status, victim.get_id()), 0);
+        assert_eq!(count_assignments(&status, failed_node.get_id()), 0);
 
-        cluster.start_storage(victim);
+        cluster.start_storage(failed_node);
         let has_returned = |status: &ClusterStatus| {
             assert_eq!(status.health, Health::Ok, "a copy keeps the data redundant");
-            count_assignments(status, victim.get_id()) > 0 && is_balanced(status)
+            count_assignments(status, failed_node.get_id()) > 0 && is_balanced(status)
         };
         cluster.wait_for_status(20 * SECOND, has_returned).await;
     });
@@ -95,26 +95,26 @@ fn an_empty_disk_replaces_its_old_identity_without_a_timeout() {
 #[test]
 fn a_rollback_is_detected_by_a_later_controller_leader() {
     run_scenario(3, 8, async |cluster| {
-        let victim = &cluster.storage[0];
+        let failed_node = &cluster.storage[0];
         stall_rebuilds(&cluster, true);
-        victim.state.lock().log_counter = 100;
+        failed_node.state.lock().log_counter = 100;
         cluster.world.sleep(4 * SECOND).await;
-        victim.machine.kill();
+        failed_node.machine.kill();
         cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
-        victim.state.lock().log_counter = 99;
-        cluster.start_storage(victim);
+        failed_node.state.lock().log_counter = 99;
+        cluster.start_storage(failed_node);
         let status =
             cluster.wait_for_status(5 * SECOND, |status| status.incomplete_slot_count > 0).await;
         assert_ne!(status.health, Health::Ok);
         assert_eq!(
             status.incomplete_slot_count,
-            u64::from(count_assignments(&status, victim.get_id()))
+            u64::from(count_assignments(&status, failed_node.get_id()))
         );
 
         stall_rebuilds(&cluster, false);
         cluster.wait_until_settled(5 * SECOND).await;
         let rebuilt_map = cluster.fetch_map().await;
-        cluster.start_storage(victim);
+        cluster.start_storage(failed_node);
         cluster.world.sleep(3 * SECOND).await;
         assert_eq!(cluster.fetch_map().await.placement_groups, rebuilt_map.placement_groups);
     });

@@ -16,7 +16,7 @@ use crate::ledger::{History, Ledger, create_command};
 
 const CLUSTER_ID: ClusterId = ClusterId(1);
 pub const GROUP: RaftGroupId = RaftGroupId(0);
-pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Process {
@@ -143,7 +143,7 @@ impl Cluster {
     pub async fn wait_for_leader(&self, id: RaftGroupId) -> usize {
         let has_leader = || !self.list_leaders(id).is_empty();
         assert!(
-            self.world.wait_until(SETTLE_TIMEOUT, has_leader).await,
+            self.world.wait_until(CONVERGENCE_TIMEOUT, has_leader).await,
             "group {id} has no leader"
         );
         *self.list_leaders(id).last().unwrap()
@@ -234,7 +234,7 @@ impl Cluster {
                     .is_some_and(|group| group.get_status().applied_index == status.commit_index)
             })
         };
-        if !self.world.wait_until(SETTLE_TIMEOUT, is_converged).await {
+        if !self.world.wait_until(CONVERGENCE_TIMEOUT, is_converged).await {
             let describe = |index| {
                 (self.get_damage(index), self.find_group(index, id).map(|group| group.get_status()))
             };

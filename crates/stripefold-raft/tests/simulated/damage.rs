@@ -6,10 +6,12 @@ use std::time::Duration;
 use stripefold_protocol::{Error, Settings};
 use stripefold_sim_platform::{SimulatedDisk, Simulation, World};
 
-use crate::cluster::{Cluster, GROUP, SETTLE_TIMEOUT};
+use crate::cluster::{CONVERGENCE_TIMEOUT, Cluster, GROUP};
 
 async fn wait_for_damage_report(cluster: &Cluster, index: usize) {
-    assert!(cluster.world.wait_until(SETTLE_TIMEOUT, || cluster.get_damage(index).is_some()).await);
+    assert!(
+        cluster.world.wait_until(CONVERGENCE_TIMEOUT, || cluster.get_damage(index).is_some()).await
+    );
     assert!(matches!(cluster.get_damage(index), Some(Error::Corrupt(_))));
 }
 

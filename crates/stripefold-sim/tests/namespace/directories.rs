@@ -60,7 +60,7 @@ fn listing_prefetches_the_attributes_of_all_shards() {
         for index in 0..50 {
             a.make_directory(ROOT, format!("directory-{index}")).await.unwrap();
         }
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         let entries = b.list_directory(ROOT).await.unwrap();
         assert_eq!(entries.len(), 100);
         assert!(entries.iter().all(|entry| b.client.lookup_cached(ROOT, &entry.name).is_some()));

@@ -99,7 +99,7 @@ fn recall_survives_a_failover() {
         let (_, location, file) = defer_create(scenario, "directory").await;
         cluster.get_world().get_network().isolate_machine(&a.machine);
         let fail_over = async {
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             cluster.find_leader(location.0.get_shard()).unwrap().machine.cut_power();
             scenario.sleep(LEASE_TERM / 2).await;
             cluster.get_world().get_network().heal_partitions();
@@ -119,7 +119,7 @@ fn open_file_is_saved_and_the_idle_lease_is_released() {
         a.machine.kill();
         let (entries, delay) = scenario.measure_duration(b.list_directory(location.0)).await;
         assert_eq!(entries.unwrap()[0].entry.inode, file.inode);
-        assert!(delay < SETTLE_TIME, "the listing took {delay:?}");
+        assert!(delay < PROPAGATION_DELAY, "the listing took {delay:?}");
     });
 }
 

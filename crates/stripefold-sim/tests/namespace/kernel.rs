@@ -87,16 +87,16 @@ fn blocked_invalidation_delays_only_its_own_directory() {
         kernel.blocked_directories.lock().insert(blocked.0);
 
         let create_other = async {
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             scenario.measure_duration(a.write_file(&other, b"")).await
         };
         let ((_, blocked_delay), (_, other_delay)) =
             futures::join!(scenario.measure_duration(a.write_file(&blocked, b"")), create_other);
         assert!(
-            blocked_delay >= timeout && blocked_delay < timeout + SETTLE_TIME,
+            blocked_delay >= timeout && blocked_delay < timeout + PROPAGATION_DELAY,
             "{blocked_delay:?}"
         );
-        assert!(other_delay < SETTLE_TIME, "{other_delay:?}");
+        assert!(other_delay < PROPAGATION_DELAY, "{other_delay:?}");
         assert_eq!(*kernel.invalidated_names.lock(), [other]);
     });
 }
@@ -109,7 +109,7 @@ fn invalidation_waits_for_a_reply_in_flight() {
         cache_stable_name(scenario, &client, &location).await;
         let validity = get_name_validity(&client, &location).await;
         let deliver_reply = async {
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             assert!(kernel.invalidated_names.lock().is_empty());
             drop(validity);
         };
@@ -117,7 +117,7 @@ fn invalidation_waits_for_a_reply_in_flight() {
             scenario.measure_duration(scenario.a.write_file(&location, b"")),
             deliver_reply
         );
-        assert!(delay >= SETTLE_TIME && delay < 2 * SETTLE_TIME, "{delay:?}");
+        assert!(delay >= PROPAGATION_DELAY && delay < 2 * PROPAGATION_DELAY, "{delay:?}");
         assert_eq!(*kernel.invalidated_names.lock(), [location]);
     });
 }
@@ -165,7 +165,7 @@ fn entry_has_no_timeout_left_when_it_moves_to_an_unleased_directory() {
             let rename = client.rename(source.0, &source.1, target.0, &target.1, mode);
             let (result, delay) = scenario.measure_duration(rename).await;
             result.unwrap();
-            assert!(delay >= timeout && delay < timeout + SETTLE_TIME, "{delay:?}");
+            assert!(delay >= timeout && delay < timeout + PROPAGATION_DELAY, "{delay:?}");
         });
     }
 }
@@ -222,7 +222,7 @@ fn resume_from_suspend_invalidates_names_whose_lease_has_ended() {
 }
 
 #[test]
-fn change_of_a_new_directory_waits_in_place_of_a_lookup_that_blocks_its_revocation() {
+fn change_of_a_new_directory_waits_instead_of_a_lookup_that_blocks_its_revocation() {
     run_default_scenario(async |scenario| {
         let (Scenario { a, .. }, (client, kernel)) = (scenario, connect_client(scenario).await);
         let location = create_location(ROOT, "directory");
@@ -230,11 +230,11 @@ fn change_of_a_new_directory_waits_in_place_of_a_lookup_that_blocks_its_revocati
         kernel.blocked_directories.lock().insert(ROOT);
         let start = scenario.now();
         let use_directory = async {
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             let LookupReply::Found(reply) = client.lookup(ROOT, &location.1).await.unwrap() else {
                 panic!("the new directory is absent");
             };
-            assert!(scenario.now() - start < 2 * SETTLE_TIME);
+            assert!(scenario.now() - start < 2 * PROPAGATION_DELAY);
             let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
             client.set_attributes(reply.attributes.inode.id, None, changes).await.unwrap();
             assert!(scenario.now() - start >= timeout);
@@ -276,6 +276,6 @@ fn rename_does_not_wait_for_a_timeout_that_was_already_invalidated() {
         };
         let other = create_location(ROOT, "other");
         let ((result, delay), _) = futures::join!(rename, a.write_file(&other, b""));
-        assert!(result.is_ok() && delay < 2 * SETTLE_TIME, "{delay:?}");
+        assert!(result.is_ok() && delay < 2 * PROPAGATION_DELAY, "{delay:?}");
     });
 }

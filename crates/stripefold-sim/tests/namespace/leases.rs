@@ -56,9 +56,9 @@ fn second_walk_needs_no_message_even_after_a_failover() {
             a.link(file, &create_location(parent, format!("link-{index}"))).await.unwrap();
             parent = if index % 2 == 0 { directory } else { parent };
         }
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(walk_tree(&b.client, ROOT).await, 176);
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(walk_tree(&b.client, ROOT).now_or_never(), Some(176));
 
         for node in cluster.get_nodes(NodeKind::Metadata) {
@@ -79,9 +79,9 @@ fn one_miss_makes_every_name_of_a_small_directory_local() {
         let Scenario { a, b, .. } = scenario;
         let directory = a.make_directory(ROOT, "include").await.unwrap();
         let files = create_files(a, directory, "header", 2500).await;
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(b.lookup(&create_location(directory, "absent")).await.unwrap(), None);
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert!(files.iter().all(|file| lookup_locally(&b.client, file).flatten().is_some()));
         assert_eq!(lookup_locally(&b.client, &create_location(directory, "other")), Some(None));
     });
@@ -96,13 +96,13 @@ fn revoked_listing_is_not_refetched_for_a_single_miss() {
         scenario.warm_name(&b.client, &files[0]).await;
         create_files(a, directory, "later", 1).await;
         scenario.warm_name(&b.client, &files[0]).await;
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(lookup_locally(&b.client, &files[1]), None);
 
         for file in &files[..200] {
             b.lookup(file).await.unwrap();
         }
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert!(lookup_locally(&b.client, &files[1999]).is_some());
     });
 }
@@ -118,7 +118,7 @@ fn reader_gets_a_lease_soon_after_contention_ends() {
             scenario.warm_name(&b.client, &files[0]).await;
             create_files(a, directory, &format!("round-{round}"), 1).await;
         }
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         for file in &files {
             b.lookup(file).await.unwrap();
         }
@@ -186,7 +186,7 @@ fn own_changes_keep_the_lease() {
     run_default_scenario(async |scenario| {
         let a = &scenario.a;
         let directory = a.make_directory(ROOT, "output").await.unwrap();
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         let [temporary, name] = ["x.tmp", "x"].map(|name| create_location(directory, name));
         assert_eq!(lookup_locally(&a.client, &temporary), Some(None));
         let get_local_inode =
@@ -224,7 +224,7 @@ fn dead_holder_delays_others_once_and_for_one_term() {
             }
         };
         let ((), delay) = scenario.measure_duration(write_files).await;
-        assert!(delay > LEASE_TERM / 2 && delay < LEASE_TERM + SETTLE_TIME, "{delay:?}");
+        assert!(delay > LEASE_TERM / 2 && delay < LEASE_TERM + PROPAGATION_DELAY, "{delay:?}");
     });
 }
 
@@ -277,7 +277,7 @@ fn hot_directory_keeps_path_walks_local_and_times_recent() {
             let Scenario { a, b, .. } = scenario;
             let directory = a.make_directory(ROOT, "hot").await.unwrap();
             create_files(a, directory, "initial", 32).await;
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             let (mut change_times, mut miss_count) = (Vec::new(), 0);
             for index in 0..200 {
                 let child = a.make_directory(directory, format!("child-{index}")).await.unwrap();

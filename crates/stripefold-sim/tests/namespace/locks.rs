@@ -70,7 +70,7 @@ fn wait_has_no_timeout_and_ends_when_the_holder_closes() {
             let wait = scenario.measure_duration(set_lock(b, &waiter, class, LockMode::Exclusive));
             let ((result, delay), ()) = futures::join!(wait, close);
             assert!(
-                result.is_ok() && delay >= hold_time && delay < hold_time + SETTLE_TIME,
+                result.is_ok() && delay >= hold_time && delay < hold_time + PROPAGATION_DELAY,
                 "{delay:?}"
             );
         });
@@ -86,7 +86,7 @@ fn cancelled_request_restores_the_previous_locks() {
         let shared = FileLock { mode: LockMode::Shared, start: 10, end: 19, ..exclusive };
         a.client.set_lock(file.handle, shared, false).await.unwrap();
         assert!(poll!(pin!(a.client.set_lock(file.handle, exclusive, true))).is_pending());
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
 
         let find_conflict = async |start, end| {
             let conflict = b

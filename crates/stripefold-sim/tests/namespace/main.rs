@@ -22,7 +22,7 @@ use stripefold_sim_platform::Simulation;
 const ROOT: InodeId = InodeId::ROOT;
 const LEASE_TERM: Duration = Duration::from_secs(5);
 /// Enough for a changed directory to become leasable, or for a grant and a listing to arrive.
-const SETTLE_TIME: Duration = Duration::from_millis(300);
+const PROPAGATION_DELAY: Duration = Duration::from_millis(300);
 
 struct Scenario {
     cluster: SimulatedCluster,
@@ -69,7 +69,7 @@ impl Scenario {
                 return inode;
             }
             client.lookup(location.0, &location.1).await.unwrap();
-            self.sleep(SETTLE_TIME).await;
+            self.sleep(PROPAGATION_DELAY).await;
         }
         panic!("{location:?} is never cached");
     }

@@ -111,7 +111,7 @@ fn own_mutation_in_flight_does_not_hide_what_others_built_on_it() {
             network.block_link(&node.machine, &a.machine);
         }
         let use_directory = async {
-            scenario.sleep(SETTLE_TIME).await;
+            scenario.sleep(PROPAGATION_DELAY).await;
             let directory = b.lookup(&location).await.unwrap().unwrap();
             b.write_file(&create_location(directory, "file"), b"data").await.unwrap();
             network.heal_partitions();

@@ -40,7 +40,7 @@ fn cancelled_mutation_completes_and_invalidates_the_kernel() {
         scenario.sleep(LEASE_TERM).await;
         assert!(a.lookup(&location).await.unwrap().is_some());
         assert!(a.client.unlink(ROOT, &location.1).now_or_never().is_none());
-        scenario.sleep(SETTLE_TIME).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(a.lookup(&location).await.unwrap(), None);
         assert_eq!(b.lookup(&location).await.unwrap(), None);
     });
@@ -60,7 +60,7 @@ fn mutation_without_a_reply_fails_in_bounded_time_and_is_not_hidden() {
         let (result, delay) =
             scenario.measure_duration(a.make_node(&location, FileKind::Fifo)).await;
         assert_eq!(result.unwrap_err().to_errno(), Errno::Io);
-        assert!(delay <= cluster.get_settings().request_timeout + SETTLE_TIME, "{delay:?}");
+        assert!(delay <= cluster.get_settings().request_timeout + PROPAGATION_DELAY, "{delay:?}");
         network.heal_partitions();
         assert!(a.lookup(&location).await.unwrap().is_some());
     });
@@ -90,7 +90,7 @@ fn shutdown_commits_files_and_leaves_no_lease() {
         a.client.shut_down().await.unwrap();
         assert_eq!(count_sessions(scenario).await, 0);
         let (result, delay) = scenario.measure_duration(b.write_file(&location, b"")).await;
-        assert!(result.is_ok() && delay < SETTLE_TIME, "{delay:?}");
+        assert!(result.is_ok() && delay < PROPAGATION_DELAY, "{delay:?}");
         assert_eq!(b.read_file(file.inode).await.unwrap(), "unflushed");
     });
 }
@@ -157,7 +157,7 @@ fn times_of_an_uncommitted_write_do_not_follow_the_clock_of_the_mount() {
             let uncommitted_time = get_mtime().await;
             file.close().await.unwrap();
             let advance = get_mtime().await - uncommitted_time;
-            assert!((0..SETTLE_TIME.as_nanos() as i128).contains(&advance), "{advance} ns");
+            assert!((0..PROPAGATION_DELAY.as_nanos() as i128).contains(&advance), "{advance} ns");
         });
     }
 }

@@ -69,7 +69,7 @@ fn warm_tree_stays_local_across_lease_terms_and_is_never_stale() {
 
 /// Creates files in `hot` from 8 threads on two mounts during `action`, which receives the number
 /// of creates and the longest one in microseconds. Then checks that the directory lists each file.
-fn run_create_storm(cluster: &TestCluster, action: impl FnOnce(&AtomicU64, &AtomicU64)) {
+fn run_concurrent_creates(cluster: &TestCluster, action: impl FnOnce(&AtomicU64, &AtomicU64)) {
     let mounts = cluster.get_mounts();
     fs::create_dir(mounts[0].join("hot")).unwrap();
     let (create_count, longest_create) = (AtomicU64::new(0), AtomicU64::new(0));
@@ -92,7 +92,7 @@ fn wait_for_creates(create_count: &AtomicU64, count: u64) {
 #[test]
 fn creates_in_one_directory_spread_over_all_metadata_nodes() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
-    run_create_storm(&cluster, |create_count, _| {
+    run_concurrent_creates(&cluster, |create_count, _| {
         let count_mutations =
             || METADATA_NODES.map(|node| count_requests(&cluster, node, "server", &["Mutate"]));
         wait_for_creates(create_count, 300);
@@ -114,7 +114,7 @@ fn creates_in_one_directory_spread_over_all_metadata_nodes() {
 #[test]
 fn create_in_a_hot_directory_fetches_no_attributes() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
-    run_create_storm(&cluster, |create_count, _| {
+    run_concurrent_creates(&cluster, |create_count, _| {
         let count_fetches = || -> f64 {
             let count = |node| count_requests(&cluster, node, "server", &["GetInodes"]);
             METADATA_NODES.map(count).iter().sum()
@@ -129,9 +129,9 @@ fn create_in_a_hot_directory_fetches_no_attributes() {
 }
 
 #[test]
-fn create_storm_continues_when_a_metadata_node_is_killed_or_paused() {
+fn concurrent_creates_continue_when_a_metadata_node_is_killed_or_paused() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
-    run_create_storm(&cluster, |create_count, longest_create| {
+    run_concurrent_creates(&cluster, |create_count, longest_create| {
         let measure_stall = |label: &str, inject_fault: &dyn Fn()| {
             longest_create.store(0, Ordering::Relaxed);
             inject_fault();
@@ -155,7 +155,7 @@ fn cached_name_does_not_survive_its_move_to_a_hot_directory() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_script(&a, "for d in {0..9}; do mkdir $d; touch $d/file; done");
-    run_create_storm(&cluster, |create_count, _| {
+    run_concurrent_creates(&cluster, |create_count, _| {
         wait_for_creates(create_count, 500);
         for index in 0..10 {
             let source = a.join(format!("{index}/file"));

@@ -25,3 +25,5 @@ RocksDB loaded at 233,000 to 291,000 entries/s and fjall at 187,000 to 201,000. 
 3. Flushed memtables are freed on another thread; see below.
 
 **The remaining stalls.** The first guess was the manifest's `fsync`, which fjall does under the lock that every read takes. But stalls of 160 ms remained on tmpfs with only a million entries. fjall also drops the flushed memtable under that lock. The store now holds the last reference itself.
+
+With that change, and with mimalloc as in the product, three storms at 100 million entries had an apply p99.9 of 291, 182 and 183 ms, against a median of 313 ms before. They ran on another VM, and the two changes were not separated, so the gain is uncertain. Alternating runs with a million entries, on a loaded machine, gave 302, 248 and 158 ms without the change and 209, 113 and 87 ms with it. With glibc's allocator the change made those runs worse, up to 2.1 s. **Stalls of 200 to 300 ms remain at this rate, and their cause is not known.**

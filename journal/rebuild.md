@@ -34,6 +34,8 @@ of 4 KiB files on two mounts; each p99 comes from its timeline and covers at lea
 | 40 MiB | none | 35 MB/s | 22, 55 ms | 2.6 |
 | 40 MiB | none | 37 MB/s | 20, 49 ms | 2.4 |
 | 40 MiB | light | 32 MB/s | 29, 102 ms | 3.6 |
+| 25 MiB | a test suite on 2 cores | 24, 27, 26 MB/s | 90, 94 ms; 55, 45 ms; 37, 55 ms; 49, 19 and 20 ms after | not comparable |
+| 20 MiB | none | 21, 19, 20 MB/s | 16, 19 ms; 15, 27 ms; 17, 16 ms | 1.2, 1.7, 0.9 |
 | 20 MiB | light | 20 MB/s | 28, 33 ms | 1.2 |
 | 20 MiB | a test suite | 19 MB/s | 102, 123 ms | 1.2 |
 | 12 MiB | a test suite, rising during the run | 11 MB/s | 37, 246 ms; 139 ms after | not comparable |
@@ -43,7 +45,7 @@ rebuild traffic of six nodes. Earlier ratios of 1.3 to 1.8 at 40 MiB came from 7
 
 The default stays at 40 MiB. With a machine per node it kept the ratio below 2, while the mean rate at 8+3 was
 only 15% above the promised one ([figures and extrapolation](../docs/scale.md#rebuild)). A lower floor has not been
-measured there.
+measured there. `stripefold local` always puts its nodes on one disk, so it sets 20 MiB.
 
 58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
 are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.

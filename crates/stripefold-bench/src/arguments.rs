@@ -9,6 +9,8 @@ use clap::{Args, ValueEnum, value_parser};
 use humantime::{Duration, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(crate) const MAX_DURATION: std::time::Duration = std::time::Duration::from_secs(7 * 24 * 3600);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
@@ -64,6 +66,9 @@ pub struct RunArguments {
     /// Operations per second of this generator, open-loop [default: closed-loop]
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Workloads that ignore --rate, such as the read-cold that verifies an open loop's files
+    #[arg(long = "closed-loop", value_name = "WORKLOAD", value_delimiter = ',')]
+    pub closed_loop_workloads: Vec<Workload>,
     /// Determines all names, contents and choices [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -117,6 +122,10 @@ pub struct RunArguments {
     /// The earliest start of the first phase, in UTC, such as 2027-01-06T12:00:00Z
     #[arg(long, help_heading = "Several generators")]
     pub start_time: Option<Timestamp>,
+    /// The number of earlier runs with this seed, killed or not. Above 0, the generator uses their
+    /// directories and starts its first phase without waiting for the other generators
+    #[arg(long, default_value_t = 0, help_heading = "Several generators")]
+    pub restart_count: u16,
 }
 
 impl RunArguments {
@@ -132,8 +141,8 @@ impl RunArguments {
             "--rate must be from 0.01 to 1e9"
         );
         ensure!((0.0..=10.0).contains(&self.skew), "--skew {} must be from 0 to 10", self.skew);
-        let max_duration = std::time::Duration::from_secs(7 * 24 * 3600);
-        ensure!(*self.duration <= max_duration, "--duration must be at most 7 days");
+        ensure!(self.restart_count == 0 || self.seed.is_some(), "--restart-count needs --seed");
+        ensure!(*self.duration <= MAX_DURATION, "--duration must be at most 7 days");
         ensure!(
             (file_size..=ByteSize::gib(1)).contains(&self.max_file_size.unwrap_or(file_size)),
             "--file-size must be at most --max-file-size, and both at most 1 GiB"
@@ -158,6 +167,9 @@ impl RunArguments {
                         workload.get_name()
                     );
                     has_outputs = *workload != Workload::Unlink;
+                }
+                Workload::HeaderChange => {
+                    ensure!(self.restart_count == 0, "header-change needs --restart-count 0")
                 }
                 Workload::StreamWrite => has_streams = true,
                 Workload::StreamRead => {
@@ -197,6 +209,12 @@ pub struct MergeArguments {
     /// The JSON results of all generators of one run
     #[arg(required = true, value_name = "FILE")]
     pub inputs: Vec<PathBuf>,
+    /// Also print the windows between these seconds of each phase, such as 10,20,25
+    #[arg(long = "split-at", value_name = "SECOND", value_delimiter = ',')]
+    pub window_boundaries: Vec<u32>,
+    /// Count stalled clients at a higher threshold than the run did
+    #[arg(long)]
+    pub stall_threshold: Option<Duration>,
     /// Write the merged results as JSON to this file
     #[arg(long, value_name = "FILE")]
     pub output: Option<PathBuf>,

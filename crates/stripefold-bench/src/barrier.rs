@@ -22,7 +22,7 @@ pub struct Barrier<'a, F> {
 
 impl<F: FileSystem> Barrier<'_, F> {
     fn get_signal_path(&self, name: &str) -> String {
-        format!("{}/signals/{name}", self.plan.root)
+        format!("{}/signals/{}-{name}", self.plan.root, self.plan.arguments.restart_count)
     }
 
     async fn wait_for_path(&self, path: &str) -> Result<()> {
@@ -64,7 +64,8 @@ impl<F: FileSystem> Barrier<'_, F> {
         if arguments.generator_count == 1 {
             return Ok(SystemTime::now());
         }
-        let get_ready_path = |index| format!("{}/ready/{stage}-{index}", self.plan.root);
+        let get_ready_path =
+            |index| format!("{}/ready/{}-{stage}-{index}", self.plan.root, arguments.restart_count);
         let start_path = self.get_signal_path(&format!("start-{stage}"));
         if arguments.generator_index > 0 {
             let path = get_ready_path(arguments.generator_index);

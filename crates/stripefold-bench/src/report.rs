@@ -1,128 +1,17 @@
-//! Measurements, their JSON form and their merging.
+//! The results of a run, their JSON form and their merging.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{Write, stdout};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::arguments::MAX_DURATION;
+use crate::measurements::Measurements;
 use crate::{MergeArguments, Workload};
-
-/// Latencies in nanoseconds, to 1%. Stored as pairs of a value and its count.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "Vec<(u64, u64)>", try_from = "Vec<(u64, u64)>")]
-struct Latencies(Histogram<u64>);
-
-impl Default for Latencies {
-    fn default() -> Self {
-        Self(Histogram::new(2).expect("2 significant digits are valid"))
-    }
-}
-
-impl From<Latencies> for Vec<(u64, u64)> {
-    fn from(latencies: Latencies) -> Self {
-        latencies
-            .0
-            .iter_recorded()
-            .map(|bin| (bin.value_iterated_to(), bin.count_at_value()))
-            .collect()
-    }
-}
-
-impl TryFrom<Vec<(u64, u64)>> for Latencies {
-    type Error = hdrhistogram::RecordError;
-
-    fn try_from(bins: Vec<(u64, u64)>) -> Result<Self, Self::Error> {
-        let mut latencies = Self::default();
-        bins.into_iter().try_for_each(|(value, count)| latencies.0.record_n(value, count))?;
-        Ok(latencies)
-    }
-}
-
-/// The operations that completed in one second of a phase.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Second {
-    pub operation_count: u64,
-    pub max_latency_microseconds: u64,
-    /// Operation counts by latency in microseconds, rounded down by at most 6%.
-    pub latency_counts: BTreeMap<u64, u64>,
-}
-
-impl Second {
-    fn add_latency(&mut self, microseconds: u64, count: u64) {
-        let dropped_bit_count = microseconds.max(1).ilog2().saturating_sub(4);
-        let bin = microseconds >> dropped_bit_count << dropped_bit_count;
-        let total = self.latency_counts.entry(bin).or_default();
-        *total = total.saturating_add(count);
-        self.operation_count = self.operation_count.saturating_add(count);
-        self.max_latency_microseconds = self.max_latency_microseconds.max(microseconds);
-    }
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Measurements {
-    pub operation_count: u64,
-    /// Scheduled by an open loop, but never started because of its backlog.
-    pub unsent_count: u64,
-    pub byte_count: u64,
-    /// The longest operation, without the wait for earlier ones.
-    #[serde(with = "humantime_serde")]
-    pub longest_stall: Duration,
-    pub timeline: Vec<Second>,
-    latencies: Latencies,
-}
-
-impl Measurements {
-    pub(crate) fn record_operation(
-        &mut self,
-        elapsed: Duration,
-        latency: Duration,
-        stall: Duration,
-        byte_count: u64,
-    ) {
-        self.operation_count += 1;
-        self.byte_count += byte_count;
-        self.longest_stall = self.longest_stall.max(stall);
-        self.record_latency(latency);
-        self.get_second(elapsed.as_secs() as usize).add_latency(latency.as_micros() as u64, 1);
-    }
-
-    pub(crate) fn record_unsent(&mut self, delay: Duration) {
-        self.unsent_count += 1;
-        self.record_latency(delay);
-    }
-
-    fn record_latency(&mut self, latency: Duration) {
-        self.latencies.0.record(latency.as_nanos() as u64).expect("the histogram grows as needed");
-    }
-
-    fn get_second(&mut self, index: usize) -> &mut Second {
-        self.timeline.resize_with(self.timeline.len().max(index + 1), Second::default);
-        &mut self.timeline[index]
-    }
-
-    pub(crate) fn add(&mut self, other: &Self) -> Result<()> {
-        self.operation_count = self.operation_count.saturating_add(other.operation_count);
-        self.unsent_count = self.unsent_count.saturating_add(other.unsent_count);
-        self.byte_count = self.byte_count.saturating_add(other.byte_count);
-        self.longest_stall = self.longest_stall.max(other.longest_stall);
-        for (index, second) in other.timeline.iter().enumerate() {
-            let total = self.get_second(index);
-            second.latency_counts.iter().for_each(|(bin, count)| total.add_latency(*bin, *count));
-            total.add_latency(second.max_latency_microseconds, 0);
-        }
-        Ok(self.latencies.0.add(&other.latencies.0)?)
-    }
-
-    /// Measured from the scheduled start of each operation.
-    pub fn get_latency(&self, quantile: f64) -> Duration {
-        Duration::from_nanos(self.latencies.0.value_at_quantile(quantile))
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseReport {
@@ -132,7 +21,8 @@ pub struct PhaseReport {
     #[serde(with = "humantime_serde")]
     pub end_time: SystemTime,
     pub client_count: usize,
-    pub stalled_client_count: usize,
+    #[serde(with = "humantime_serde")]
+    pub stall_threshold: Duration,
     /// At most one per worker, since an error ends its phase.
     pub errors: Vec<String>,
     pub measurements: Measurements,
@@ -153,10 +43,13 @@ struct PhaseSummary {
 }
 
 impl PhaseReport {
+    fn get_duration(&self) -> Duration {
+        self.end_time.duration_since(self.start_time).unwrap_or_default()
+    }
+
     fn summarize(&self) -> PhaseSummary {
-        let measurements = &self.measurements;
-        let seconds =
-            self.end_time.duration_since(self.start_time).unwrap_or_default().as_secs_f64();
+        let (measurements, seconds) = (&self.measurements, self.get_duration().as_secs_f64());
+        let stalled_client_count = measurements.count_stalled_clients(self.stall_threshold);
         let get_milliseconds = |quantile| measurements.get_latency(quantile).as_secs_f64() * 1e3;
         PhaseSummary {
             workload: self.workload,
@@ -166,21 +59,46 @@ impl PhaseReport {
             p50_milliseconds: get_milliseconds(0.5),
             p99_milliseconds: get_milliseconds(0.99),
             p999_milliseconds: get_milliseconds(0.999),
-            longest_stall_milliseconds: measurements.longest_stall.as_secs_f64() * 1e3,
-            stalled_client_percent: 100.0 * self.stalled_client_count as f64
-                / self.client_count as f64,
+            longest_stall_milliseconds: measurements.get_longest_stall().as_secs_f64() * 1e3,
+            stalled_client_percent: 100.0 * stalled_client_count as f64 / self.client_count as f64,
         }
     }
 
     /// The merged phase lasts from the first start to the last end, so a late generator lowers the rate.
     fn add(&mut self, other: &Self) -> Result<()> {
-        self.start_time = self.start_time.min(other.start_time);
+        let start_time = self.start_time.min(other.start_time);
+        let mut measurements = Measurements::default();
+        for part in [&*self, other] {
+            let delay = part.start_time.duration_since(start_time)?;
+            ensure!(delay <= MAX_DURATION, "the start times differ by {delay:.0?}");
+            measurements.add(&part.measurements, delay.as_secs_f64().round() as usize)?;
+        }
+        (self.start_time, self.measurements) = (start_time, measurements);
         self.end_time = self.end_time.max(other.end_time);
         self.client_count = self.client_count.saturating_add(other.client_count);
-        self.stalled_client_count =
-            self.stalled_client_count.saturating_add(other.stalled_client_count);
+        self.stall_threshold = self.stall_threshold.max(other.stall_threshold);
         self.errors.extend_from_slice(&other.errors);
-        self.measurements.add(&other.measurements)
+        Ok(())
+    }
+
+    /// Splits the phase at `boundaries`, which are ascending seconds after its start.
+    pub fn split_into_windows(&self, boundaries: &[u32]) -> Result<Vec<Self>> {
+        let boundaries = boundaries.iter().map(|second| *second as usize);
+        let get_time = |second: usize| {
+            self.start_time + Duration::from_secs(second as u64).min(self.get_duration())
+        };
+        (std::iter::once(0).chain(boundaries.clone()).zip(boundaries.chain([usize::MAX])))
+            .filter(|(start, end)| get_time(*start) < get_time(*end))
+            .map(|(start, end)| {
+                Ok(Self {
+                    start_time: get_time(start),
+                    end_time: get_time(end),
+                    errors: Vec::new(),
+                    measurements: self.measurements.select_window(start..end)?,
+                    ..*self
+                })
+            })
+            .collect()
     }
 }
 
@@ -281,6 +199,7 @@ pub(crate) fn write_json(path: Option<&Path>, value: &impl Serialize) -> Result<
 
 /// Prints the merged results. Fails if a generator is missing or had an error.
 pub fn merge_reports(arguments: &MergeArguments) -> Result<Report> {
+    ensure!(arguments.window_boundaries.is_sorted(), "--split-at must be in ascending order");
     let mut merged: Option<Report> = None;
     for path in &arguments.inputs {
         let mut merge_file = || {
@@ -293,10 +212,23 @@ pub fn merge_reports(arguments: &MergeArguments) -> Result<Report> {
         };
         merge_file().with_context(|| format!("cannot merge {path:?}"))?;
     }
-    let report = merged.context("no results to merge")?;
+    let mut report = merged.context("no results to merge")?;
     report.print_heading()?;
-    for phase in &report.phases {
+    for phase in &mut report.phases {
+        let threshold = arguments.stall_threshold.map_or(phase.stall_threshold, Into::into);
+        ensure!(
+            threshold >= phase.stall_threshold,
+            "--stall-threshold must be at least that of the run, {:?}",
+            phase.stall_threshold
+        );
+        phase.stall_threshold = threshold;
         writeln!(stdout(), "{phase}")?;
+        if !arguments.window_boundaries.is_empty() {
+            for window in phase.split_into_windows(&arguments.window_boundaries)? {
+                let offset = window.start_time.duration_since(phase.start_time)?;
+                writeln!(stdout(), "{window}  from {} s", offset.as_secs())?;
+            }
+        }
     }
     report.write_json(arguments.output.as_deref())?;
     report.check_errors()?;

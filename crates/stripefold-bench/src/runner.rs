@@ -1,6 +1,5 @@
 //! Runs the stages of a benchmark on all workers of one generator.
 
-use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,8 +11,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::barrier::Barrier;
-use crate::report::{Measurements, PhaseReport, Report};
-use crate::worker::{Pacer, Worker};
+use crate::measurements::Measurements;
+use crate::pacer::{Pacer, Schedule};
+use crate::report::{PhaseReport, Report};
+use crate::worker::Worker;
 use crate::workloads::{KeyDomain, Plan, Stage};
 use crate::{FileSystem, RunArguments, Workload};
 
@@ -54,15 +55,14 @@ struct Generator<F> {
 #[derive(Default)]
 struct StageOutcome {
     measurements: Measurements,
-    stalled_clients: BTreeSet<usize>,
     errors: Vec<String>,
 }
 
 impl<F: FileSystem> Generator<F> {
     fn new(plan: Arc<Plan>, clients: Vec<F>) -> Self {
         let clients: Vec<_> = clients.into_iter().map(Arc::new).collect();
-        let worker_count = plan.arguments.workers;
-        let create_worker = |index: usize| {
+        let pacers = create_pacers::<F>(&plan, clients.len(), 0, None, Instant::now());
+        let create_worker = |(index, pacer): (usize, Pacer)| {
             let id = plan.get_first_worker_id() + index as u64;
             let key = plan.derive_key(KeyDomain::Choices, id, 0);
             Worker {
@@ -71,7 +71,7 @@ impl<F: FileSystem> Generator<F> {
                 own_client: clients[index % clients.len()].clone(),
                 other_client: clients[(index + 1) % clients.len()].clone(),
                 is_first_of_client: index < clients.len(),
-                pacer: Pacer::new(&plan, key, Instant::now(), F::IS_BLOCKING),
+                pacer,
                 random: ChaCha8Rng::seed_from_u64(key.0),
                 outputs: 0..0,
                 block_versions: Vec::new(),
@@ -81,7 +81,7 @@ impl<F: FileSystem> Generator<F> {
                 buffer: Vec::new(),
             }
         };
-        let workers = (0..worker_count as usize).map(create_worker).collect();
+        let workers = pacers.into_iter().enumerate().map(create_worker).collect();
         Self { plan, clients, workers, stage_count: 0 }
     }
 
@@ -89,12 +89,13 @@ impl<F: FileSystem> Generator<F> {
         let (plan, client) = (self.plan.clone(), self.clients[0].clone());
         let arguments = &plan.arguments;
         let barrier = Barrier { plan: &plan, client: &*client };
-        match arguments.generator_index {
-            0 => plan.create_directories(&*client).await?,
-            _ => barrier.wait_until_prepared().await?,
+        if plan.is_preparing_generator() {
+            plan.create_directories(&*client).await?;
+        } else if arguments.restart_count == 0 {
+            barrier.wait_until_prepared().await?;
         }
         self.run_unmeasured_stage(Stage::Prepare).await?;
-        if arguments.generator_index == 0 && arguments.generator_count > 1 {
+        if plan.is_preparing_generator() && arguments.generator_count > 1 {
             barrier.announce_prepared().await?;
         }
         let mut report =
@@ -124,7 +125,10 @@ impl<F: FileSystem> Generator<F> {
         phase_index: usize,
         barrier: &Barrier<'_, F>,
     ) -> Result<PhaseReport> {
-        let planned_start = barrier.agree_on_start_time(&format!("phase{phase_index}")).await?;
+        let planned_start = match (phase_index, self.plan.arguments.restart_count) {
+            (0, 1..) => SystemTime::now(),
+            _ => barrier.agree_on_start_time(&format!("phase{phase_index}")).await?,
+        };
         let earliest_start = self.plan.arguments.start_time.as_deref().copied();
         let planned_start = earliest_start.unwrap_or(planned_start).max(planned_start);
         let start_time = planned_start.max(SystemTime::now() + START_DELAY);
@@ -148,7 +152,7 @@ impl<F: FileSystem> Generator<F> {
             start_time,
             end_time: start_time + elapsed,
             client_count: self.clients.len().min(self.workers.len()),
-            stalled_client_count: outcome.stalled_clients.len(),
+            stall_threshold: *self.plan.arguments.stall_threshold,
             errors: outcome.errors,
             measurements: outcome.measurements,
         })
@@ -162,12 +166,15 @@ impl<F: FileSystem> Generator<F> {
 
     async fn run_stage(&mut self, stage: Stage, start: Instant) -> Result<StageOutcome> {
         self.stage_count += 1;
+        let RunArguments { rate, closed_loop_workloads, .. } = &self.plan.arguments;
+        let rate = rate.filter(|_| matches!(stage, Stage::Measure(workload) if !closed_loop_workloads.contains(&workload)));
         let output_ranges: Arc<[_]> =
             self.workers.iter().map(|worker| worker.outputs.clone()).collect();
         let mut tasks = Vec::new();
-        for mut worker in self.workers.drain(..) {
-            let key = self.plan.derive_key(KeyDomain::Arrivals, worker.id, self.stage_count);
-            worker.pacer = Pacer::new(&self.plan, key, start, F::IS_BLOCKING);
+        let pacers =
+            create_pacers::<F>(&self.plan, self.clients.len(), self.stage_count, rate, start);
+        for (mut worker, pacer) in self.workers.drain(..).zip(pacers) {
+            worker.pacer = pacer;
             let output_ranges = output_ranges.clone();
             let task = async move {
                 worker.pacer.sleep_until(start).await;
@@ -179,17 +186,35 @@ impl<F: FileSystem> Generator<F> {
             tasks.push(handle);
         }
         let mut outcome = StageOutcome::default();
-        for (index, task) in tasks.into_iter().enumerate() {
+        for task in tasks {
             let (worker, result) = task.await;
-            if worker.pacer.measurements.longest_stall >= *self.plan.arguments.stall_threshold {
-                outcome.stalled_clients.insert(index % self.clients.len());
-            }
-            outcome.measurements.add(&worker.pacer.measurements)?;
+            outcome.measurements.add(&worker.pacer.measurements, 0)?;
             outcome.errors.extend(result.err().map(|error| format!("{error:#}")));
             self.workers.push(worker);
         }
         Ok(outcome)
     }
+}
+
+/// One per worker. Worker `index` uses client `index % client_count`.
+fn create_pacers<F: FileSystem>(
+    plan: &Plan,
+    client_count: usize,
+    stage_number: u64,
+    rate: Option<f64>,
+    start: Instant,
+) -> Vec<Pacer> {
+    let worker_count = plan.arguments.workers as usize;
+    let create_schedule = |index: usize| {
+        let client_id = plan.get_first_worker_id() + index as u64;
+        let key = plan.derive_key(KeyDomain::Arrivals, client_id, stage_number);
+        let own_worker_count = (worker_count - index).div_ceil(client_count);
+        let rate = rate.map(|rate| rate * own_worker_count as f64 / worker_count as f64);
+        Arc::new(Schedule::new(&plan.arguments, client_id, rate, key, start))
+    };
+    let schedules: Vec<_> = (0..client_count.min(worker_count)).map(create_schedule).collect();
+    let schedules = schedules.iter().cycle().take(worker_count);
+    schedules.map(|schedule| Pacer::new(schedule.clone(), F::IS_BLOCKING)).collect()
 }
 
 fn spawn_worker(task: BoxFuture<'static, ()>, is_blocking: bool) -> Result<()> {

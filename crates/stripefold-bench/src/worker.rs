@@ -1,15 +1,14 @@
-//! One sequential stream of operations: its pacing, its measurements and verified file access.
+//! One sequential stream of operations: its state and verified file access.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use rand_distr::{Exp1, Zipf};
+use rand_distr::Zipf;
 
 use crate::content::ContentKey;
-use crate::report::Measurements;
+use crate::pacer::Pacer;
 use crate::workloads::Plan;
 use crate::{FileSystem, OpenMode};
 
@@ -21,95 +20,6 @@ pub struct FileDescription {
     pub path: String,
     pub key: ContentKey,
     pub size: u64,
-}
-
-/// Decides when a worker's operations start, and measures them.
-pub struct Pacer {
-    pub measurements: Measurements,
-    start: Instant,
-    duration: Duration,
-    /// The mean time between operations. `None` in a closed loop.
-    mean_interval: Option<Duration>,
-    random: ChaCha8Rng,
-    is_blocking: bool,
-    scheduled_time: Instant,
-    send_time: Instant,
-}
-
-impl Pacer {
-    pub fn new(plan: &Plan, key: ContentKey, start: Instant, is_blocking: bool) -> Self {
-        let arguments = &plan.arguments;
-        let get_interval = |rate| Duration::from_secs_f64(f64::from(arguments.workers) / rate);
-        Self {
-            measurements: Measurements::default(),
-            start,
-            duration: *arguments.duration,
-            mean_interval: arguments.rate.map(get_interval),
-            random: ChaCha8Rng::seed_from_u64(key.0),
-            is_blocking,
-            scheduled_time: start,
-            send_time: start,
-        }
-    }
-
-    pub async fn sleep_until(&self, deadline: Instant) {
-        let duration = deadline.saturating_duration_since(Instant::now());
-        match self.is_blocking {
-            _ if duration.is_zero() => {}
-            true => std::thread::sleep(duration),
-            false => tokio::time::sleep(duration).await,
-        }
-    }
-
-    /// Arrivals of an open loop are a Poisson process that ignores how long operations take.
-    fn schedule_operation(&mut self) {
-        self.scheduled_time = match self.mean_interval {
-            Some(interval) => self.scheduled_time + interval.mul_f64(self.random.sample(Exp1)),
-            None => Instant::now(),
-        };
-    }
-
-    async fn wait_for_schedule(&mut self) {
-        self.send_time = self.scheduled_time;
-        if self.mean_interval.is_some() {
-            self.sleep_until(self.scheduled_time).await;
-            self.send_time = Instant::now();
-        }
-        if !self.is_blocking {
-            // Cached operations never suspend, and would starve the clients' own tasks.
-            tokio::task::coop::consume_budget().await;
-        }
-    }
-
-    /// For a phase with a fixed amount of work.
-    pub async fn start_operation(&mut self) {
-        self.schedule_operation();
-        self.wait_for_schedule().await;
-    }
-
-    /// Returns false at the end of the phase's duration. An overloaded open loop gets the same
-    /// time again for its backlog; what remains counts with the delay that it has by then.
-    pub async fn start_timed_operation(&mut self) -> bool {
-        let end = self.start + self.duration;
-        loop {
-            self.schedule_operation();
-            if self.scheduled_time >= end {
-                self.sleep_until(end).await;
-                return false;
-            }
-            self.wait_for_schedule().await;
-            if self.send_time < end + self.duration {
-                return true;
-            }
-            self.measurements.record_unsent(self.send_time - self.scheduled_time);
-        }
-    }
-
-    pub fn finish_operation(&mut self, byte_count: u64) {
-        let now = Instant::now();
-        let (latency, stall) = (now - self.scheduled_time, now - self.send_time);
-        self.measurements.record_operation(now - self.start, latency, stall, byte_count);
-    }
 }
 
 pub struct Worker<F> {

@@ -7,8 +7,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use clap::{Args, Parser};
+use serde_json::{Value, json};
 use stripefold_bench::{
-    FileSystem, MergeArguments, MountedDirectory, OpenMode, Report, merge_reports, run_build,
+    FileSystem, MountedDirectory, OpenMode, PhaseReport, Report, merge_reports, run_build,
     run_workloads,
 };
 
@@ -171,7 +172,15 @@ async fn open_loop_latency_includes_the_backlog() {
     let measurements = &phase.measurements;
     assert!((150..250).contains(&(measurements.operation_count + measurements.unsent_count)));
     assert!(measurements.get_latency(0.5) > Duration::from_millis(200));
-    assert_eq!((phase.stalled_client_count, phase.client_count), (1, 1));
+    assert_eq!(
+        (measurements.count_stalled_clients(phase.stall_threshold), phase.client_count),
+        (1, 1)
+    );
+}
+
+#[tokio::test]
+async fn a_closed_loop_workload_ignores_the_rate() {
+    run_small_workloads(Defect::None, "stat --rate 0.01 --closed-loop stat").await.unwrap();
 }
 
 #[tokio::test]
@@ -185,16 +194,75 @@ async fn results_of_several_generators_merge() {
     let runs = lines.iter().map(|line| run_in_directory(directory.path(), Defect::None, line));
     let reports = futures::future::try_join_all(runs).await.unwrap();
     let merge_files = |indexes: &[usize]| {
-        merge_reports(&MergeArguments {
-            inputs: indexes.iter().map(|index| inputs[*index].clone()).collect(),
-            output: None,
-        })
+        let paths = indexes.iter().map(|index| format!("{} ", inputs[*index].display()));
+        merge_reports(&parse_arguments(&paths.collect::<String>()))
     };
     let merged = &merge_files(&[0, 1]).unwrap().phases[0].measurements;
     let parts = reports.iter().map(|report| &report.phases[0].measurements);
     assert_eq!(merged.operation_count, parts.clone().map(|part| part.operation_count).sum::<u64>());
     assert_eq!(Some(merged.get_latency(1.0)), parts.map(|part| part.get_latency(1.0)).max());
     assert!(merge_files(&[0]).is_err() && merge_files(&[0, 1, 1]).is_err());
+}
+
+#[tokio::test]
+async fn a_restarted_generator_uses_the_directories_and_waits_for_no_other() {
+    let directory = tempfile::tempdir().unwrap();
+    let line = format!("create read-cold {SMALL_RUN} --seed 1 --keep");
+    run_in_directory(directory.path(), Defect::None, &line).await.unwrap();
+    let error = run_in_directory(directory.path(), Defect::None, &line).await.unwrap_err();
+    assert!(error.to_string().contains("bench-1 exists"), "{error}");
+    let line = format!("create {SMALL_RUN} --seed 1 --generator-count 2 --restart-count 1");
+    run_in_directory(directory.path(), Defect::None, &line).await.unwrap();
+}
+
+/// The report of a generator with two clients. Its one operation, of `stall` microseconds, completes
+/// in the second `stall_index` of a phase that starts `start_second` after noon.
+fn describe_generator(index: u64, start_second: u64, stall_index: usize, stall: u64) -> Value {
+    let describe_second = |is_stalled: bool| {
+        let (count, stall) = if is_stalled { (1, stall) } else { (0, 0) };
+        json!({
+            "operation_count": count, "byte_count": 0, "latency_counts": {stall.to_string(): count},
+            "max_latency_microseconds": stall, "longest_stall_microseconds": stall,
+            "client_stalls": {index.to_string(): stall},
+        })
+    };
+    let timeline: Vec<_> =
+        (0..=stall_index).map(|index| describe_second(index == stall_index)).collect();
+    json!({"seed": 1, "generator_count": 2, "generators": [index], "phases": [{
+        "workload": "create", "client_count": 2, "stall_threshold": "100ms", "errors": [],
+        "start_time": format!("2027-01-01T12:00:0{start_second}Z"), "end_time": "2027-01-01T12:00:06Z",
+        "measurements": {
+            "operation_count": 1, "unsent_count": 0, "byte_count": 0, "timeline": timeline,
+            "latencies": [[stall * 1000, 1]],
+        },
+    }]})
+}
+
+#[test]
+fn windows_separate_the_stalls_of_generators_with_different_start_times() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut paths = String::new();
+    for (index, start_second, stall_index, stall) in [(0, 3, 1, 200_000), (1, 0, 0, 900_000)] {
+        let path = directory.path().join(format!("{index}.json"));
+        let report = describe_generator(index, start_second, stall_index, stall);
+        fs::write(&path, report.to_string()).unwrap();
+        paths += &format!("{} ", path.display());
+    }
+    let list_stalls = |options: &str| {
+        let report = merge_reports(&parse_arguments(&format!("{paths} {options}")))?;
+        let windows = report.phases[0].split_into_windows(&[1, 4, 60])?;
+        let describe_window = |window: &PhaseReport| {
+            let measurements = &window.measurements;
+            let stalled_count = measurements.count_stalled_clients(window.stall_threshold);
+            (measurements.get_longest_stall().as_millis(), stalled_count)
+        };
+        anyhow::Ok(windows.iter().map(describe_window).collect::<Vec<_>>())
+    };
+    assert_eq!(list_stalls("--split-at 1,4").unwrap(), [(900, 1), (0, 0), (200, 1)]);
+    assert_eq!(list_stalls("--stall-threshold 500ms").unwrap(), [(900, 1), (0, 0), (200, 0)]);
+    assert!(
+        list_stalls("--stall-threshold 50ms").is_err() && list_stalls("--split-at 4,1").is_err()
+    );
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn get_absent_path(header: &FileDescription) -> &str {
 impl<F: FileSystem> Worker<F> {
     pub(super) async fn prepare_headers(&mut self) -> Result<()> {
         let plan = self.plan.clone();
-        if plan.arguments.generator_index == 0 {
+        if plan.is_preparing_generator() {
             for index in self.select_share(plan.headers.len()) {
                 self.write_file(&plan.headers[index], false).await?;
             }

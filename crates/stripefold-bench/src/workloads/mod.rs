@@ -61,7 +61,13 @@ impl Plan {
 
     /// Leaves room for the largest `--workers`, which can differ between generators.
     pub fn get_first_worker_id(&self) -> u64 {
-        u64::from(self.arguments.generator_index) << 16
+        u64::from(self.arguments.restart_count) << 48
+            | u64::from(self.arguments.generator_index) << 16
+    }
+
+    /// True if this generator creates the shared directories and files.
+    pub fn is_preparing_generator(&self) -> bool {
+        self.get_first_worker_id() == 0
     }
 
     fn has_any_workload(&self, workloads: &[Workload]) -> bool {

@@ -1,5 +1,6 @@
 //! The state of a mount, and the requests that need more than one call of the client.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -155,18 +156,58 @@ impl Adapter {
         }
     }
 
-    /// Call after a write that ends at `end`, before its reply. The kernel raises the size before it
-    /// drops the padded last page, which a reader can have loaded while a direct write was pending.
-    pub async fn finish_write(&self, inode: InodeId, end: u64, is_direct: bool) {
-        // A write through the page cache has replaced the padding, and holds the page's lock.
-        if is_direct
-            && let Some(start) = self.client.find_padding(inode, end)
-            && self.invalidator.drop_pages_from(inode, start).await.is_err()
-        {
-            return;
+    /// Call after a write of `range`, before its reply. The kernel raises the size before it drops
+    /// the padded last page, which a reader can have loaded while a direct write was pending.
+    pub async fn finish_write(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+        is_direct: bool,
+        flags: OpenFlags,
+    ) {
+        let is_coherent = self.is_direct_io_coherent.load(Relaxed);
+        if is_direct {
+            // An earlier kernel drops no page after a direct write.
+            let start = match is_coherent {
+                true => self.client.find_padding(inode, range.end),
+                false => {
+                    self.client.find_padding(inode, u64::MAX).map(|start| start.min(range.start))
+                }
+            };
+            if let Some(start) = start
+                && self.invalidator.drop_pages_from(inode, start).await.is_err()
+            {
+                return;
+            }
+        } else if flags.0 & libc::O_APPEND != 0 {
+            // The handle got O_APPEND from `fcntl`. Not awaited, because the writer locks a page.
+            let invalidator = self.invalidator.clone();
+            self.client
+                .get_runtime()
+                .spawn(async move { drop(invalidator.drop_pages(inode).await) });
         }
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
-        self.client.confirm_growth(inode, end);
+        self.client.confirm_growth(inode, range.end);
+    }
+
+    /// Holds a path walk through `directory` while the kernel can have a wrong entry from a reply
+    /// that its thread has not applied in time.
+    pub async fn check_overdue_replies(&self, directory: InodeId) -> Result<()> {
+        for reply in self.invalidator.list_overdue_replies(directory) {
+            let check = async {
+                for (name, expected) in &reply.content.entries {
+                    let inode = self.client.resolve_name(directory, name).await;
+                    if inode.map(|inode| inode.map(|inode| (inode.id, inode.version)))
+                        != Ok(*expected)
+                    {
+                        return *reply.invalidation.wait().await;
+                    }
+                }
+            };
+            let timeout = self.client.get_cluster().get_settings().request_timeout;
+            self.client.get_runtime().run_with_timeout(timeout, Box::pin(check)).await?;
+        }
+        Ok(())
     }
 
     pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
@@ -178,9 +219,15 @@ impl Adapter {
     }
 
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
-    pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
+    pub async fn open(
+        &self,
+        caller: Caller,
+        inode: InodeId,
+        flags: OpenFlags,
+    ) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
+        let has_locks = self.release_closed_locks(inode).await.is_some();
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         self.announce_growth(inode).await;
         if !reply.is_size_current {
@@ -189,8 +236,7 @@ impl Adapter {
         }
         let mut file = self.describe_open_file(reply, flags);
         // FLUSH commits, and releases the closing process's POSIX locks.
-        let needs_flush =
-            is_writable || self.use_strict_locks || self.locking_handles.contains_inode(inode);
+        let needs_flush = is_writable || has_locks || self.use_strict_locks || !caller.is_visible();
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
         Ok(file)
     }
@@ -204,21 +250,24 @@ impl Adapter {
             OpenAccMode::O_WRONLY => self.is_direct_io_coherent.load(Relaxed),
             OpenAccMode::O_RDWR => false,
         };
+        // Without coherence, `finish_write` drops only the pages that were read after this open.
+        let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);
         let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, reply.is_page_cache_current);
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, reply.is_page_cache_current && can_keep_pages);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         OpenedFile { handle: reply.handle, flags }
     }
 
-    /// The kernel has found `name` absent, but another mount can create it first. `retrying_thread`
-    /// is the caller, if the kernel has already repeated its `open` after `ESTALE`.
+    /// The kernel has found `name` absent, but another mount can create it first. `is_retry` is
+    /// true if the kernel has already repeated its `open` after `ESTALE`.
     pub async fn create(
         &self,
+        caller: Caller,
         directory: InodeId,
         name: &Name,
         inode: NewInode,
         flags: OpenFlags,
-        retrying_thread: Option<u32>,
+        is_retry: bool,
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
             let is_exclusive = flags.0 & libc::O_EXCL != 0;
@@ -239,19 +288,19 @@ impl Adapter {
             // only once, so the common case of the caller's own file is handled here.
             let existing = entry.attributes.inode.clone();
             let is_permitted = existing.uid == inode.uid && existing.mode & 0o6600 == 0o600;
-            match (existing.kind, retrying_thread) {
-                (FileKind::Regular, _) if is_permitted => {}
-                (FileKind::Regular, Some(thread_id)) if existing.mode & 0o6000 == 0 => {
-                    let groups = [vec![inode.gid], procfs::read_groups(thread_id)].concat();
+            match existing.kind {
+                FileKind::Regular if is_permitted => {}
+                FileKind::Regular if is_retry && existing.mode & 0o6000 == 0 => {
+                    let groups = [vec![inode.gid], procfs::read_groups(caller.thread_id)].concat();
                     check_access(&existing, inode.uid, &groups, flags)?;
                 }
-                (FileKind::Directory, _) => return Err(Errno::IsDirectory.into()),
+                FileKind::Directory => return Err(Errno::IsDirectory.into()),
                 _ => break,
             }
             // An invalidation must not wait for this reply while the open waits for another mount.
             entry.validity = Default::default();
             entry.attributes.validity = Default::default();
-            let file = self.open(existing.id, flags).await?;
+            let file = self.open(caller, existing.id, flags).await?;
             if flags.0 & libc::O_TRUNC != 0 {
                 entry.attributes.inode = Inode { size: 0, ..Inode::clone(&existing) }.into();
             }
@@ -277,12 +326,6 @@ impl Adapter {
         // The write-back of a mapped page uses any handle, and carries no flags.
         if flags.0 & libc::O_APPEND != 0 {
             self.client.append(handle, data).await?;
-            if !self.is_direct_io_coherent.load(Relaxed) {
-                // Not awaited: a handle that got O_APPEND from `fcntl` holds a page lock now.
-                let invalidator = self.invalidator.clone();
-                let task = async move { drop(invalidator.drop_pages(inode).await) };
-                self.client.get_runtime().spawn(task);
-            }
         } else {
             self.client.write(handle, offset, data).await?;
         }

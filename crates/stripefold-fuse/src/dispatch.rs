@@ -60,6 +60,8 @@ pub struct Call {
     pub inode: InodeId,
     /// The entries that the request changes.
     pub entries: Vec<(InodeId, Name)>,
+    /// The name that the reply resolves, if any.
+    pub name: Option<Name>,
     /// Set for a rename, whose `entries` are the source and the target.
     pub rename_mode: Option<RenameMode>,
 }
@@ -68,7 +70,8 @@ impl Call {
     pub fn new(adapter: &Arc<Adapter>, request: &Request, inode: InodeId) -> Self {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
         adapter.invalidator.record_request(caller);
-        Self { adapter: adapter.clone(), caller, inode, entries: Vec::new(), rename_mode: None }
+        let (entries, name, rename_mode) = Default::default();
+        Self { adapter: adapter.clone(), caller, inode, entries, name, rename_mode }
     }
 
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,

@@ -93,7 +93,8 @@ impl RequestHandler {
     }
 
     fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> Call {
-        Call { entries: vec![(to_id(directory), name.clone())], ..self.begin(request, directory) }
+        let entries = vec![(to_id(directory), name.clone())];
+        Call { entries, name: Some(name.clone()), ..self.begin(request, directory) }
     }
 
     fn make_node(
@@ -162,7 +163,7 @@ impl Filesystem for RequestHandler {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = validate!(reply, parse_name(name));
-        let call = self.begin(request, parent);
+        let call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
         let caller = call.caller;
         respond!(call, reply, |adapter| {
             adapter.wait_before_retry(caller).await;
@@ -175,6 +176,7 @@ impl Filesystem for RequestHandler {
         let caller = call.caller;
         respond!(call, reply, |adapter| {
             adapter.invalidator.pass_gate(to_id(inode)).await;
+            adapter.check_overdue_replies(to_id(inode)).await?;
             adapter.wait_before_retry(caller).await;
             let attributes = adapter.get_attributes(caller, to_id(inode)).await;
             adapter.announce_growth(to_id(inode)).await;
@@ -268,14 +270,17 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, owner);
-        let thread_id = request.pid();
-        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, is_retry| {
-            adapter.create(to_id(parent), &name, inode, flags, is_retry.then_some(thread_id)).await
+        let call = self.begin_change(request, parent, &name);
+        let caller = call.caller;
+        respond_to_change!(call, reply, |adapter, is_retry| {
+            adapter.create(caller, to_id(parent), &name, inode, flags, is_retry).await
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        respond!(self.begin(request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
+        let call = self.begin(request, inode);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| adapter.open(caller, to_id(inode), flags).await);
     }
 
     fn read(
@@ -302,8 +307,9 @@ impl Filesystem for RequestHandler {
                 Some(result) => result?,
                 None => adapter.write(inode, handle, offset, &data, write_flags, flags).await?,
             };
+            let range = offset..offset.saturating_add(length.into());
             // Only a direct write has an owner.
-            adapter.finish_write(inode, offset.saturating_add(length.into()), owner.is_some()).await;
+            adapter.finish_write(inode, range, owner.is_some(), flags).await;
             Ok(length)
         }.await);
     }
@@ -442,6 +448,7 @@ impl Filesystem for RequestHandler {
         let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid: 0, start, end };
         respond!(self.begin(request, inode), reply, |adapter| {
+            adapter.release_closed_locks(to_id(inode)).await;
             adapter.client.find_lock_conflict(to_handle(handle), lock).await
         });
     }

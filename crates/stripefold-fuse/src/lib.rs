@@ -3,6 +3,7 @@
 
 mod adapter;
 mod convert;
+mod descriptors;
 mod dispatch;
 mod filesystem;
 mod invalidation;

@@ -1,75 +1,176 @@
 //! File locks.
 
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_client::FileHandle;
-use stripefold_protocol::metadata::{FileLock, LockMode};
+use stripefold_platform::Task;
+use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
-use tokio::sync::RwLock;
+use tokio::sync::{OwnedMutexGuard, RwLock};
 
 use crate::adapter::Adapter;
+use crate::descriptors::ReadOnlyDescriptors;
 use crate::dispatch::Caller;
 
 const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
+/// Bounds the time to notice a `close` that causes no RELEASE, because the descriptor has a copy.
+const DESCRIPTOR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The open files through which a lock was taken.
+#[derive(Default)]
+pub struct Owners {
+    /// The descriptors that each owner of POSIX locks had when it took its first one.
+    descriptors: FxHashMap<u64, ReadOnlyDescriptors>,
+    poll_task: Option<Task>,
+}
+
+#[derive(Default)]
+struct LockedInode {
+    /// The open files through which a lock was taken.
+    handles: FxHashSet<FileHandle>,
+    owners: Arc<tokio::sync::Mutex<Owners>>,
+}
+
 #[derive(Default)]
 pub struct LockingHandles {
-    handles: Mutex<FxHashMap<InodeId, FxHashSet<FileHandle>>>,
-    /// Held for reading during the release of one of `handles`.
+    inodes: Mutex<FxHashMap<InodeId, LockedInode>>,
+    /// Held for reading during the release of a locking handle.
     releases: RwLock<()>,
 }
 
 impl LockingHandles {
     pub fn contains_inode(&self, inode: InodeId) -> bool {
-        self.handles.lock().contains_key(&inode)
+        self.inodes.lock().contains_key(&inode)
     }
 }
 
 impl Adapter {
     pub async fn set_lock(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         inode: InodeId,
         handle: FileHandle,
         lock: FileLock,
         should_wait: bool,
     ) -> Result<()> {
+        if lock.mode == LockMode::Unlocked {
+            return self.client.set_lock(handle, lock, false).await;
+        }
         let has_local_holder = self.locking_handles.contains_inode(inode);
+        let try_lock = || self.try_lock(caller, inode, handle, lock);
         // As on a local file system, a signal does not interrupt an uncontended lock.
-        let mut result = self.client.set_lock(handle, lock, false).await;
-        if result == WOULD_BLOCK && should_wait {
-            result = tokio::select! {
-                biased;
-                result = self.client.set_lock(handle, lock, true) => result,
-                () = self.interrupts.wait_for_interrupt(caller) => Err(Errno::Interrupted.into()),
-            };
-        } else if result == WOULD_BLOCK && has_local_holder {
+        let mut result = try_lock().await;
+        if result == WOULD_BLOCK && !should_wait && has_local_holder {
             // `close` returns before its RELEASE is answered, so the holder may have closed.
             drop(self.locking_handles.releases.write().await);
-            result = self.client.set_lock(handle, lock, false).await;
+            result = try_lock().await;
+        }
+        while result == WOULD_BLOCK && should_wait {
+            tokio::select! {
+                biased;
+                () = self.interrupts.wait_for_interrupt(caller) => return Err(Errno::Interrupted.into()),
+                result = self.client.wait_until_lockable(handle, lock) => result?,
+            };
+            result = try_lock().await;
         }
         result?;
-        if lock.mode != LockMode::Unlocked {
-            self.locking_handles.handles.lock().entry(inode).or_default().insert(handle);
-            self.invalidator.drop_pages(inode).await?;
+        Ok(self.invalidator.drop_pages(inode).await?)
+    }
+
+    async fn try_lock(
+        self: &Arc<Self>,
+        caller: Caller,
+        inode: InodeId,
+        handle: FileHandle,
+        lock: FileLock,
+    ) -> Result<()> {
+        // Held until the owner is recorded, so that no earlier `close` releases the new lock.
+        let checked_owners = self.release_closed_locks(inode).await;
+        self.client.set_lock(handle, lock, false).await?;
+        let owners = {
+            let mut inodes = self.locking_handles.inodes.lock();
+            let locked_inode = inodes.entry(inode).or_default();
+            locked_inode.handles.insert(handle);
+            locked_inode.owners.clone()
+        };
+        if lock.class != LockClass::Range || !self.client.has_read_only_handles(inode) {
+            return Ok(());
+        }
+        let is_current =
+            |guard: &OwnedMutexGuard<_>| Arc::ptr_eq(OwnedMutexGuard::mutex(guard), &owners);
+        let mut guard = match checked_owners.filter(is_current) {
+            Some(guard) => guard,
+            None => owners.clone().lock_owned().await,
+        };
+        if guard.descriptors.contains_key(&lock.owner) {
+            return Ok(());
+        }
+        let runtime = self.client.get_runtime();
+        let list = move || ReadOnlyDescriptors::list(lock.pid, caller.thread_id, inode);
+        match runtime.run_blocking(list).await {
+            Ok(descriptors) if descriptors.is_empty() => {}
+            Ok(descriptors) => {
+                guard.descriptors.insert(lock.owner, descriptors);
+                let poll = || runtime.spawn_scoped(poll_descriptors(Arc::downgrade(self), inode));
+                guard.poll_task.get_or_insert_with(poll);
+            }
+            Err(error) => {
+                tracing::debug!(%error, lock.pid, "cannot list a lock owner's descriptors")
+            }
         }
         Ok(())
     }
 
+    /// Releases the POSIX locks of each process that has closed a read-only descriptor of `inode`.
+    /// Call it before an open, which can reuse that descriptor's number.
+    pub async fn release_closed_locks(&self, inode: InodeId) -> Option<OwnedMutexGuard<Owners>> {
+        let inodes = &self.locking_handles.inodes;
+        let owners = inodes.lock().get(&inode)?.owners.clone();
+        let mut owners = owners.lock_owned().await;
+        let closed_owners =
+            owners.descriptors.extract_if(|_, descriptors| descriptors.is_any_closed());
+        for owner in closed_owners.map(|(owner, _)| owner).collect::<Vec<_>>() {
+            let (class, mode, end) = (LockClass::Range, LockMode::Unlocked, u64::MAX);
+            let unlock = FileLock { class, mode, owner, pid: 0, start: 0, end };
+            let handles = inodes.lock().get(&inode).map(|locked| locked.handles.clone());
+            for handle in handles.unwrap_or_default() {
+                // Any handle serves that is not being released. A failed unlock continues.
+                let result = Box::pin(self.client.set_lock(handle, unlock, false)).await;
+                if result != Err(Errno::BadFileHandle.into()) {
+                    break;
+                }
+            }
+        }
+        Some(owners)
+    }
+
     pub async fn release(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let LockingHandles { handles, releases } = &self.locking_handles;
-        if !handles.lock().get(&inode).is_some_and(|handles| handles.contains(&handle)) {
-            return self.client.release(handle).await;
-        }
-        let _release = releases.read().await;
+        let LockingHandles { inodes, releases } = &self.locking_handles;
+        let is_locking = inodes.lock().get(&inode).map(|locked| locked.handles.contains(&handle));
+        let Some(is_locking) = is_locking else { return self.client.release(handle).await };
+        let release = OptionFuture::from(is_locking.then(|| releases.read())).await;
         let result = self.client.release(handle).await;
-        let mut handles = handles.lock();
-        let inode_handles = handles.entry(inode).or_default();
-        inode_handles.remove(&handle);
-        if inode_handles.is_empty() {
-            handles.remove(&inode);
+        if let Entry::Occupied(mut locked) = inodes.lock().entry(inode) {
+            locked.get_mut().handles.remove(&handle);
+            if locked.get().handles.is_empty() {
+                locked.remove();
+            }
         }
+        drop(release);
+        self.release_closed_locks(inode).await;
         result
+    }
+}
+
+async fn poll_descriptors(adapter: Weak<Adapter>, inode: InodeId) {
+    while let Some(adapter) = adapter.upgrade() {
+        adapter.release_closed_locks(inode).await;
+        let timer = adapter.client.get_runtime().sleep(DESCRIPTOR_POLL_INTERVAL);
+        drop(adapter);
+        timer.await;
     }
 }

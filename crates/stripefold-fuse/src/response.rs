@@ -21,7 +21,7 @@ use stripefold_protocol::{Errno, FileKind, InodeId, MAX_NAME_LENGTH};
 use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
-use crate::invalidation::Cached;
+use crate::invalidation::{Cached, ReplyContent};
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -74,13 +74,22 @@ impl Call {
         [self.get_attribute_timeout(&entry.attributes), self.get_timeout(&entry.validity)]
     }
 
-    fn record_entry(&self, entry: &EntryReply) -> [Duration; 2] {
-        let timeouts = self.get_timeouts(entry);
-        if timeouts != [Duration::ZERO; 2] {
-            let cached = Cached::Entry { directory: self.inode, inode: entry.attributes.inode.id };
-            self.adapter.invalidator.record_reply(self.caller, cached);
-        }
-        timeouts
+    /// Call it before the timeouts are computed.
+    fn create_content(&self) -> ReplyContent {
+        ReplyContent::new(self.inode, self.adapter.client.get_runtime().now())
+    }
+
+    fn send_cacheable(&self, cached: Cached, content: ReplyContent, send_reply: impl FnOnce()) {
+        self.adapter.invalidator.send_cacheable_reply(self.caller, cached, content, send_reply);
+    }
+
+    /// `send_reply` receives the result of [`Self::get_timeouts`].
+    fn send_entry(&self, entry: &EntryReply, send_reply: impl FnOnce([Duration; 2])) {
+        let (mut content, timeouts) = (self.create_content(), self.get_timeouts(entry));
+        let inode = &entry.attributes.inode;
+        self.name.iter().for_each(|name| content.add_entry(name, Some(inode), timeouts));
+        let cached = Cached::Entry { directory: self.inode, inode: inode.id };
+        self.send_cacheable(cached, content, || send_reply(timeouts));
     }
 }
 
@@ -111,25 +120,28 @@ impl Response<ReplyLseek> for u64 {
 /// The kernel itself discards a GETATTR reply that an invalidation has overtaken.
 impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        reply.attr(&call.get_attribute_timeout(self), &call.adapter.export_attributes(&self.inode));
+        let (mut content, timeout) = (call.create_content(), call.get_attribute_timeout(self));
+        content.add_timeout(timeout);
+        let attributes = call.adapter.export_attributes(&self.inode);
+        call.send_cacheable(Cached::Nothing, content, || reply.attr(&timeout, &attributes));
     }
 }
 
-/// The reply to SETATTR, which the kernel applies unconditionally.
+/// The reply to SETATTR. It has no timeout, because the kernel applies it even after an invalidation.
 pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        call.adapter.invalidator.record_reply(call.caller, Cached::Attributes(call.inode));
-        self.0.send(reply, call);
+        reply.attr(&Duration::ZERO, &call.adapter.export_attributes(&self.0.inode));
     }
 }
 
 impl Response<ReplyEntry> for EntryReply {
     fn send(&self, reply: ReplyEntry, call: &Call) {
         let attributes = call.adapter.export_attributes(&self.attributes.inode);
-        let [attribute_timeout, entry_timeout] = call.record_entry(self);
-        reply.entry_with_ttls(&attribute_timeout, &entry_timeout, &attributes, GENERATION);
+        call.send_entry(self, |[attribute_timeout, entry_timeout]| {
+            reply.entry_with_ttls(&attribute_timeout, &entry_timeout, &attributes, GENERATION);
+        });
     }
 }
 
@@ -140,7 +152,10 @@ impl Response<ReplyEntry> for LookupReply {
             // The kernel applies this under the directory lock, so no invalidation overtakes it.
             Self::Absent(validity) => {
                 let attributes = build_empty_attributes(INodeNo(0));
-                reply.entry(&call.get_timeout(validity), &attributes, GENERATION);
+                let (mut content, timeout) = (call.create_content(), call.get_timeout(validity));
+                call.name.iter().for_each(|name| content.add_entry(name, None, [timeout; 2]));
+                let send_reply = || reply.entry(&timeout, &attributes, GENERATION);
+                call.send_cacheable(Cached::Nothing, content, send_reply);
             }
         }
     }
@@ -166,19 +181,20 @@ impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (entry, file) = self;
         let attributes = call.adapter.export_attributes(&entry.attributes.inode);
-        let [attribute_timeout, entry_timeout] = call.record_entry(entry);
-        if attribute_timeout.is_zero() && call.caller.is_visible() {
-            let inode = entry.attributes.inode.id;
-            call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
-        }
-        reply.created_with_ttls(
-            &attribute_timeout,
-            &entry_timeout,
-            &attributes,
-            GENERATION,
-            fuser::FileHandle(file.handle.0),
-            file.flags,
-        );
+        call.send_entry(entry, |[attribute_timeout, entry_timeout]| {
+            if attribute_timeout.is_zero() && call.caller.is_visible() {
+                let inode = entry.attributes.inode.id;
+                call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
+            }
+            reply.created_with_ttls(
+                &attribute_timeout,
+                &entry_timeout,
+                &attributes,
+                GENERATION,
+                fuser::FileHandle(file.handle.0),
+                file.flags,
+            );
+        });
     }
 
     fn discard(self, adapter: &Arc<Adapter>) {
@@ -210,15 +226,17 @@ impl Response<ReplyDirectory> for Listing<DirectoryEntry> {
 
 impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply>)> {
     fn send(&self, mut reply: ReplyDirectoryPlus, call: &Call) {
+        let mut content = call.create_content();
         for (cookie, name, inode) in &self.dot_entries {
             let attributes = build_empty_attributes(INodeNo(inode.0));
             let _ = reply.add(*cookie, name, &Duration::ZERO, &attributes, GENERATION);
         }
         for (DirectoryEntry { name, entry, cookie }, found) in &self.entries {
-            let name = OsStr::from_bytes(name.as_bytes());
+            let (entry_name, name) = (name, OsStr::from_bytes(name.as_bytes()));
             let is_full = if let Some(found) = found {
                 let attributes = call.adapter.export_attributes(&found.attributes.inode);
-                let [attribute_timeout, entry_timeout] = &call.get_timeouts(found);
+                let timeouts @ [attribute_timeout, entry_timeout] = &call.get_timeouts(found);
+                content.add_entry(entry_name, Some(&found.attributes.inode), *timeouts);
                 reply.add_with_ttls(
                     *cookie,
                     name,
@@ -235,10 +253,7 @@ impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply
                 break;
             }
         }
-        if self.entries.iter().any(|(_, found)| found.is_some()) {
-            call.adapter.invalidator.record_reply(call.caller, Cached::Listing(call.inode));
-        }
-        reply.ok();
+        call.send_cacheable(Cached::Listing(call.inode), content, || reply.ok());
     }
 }
 

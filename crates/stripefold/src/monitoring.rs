@@ -38,6 +38,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_expired_sessions_total",
             "stripefold_client_revoked_leases_total",
             "stripefold_client_write_failures_total",
+            "stripefold_fuse_late_replies_total",
             "stripefold_fuse_repeated_changes_total",
         ],
         _ => &[],

@@ -217,11 +217,18 @@ impl Client {
         loop {
             match self.try_lock(&handle, request).await {
                 Err(Error::Posix(Errno::WouldBlock)) if should_wait => {
-                    while self.query_conflict(handle.inode.id, lock, true).await?.is_some() {}
+                    self.wait_until_lockable(id, lock).await?;
                 }
                 result => return result,
             }
         }
+    }
+
+    /// Has no timeout. Another client can still take the lock first.
+    pub async fn wait_until_lockable(&self, handle: FileHandle, lock: FileLock) -> Result<()> {
+        let inode = self.get_handle(handle)?.inode.id;
+        while self.query_conflict(inode, lock, true).await?.is_some() {}
+        Ok(())
     }
 
     pub async fn find_lock_conflict(

@@ -33,6 +33,20 @@ impl Client {
         }
     }
 
+    /// Reads `name` from its shard, and lets the kernel cache nothing.
+    pub async fn resolve_name(
+        &self,
+        directory: InodeId,
+        name: &Name,
+    ) -> Result<Option<Arc<Inode>>> {
+        let metadata = &self.0.metadata;
+        let attempt = || metadata.fetch_name(metadata.locate_name(directory, name), name);
+        match metadata.follow_splits(attempt).await? {
+            Some((entry, None)) => metadata.get_inode(entry.inode).await.map(Some),
+            found => Ok(found.and_then(|(_, inode)| inode)),
+        }
+    }
+
     fn find_cached_name(&self, directory: InodeId, name: &Name) -> Option<LookupReply> {
         let metadata = &self.0.metadata;
         let partition = metadata.locate_name(directory, name);

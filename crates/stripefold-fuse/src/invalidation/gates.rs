@@ -12,7 +12,8 @@ use stripefold_platform::Instant;
 use stripefold_protocol::InodeId;
 use tokio::sync::Notify;
 
-use super::{Cached, Invalidator, SentReply};
+use super::replies::SentReply;
+use super::{Cached, Invalidator};
 use crate::dispatch::Caller;
 
 /// How often a held request checks whether the kernel has applied the change.
@@ -68,16 +69,17 @@ impl Invalidator {
         if self.find_gate(directory).is_none_or(|gate| gate.reply.is_some()) {
             return false;
         }
-        let cached = Cached::Attributes(directory);
-        self.record_reply(caller, cached);
+        let reply = SentReply { caller, time: self.0.runtime.now(), cached: Cached::Nothing };
+        self.record_reply(reply);
         if let Some(gate) = self.0.gates.directories.write().get_mut(&directory) {
-            gate.reply = Some(SentReply { caller, time: self.0.runtime.now(), cached });
+            gate.reply = Some(reply);
         }
         true
     }
 
     /// Call after that reply. The gate opens when the kernel has applied it.
     pub fn release_gate(&self, directory: InodeId, caller: Caller, is_rename: bool) {
+        self.watch_reply(caller, None);
         let is_own = |reply: SentReply| reply.caller.request_id == caller.request_id;
         // The next change can have closed the gate again.
         if let Some(gate) = self.0.gates.directories.write().get_mut(&directory)
@@ -92,6 +94,7 @@ impl Invalidator {
     /// While this is true, no reply may give the attributes of `inode` a timeout.
     pub fn is_gate_closed(&self, inode: InodeId) -> bool {
         self.find_gate(inode).is_some_and(|gate| self.0.runtime.now() < gate.deadline)
+            || !self.list_overdue_replies(inode).is_empty()
     }
 
     fn find_gate(&self, inode: InodeId) -> Option<Gate> {
@@ -103,12 +106,11 @@ impl Invalidator {
         let Some(Gate { closing_time, .. }) = self.find_gate(inode) else { return };
         let (runtime, gates) = (&self.0.runtime, &self.0.gates);
         let is_same = |gate: &Gate| gate.closing_time == closing_time;
-        let mut initial_cpu_time = None;
         loop {
             let changed = gates.changed.notified();
             let Some(gate) = self.find_gate(inode).filter(is_same) else { return };
             let (now, reply) = (runtime.now(), gate.reply.zip(gate.blocked_apply_delay));
-            let is_applied = |(reply, delay)| self.is_applied(&reply, delay, &mut initial_cpu_time);
+            let is_applied = |(reply, delay)| self.is_applied(&reply, delay);
             if now >= gate.deadline || reply.is_some_and(is_applied) {
                 break;
             }

@@ -1,6 +1,7 @@
 //! Invalidation of the kernel's caches.
 
 mod gates;
+mod replies;
 
 use std::ffi::OsStr;
 use std::io;
@@ -10,47 +11,19 @@ use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use futures::future::pending;
-use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use stripefold_client::KernelCache;
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 use tokio::sync::SetOnce;
 
 use self::gates::Gates;
-use crate::dispatch::Caller;
-use crate::procfs::{self, ThreadState};
+use self::replies::Replies;
+pub use self::replies::{Cached, ReplyContent};
 use crate::suspend;
 
 /// How long entry invalidation waits for the directory lock before it increments the epoch.
 const EPOCH_DELAY: Duration = Duration::from_millis(20);
-/// A reply of this age counts as applied, whatever the state of its thread.
-const MAX_APPLY_DELAY: Duration = Duration::from_secs(10);
-/// The same for a thread that is invisible, or blocked on a lock: that is rarely a page lock within
-/// the reply, and often a directory lock in its next call.
-const UNOBSERVED_APPLY_DELAY: Duration = Duration::from_millis(200);
-/// The CPU time within which a woken thread applies a reply, with a wide margin.
-const APPLY_CPU_NANOSECONDS: u64 = 1_000_000;
-const REPLY_SHARD_COUNT: usize = 64;
-
-/// What a reply lets the kernel cache.
-#[derive(Clone, Copy)]
-pub enum Cached {
-    Attributes(InodeId),
-    Entry {
-        directory: InodeId,
-        inode: InodeId,
-    },
-    /// Entries of the directory, and the attributes of their inodes.
-    Listing(InodeId),
-}
-
-#[derive(Clone, Copy)]
-struct SentReply {
-    caller: Caller,
-    time: Instant,
-    cached: Cached,
-}
 
 #[derive(Clone)]
 pub struct Invalidator(Arc<State>);
@@ -60,22 +33,19 @@ struct State {
     notifier: OnceLock<Notifier>,
     disconnection: SetOnce<()>,
     use_epoch: bool,
-    /// The last reply to each thread. The kernel applies a reply in the requesting thread, after
-    /// the write to /dev/fuse has returned, and so can overwrite an invalidation that follows it.
-    sent_replies: [Mutex<FxHashMap<u32, SentReply>>; REPLY_SHARD_COUNT],
+    replies: Replies,
     gates: Gates,
     initial_suspended_duration: Duration,
 }
 
 impl Invalidator {
     pub fn new(runtime: Runtime, use_epoch: bool) -> Self {
-        let sent_replies = std::array::from_fn(|_| Mutex::default());
         Self(Arc::new(State {
             runtime,
             notifier: OnceLock::new(),
             disconnection: SetOnce::new(),
             use_epoch,
-            sent_replies,
+            replies: Replies::default(),
             gates: Gates::default(),
             initial_suspended_duration: suspend::read_suspended_duration(),
         }))
@@ -87,29 +57,6 @@ impl Invalidator {
 
     pub fn disconnect(&self) {
         let _ = self.0.disconnection.set(());
-    }
-
-    /// Call before sending a reply with a non-zero timeout.
-    pub fn record_reply(&self, caller: Caller, cached: Cached) {
-        let time = self.0.runtime.now();
-        let mut replies = self.get_reply_shard(caller).lock();
-        if replies.len() == replies.capacity() {
-            replies.retain(|_, reply| time - reply.time < MAX_APPLY_DELAY);
-        }
-        replies.insert(caller.thread_id, SentReply { caller, time, cached });
-    }
-
-    /// A later request of a thread proves that it has applied its last reply.
-    pub fn record_request(&self, caller: Caller) {
-        let mut replies = self.get_reply_shard(caller).lock();
-        let is_later = |reply: &SentReply| reply.caller.request_id < caller.request_id;
-        if caller.is_visible() && replies.get(&caller.thread_id).is_some_and(is_later) {
-            replies.remove(&caller.thread_id);
-        }
-    }
-
-    fn get_reply_shard(&self, caller: Caller) -> &Mutex<FxHashMap<u32, SentReply>> {
-        &self.0.sent_replies[caller.thread_id as usize % REPLY_SHARD_COUNT]
     }
 
     /// Never blocks.
@@ -166,57 +113,6 @@ impl Invalidator {
         self.0.runtime.run_blocking(job).await
     }
 
-    async fn wait_until_applied(&self, is_affected: impl Fn(Cached) -> bool) {
-        let mut replies = Vec::new();
-        for shard in &self.0.sent_replies {
-            let shard = shard.lock();
-            // Invisible threads share one record, which stands for all their replies.
-            let affected = shard
-                .values()
-                .filter(|reply| is_affected(reply.cached) || !reply.caller.is_visible());
-            replies.extend(affected.map(|reply| (*reply, None)));
-        }
-        loop {
-            replies.retain_mut(|(reply, cpu_time)| {
-                !self.is_applied(reply, UNOBSERVED_APPLY_DELAY, cpu_time)
-            });
-            if replies.is_empty() {
-                return;
-            }
-            self.0.runtime.sleep(Duration::from_millis(1)).await;
-        }
-    }
-
-    /// A blocked thread counts from `blocked_delay` on. `initial_cpu_time` is the thread's CPU time
-    /// at the first call.
-    fn is_applied(
-        &self,
-        reply: &SentReply,
-        blocked_delay: Duration,
-        initial_cpu_time: &mut Option<u64>,
-    ) -> bool {
-        let Caller { thread_id, request_id } = reply.caller;
-        let age = self.0.runtime.now() - reply.time;
-        if !reply.caller.is_visible() {
-            return age >= UNOBSERVED_APPLY_DELAY;
-        }
-        let last_reply = self.get_reply_shard(reply.caller).lock().get(&thread_id).copied();
-        if age >= MAX_APPLY_DELAY
-            || last_reply.is_none_or(|last| last.caller.request_id != request_id)
-        {
-            return true;
-        }
-        match procfs::read_thread_state(thread_id) {
-            ThreadState::Runnable => {
-                procfs::read_cpu_nanoseconds(thread_id).is_some_and(|cpu_time| {
-                    cpu_time >= *initial_cpu_time.get_or_insert(cpu_time) + APPLY_CPU_NANOSECONDS
-                })
-            }
-            ThreadState::Blocked => age >= blocked_delay,
-            ThreadState::Inactive => true,
-        }
-    }
-
     async fn increment_epoch_after_delay(&self) -> io::Result<()> {
         if self.0.use_epoch {
             self.0.runtime.sleep(EPOCH_DELAY).await;
@@ -252,8 +148,9 @@ impl KernelCache for Invalidator {
         Box::pin(async move {
             let inodes = FxHashSet::from_iter(inodes);
             this.wait_until_applied(|cached| match cached {
-                Cached::Attributes(inode) | Cached::Entry { inode, .. } => inodes.contains(&inode),
+                Cached::Entry { inode, .. } => inodes.contains(&inode),
                 Cached::Listing(_) => true,
+                Cached::Nothing => false,
             })
             .await;
             let result = inodes.iter().try_for_each(|inode| this.drop_attributes(*inode));
@@ -266,7 +163,7 @@ impl KernelCache for Invalidator {
         Box::pin(async move {
             let expiry = async {
                 this.wait_until_applied(|cached| match cached {
-                    Cached::Attributes(_) => false,
+                    Cached::Nothing => false,
                     Cached::Entry { directory, .. } | Cached::Listing(directory) => {
                         directory == parent
                     }

@@ -10,7 +10,7 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
-const STARVATION_DURATION: Duration = Duration::from_millis(700);
+const STARVATION_DURATION: Duration = Duration::from_millis(850);
 
 /// Keeps other threads off `cpus` for `STARVATION_DURATION`, and reports the start to `on_start`.
 fn occupy_cpu(cpus: &CpuSet, on_start: std::sync::mpsc::Sender<()>) {
@@ -29,6 +29,16 @@ fn occupy_cpu(cpus: &CpuSet, on_start: std::sync::mpsc::Sender<()>) {
 
 #[test]
 fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
+    check_rename_during_starvation(Duration::from_secs(2));
+}
+
+#[test]
+fn lookup_reply_that_is_delayed_beyond_its_timeout_does_not_restore_a_revoked_name() {
+    check_rename_during_starvation(Duration::from_millis(220));
+}
+
+/// The timeout in the delayed reply is a little longer than `idle_duration`.
+fn check_rename_during_starvation(idle_duration: Duration) {
     let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
     let [a, b] = cluster.get_mounts();
     save_file(a.join("old"), "").unwrap();
@@ -42,7 +52,7 @@ fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
         count_requests() == request_count
     });
     // The entry times out, and its next timeout is as long as the directory has been unchanged.
-    thread::sleep(Duration::from_secs(2));
+    thread::sleep(idle_duration);
     // With current attributes of the directory, LOOKUP is the first request of the next `stat`.
     directory.metadata().unwrap();
 
@@ -54,7 +64,7 @@ fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
             sched_setaffinity(None, &cpus).unwrap();
             let _either_result = stat();
         });
-        thread::sleep(Duration::from_millis(200));
+        thread::sleep(Duration::from_millis(40));
         let (on_start, started) = std::sync::mpsc::channel();
         scope.spawn(|| occupy_cpu(&cpus, on_start));
         started.recv().unwrap();

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -126,4 +127,51 @@ fn strict_locks_are_released_by_a_descriptor_that_was_opened_before_them() {
     control_lock(&first, F_SETLK, F_WRLCK, 0..1).unwrap();
     close_file(reader).unwrap();
     control_lock(&second, F_SETLK, F_WRLCK, 0..1).unwrap();
+}
+
+#[test]
+fn descriptor_that_was_opened_before_a_posix_lock_releases_it() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (holder, other) = (open_read_write(&a), open_read_write(&b));
+    let [last_copy, duplicated, reopened] = [(); 3].map(|()| File::open(&a).unwrap());
+    let _duplicate = duplicated.try_clone().unwrap();
+    let is_free = |file: &File, range| {
+        i32::from(control_lock(file, F_OFD_GETLK, F_WRLCK, range).unwrap().l_type) == F_UNLCK
+    };
+    control_lock(&holder, F_OFD_SETLK, F_WRLCK, 9..10).unwrap();
+    for reader in [last_copy, duplicated] {
+        control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+        assert!(!is_free(&other, 0..1));
+        close_file(reader).unwrap();
+        wait_until("the lock is released", || is_free(&other, 0..1));
+    }
+
+    // The same mount sees the release at once, and the `close` does not affect the next lock.
+    control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+    close_file(reopened).unwrap();
+    let _reader = File::open(&a).unwrap();
+    control_lock(&holder, F_SETLK, F_WRLCK, 1..2).unwrap();
+    assert!(is_free(&holder, 0..1));
+    thread::sleep(Duration::from_millis(1500));
+    assert!(!is_free(&other, 1..2));
+    assert!(!is_free(&other, 9..10), "an open file description lock was released");
+}
+
+#[test]
+fn close_in_another_process_keeps_a_posix_lock() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (holder, other) = (open_read_write(&a), open_read_write(&b));
+    let _reader = File::open(&a).unwrap();
+    let mut command = Command::new("sleep");
+    let mut child = command.arg("60").stdin(File::open(&a).unwrap()).spawn().unwrap();
+    drop(command);
+    // The locking thread ends, but its process does not.
+    let lock = || control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+    run_concurrently(lock, || ());
+    child.kill().unwrap();
+    child.wait().unwrap();
+    thread::sleep(Duration::from_millis(1500));
+    assert_errno(control_lock(&other, F_SETLK, F_WRLCK, 0..1).map(drop), libc::EAGAIN);
 }

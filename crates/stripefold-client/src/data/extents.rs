@@ -12,6 +12,7 @@ use crate::SeekTarget;
 
 /// The number of extents to request at a time from a map that needs several pages.
 const WINDOW_EXTENT_COUNT: u64 = 64;
+const MIN_WINDOW_LENGTH: u64 = 64 << 10;
 const MAX_CACHED_EXTENT_COUNT: usize = 4 * MAX_PAGE_LENGTH;
 
 /// A range of one version of the extent map.
@@ -166,6 +167,8 @@ fn choose_window(inode: &Inode, offset: u64) -> Range<u64> {
         return 0..u64::MAX;
     }
     let length = (inode.size / (inode.extent_count / WINDOW_EXTENT_COUNT)).next_power_of_two();
+    // After a truncation the count can still include the removed extents.
+    let length = length.max(MIN_WINDOW_LENGTH);
     let start = offset - offset % length;
     start..start.saturating_add(length)
 }

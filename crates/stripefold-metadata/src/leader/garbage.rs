@@ -29,6 +29,7 @@ struct Cursor {
 struct Collector {
     leader: Arc<Leader>,
     unlinked_inodes: Cursor,
+    hidden_extents: Cursor,
     retained_stripes: Cursor,
     deletable_stripes: Cursor,
 }
@@ -39,6 +40,7 @@ impl Leader {
         let mut collector = Collector {
             leader: self.clone(),
             unlinked_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
+            hidden_extents: Cursor { queue: GarbageQueue::HiddenExtents, index: 0 },
             retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
         };
@@ -107,9 +109,13 @@ impl Collector {
         let inodes = leader.read_queue(&mut self.unlinked_inodes, old_index).await?;
         let mut stripes = leader.read_queue(&mut self.deletable_stripes, applied_index).await?;
         stripes.extend(leader.read_queue(&mut self.retained_stripes, old_index).await?);
-        let has_work = !inodes.is_empty() || !stripes.is_empty();
+        let extents = leader.read_queue(&mut self.hidden_extents, applied_index).await?;
+        let has_work = !inodes.is_empty() || !extents.is_empty() || !stripes.is_empty();
         for chunk in inodes.chunks(ENTRY_ITEM_COUNT) {
             leader.propose(Command::PurgeInodes(chunk.to_vec())).await?;
+        }
+        for chunk in extents.chunks(ENTRY_ITEM_COUNT) {
+            leader.propose(Command::PurgeExtents(chunk.to_vec())).await?;
         }
         if !stripes.is_empty() {
             let map = leader.cluster.get_map();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, Mutate, Revocation};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, Timestamp};
 
-use super::{GarbageItem, PartitionSummary, StepOutput, StepValue};
+use super::{ExtentRange, GarbageItem, PartitionSummary, StepOutput, StepValue};
 use crate::requests::ExecuteStep;
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
@@ -56,6 +56,7 @@ pub enum Command {
     MarkPartitionsClean(Vec<(InodeId, u64)>),
     ClearVolatile(Vec<(InodeId, u64)>),
     PurgeInodes(Vec<GarbageItem<InodeId>>),
+    PurgeExtents(Vec<GarbageItem<ExtentRange>>),
     /// Each stripe is paired with whether all its holders have deleted it.
     FinishDeletions(Vec<(GarbageItem<stripefold_protocol::Stripe>, bool)>),
     ReserveInodeNumbers,

@@ -76,7 +76,7 @@ impl Applier<'_> {
             };
             let end = offset + data.get_length();
             is_unchanged &= end <= record.inode.size;
-            self.get_reader().scan_extents(&record.inode, *offset, end, |row| {
+            self.get_reader().scan_extents(&record, *offset, end, |row| {
                 is_unchanged &= row.version <= data_version;
                 is_unchanged
             })?;
@@ -165,16 +165,16 @@ impl Applier<'_> {
         mut references: ReferenceChanges,
         version: u64,
     ) -> Result<()> {
-        let inode = &mut record.inode;
         for change in changes {
-            let new_size = compute_new_size(inode.size, &change);
+            let size = record.inode.size;
+            let new_size = compute_new_size(size, &change);
             let (offset, end, data) = match change {
                 FileChange::Write { offset, data } => {
                     (offset, offset + data.get_length(), Some(data))
                 }
                 FileChange::Append { data } => {
-                    self.effects.append_offsets.push(inode.size);
-                    (inode.size, new_size, Some(data))
+                    self.effects.append_offsets.push(size);
+                    (size, new_size, Some(data))
                 }
                 FileChange::SetSize { size } => (size, u64::MAX, None),
                 FileChange::Extend { .. } => (u64::MAX, u64::MAX, None),
@@ -182,14 +182,17 @@ impl Applier<'_> {
                     (offset, offset.saturating_add(length), None)
                 }
             };
-            self.remove_range(inode, offset, end, &mut references)?;
+            if data.is_none() {
+                self.hide_extents(record, offset, end, &mut references)?;
+            }
+            self.remove_range(record, offset, end, &mut references)?;
             if let Some(data) = data {
                 let row = VersionedExtent { extent: Extent { offset, data }, version };
-                self.insert_extent(inode, row, &mut references);
-            } else if offset < inode.size {
+                self.insert_extent(record, row, &mut references);
+            } else if offset < size {
                 record.hole_version = self.index;
             }
-            inode.size = new_size;
+            record.inode.size = new_size;
         }
         self.apply_references(references, GarbageQueue::RetainedStripes)
     }

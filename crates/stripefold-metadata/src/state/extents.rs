@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, Result, Stripe, StripeId, encode};
+use stripefold_protocol::{Extent, ExtentData, Result, Stripe, StripeId, encode};
 
-use super::keys::{build_extent_key, build_stripe_key};
+use super::inodes::InodeRecord;
+use super::keys::build_stripe_key;
 use super::{Applier, GarbageQueue, Reader, RecordStore};
 
 /// A short map is part of the inode record, so a small file costs one key and no scan.
@@ -53,17 +54,22 @@ impl Reader<'_> {
     /// Visits the extents that overlap `start..end` while `visitor` returns true.
     pub(super) fn scan_extents(
         &self,
-        inode: &Inode,
+        record: &InodeRecord,
         start: u64,
         end: u64,
         mut visitor: impl FnMut(VersionedExtent) -> bool,
     ) -> Result<()> {
+        let inode = &record.inode;
         if start >= end.min(inode.size) {
             return Ok(());
         }
         let Some(extents) = &inode.extents else {
-            return self
-                .scan_extent_keys(inode.id, start, |row| row.extent.offset < end && visitor(row));
+            for range in record.list_extent_ranges(start, inode.size) {
+                if !self.scan_extent_range(range, |row| row.extent.offset < end && visitor(row))? {
+                    break;
+                }
+            }
+            return Ok(());
         };
         extents.iter().filter(|extent| extent.get_end() > start && extent.offset < end).all(
             |extent| {
@@ -71,16 +77,6 @@ impl Reader<'_> {
             },
         );
         Ok(())
-    }
-
-    pub(super) fn scan_extent_keys(
-        &self,
-        inode: InodeId,
-        start: u64,
-        mut visitor: impl FnMut(VersionedExtent) -> bool,
-    ) -> Result<()> {
-        let (start, end) = (build_extent_key(inode, start + 1), build_extent_key(inode, u64::MAX));
-        self.store.scan_records(&start, &end, |_, row| Ok(visitor(row)))
     }
 
     /// Returns `None` for a stripe that was never committed or is deleted.
@@ -93,32 +89,32 @@ impl Applier<'_> {
     /// Replaces `start..end` with a hole.
     pub(super) fn remove_range(
         &mut self,
-        inode: &mut Inode,
+        record: &mut InodeRecord,
         start: u64,
         end: u64,
         references: &mut ReferenceChanges,
     ) -> Result<()> {
         let mut rows = Vec::new();
-        self.get_reader().scan_extents(inode, start, end, |row| {
+        self.get_reader().scan_extents(record, start, end, |row| {
             rows.push(row);
             true
         })?;
         for VersionedExtent { extent, version } in rows {
-            match &mut inode.extents {
+            match &mut record.inode.extents {
                 Some(extents) => extents.retain(|embedded| embedded.offset != extent.offset),
-                None => self.store.delete(build_extent_key(inode.id, extent.get_end())),
+                None => self.store.delete(record.build_extent_key(extent.get_end())),
             }
-            inode.extent_count -= 1;
-            inode.allocated_bytes -= extent.data.get_length();
+            record.inode.extent_count -= 1;
+            record.inode.allocated_bytes -= extent.data.get_length();
             references.add_extent(&extent, -1);
             for extent in
                 [extent.intersect(0, start), extent.intersect(end, u64::MAX)].into_iter().flatten()
             {
-                self.insert_extent(inode, VersionedExtent { extent, version }, references);
+                self.insert_extent(record, VersionedExtent { extent, version }, references);
             }
         }
-        if inode.extent_count == 0 {
-            inode.extents = Some(Vec::new());
+        if record.inode.extent_count == 0 {
+            record.inode.extents = Some(Vec::new());
         }
         Ok(())
     }
@@ -126,15 +122,16 @@ impl Applier<'_> {
     /// The extent's range must be a hole.
     pub(super) fn insert_extent(
         &mut self,
-        inode: &mut Inode,
+        record: &mut InodeRecord,
         row: VersionedExtent,
         references: &mut ReferenceChanges,
     ) {
+        let inode = &mut record.inode;
         inode.extent_count += 1;
         inode.allocated_bytes += row.extent.data.get_length();
         references.add_extent(&row.extent, 1);
         let Some(extents) = &mut inode.extents else {
-            return self.write_extent_key(inode.id, &row);
+            return self.write_extent_key(record, &row);
         };
         let position = extents.partition_point(|extent| extent.offset < row.extent.offset);
         extents.insert(position, row.extent);
@@ -143,13 +140,13 @@ impl Applier<'_> {
                 > MAX_EMBEDDED_INLINE_BYTES
         {
             for extent in inode.extents.take().unwrap_or_default() {
-                self.write_extent_key(inode.id, &VersionedExtent { extent, version: self.index });
+                self.write_extent_key(record, &VersionedExtent { extent, version: self.index });
             }
         }
     }
 
-    fn write_extent_key(&mut self, inode: InodeId, row: &VersionedExtent) {
-        self.store.put_new(build_extent_key(inode, row.extent.get_end()), encode(row));
+    fn write_extent_key(&mut self, record: &InodeRecord, row: &VersionedExtent) {
+        self.store.put_new(record.build_extent_key(row.extent.get_end()), encode(row));
     }
 
     /// Stores the new reference counts, and adds the stripes without references to `queue` (I5).

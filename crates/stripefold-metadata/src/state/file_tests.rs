@@ -5,8 +5,9 @@ use rand_chacha::ChaCha8Rng;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
 
-use super::Command;
+use super::keys::{Prefix, build_prefix_end};
 use super::test_cluster::{SESSIONS, TestCluster};
+use super::{Command, GarbageQueue};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -204,4 +205,82 @@ fn file_being_written_revokes_its_directory_once() {
             1
         );
     }
+}
+
+/// Writes one extent of 3 bytes with `value` at each of `offsets`.
+fn write_extents(cluster: &mut TestCluster, inode: InodeId, offsets: &[u64], value: u8) {
+    let data = ExtentData::Inline(vec![value; 3].into());
+    let changes = offsets.iter().map(|&offset| FileChange::Write { offset, data: data.clone() });
+    let (changes, attributes) = (changes.collect(), AttributeChanges::default());
+    cluster.mutate(SHARD, 0, Operation::Commit { inode, changes, attributes }).unwrap();
+}
+
+/// The content of a file with inline extents, and the number of those.
+fn read_content(cluster: &TestCluster, inode: InodeId) -> (Vec<u8>, u64) {
+    let mut content = vec![0; cluster.get_inode(inode).unwrap().size as usize];
+    let (mut start, mut extent_count) = (0, 0);
+    while start < u64::MAX {
+        let page = cluster.get_reader(SHARD).read_extents(inode, start, u64::MAX).unwrap();
+        for Extent { offset, data } in page.extents {
+            let ExtentData::Inline(bytes) = data else { unreachable!() };
+            content[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
+            extent_count += 1;
+        }
+        start = page.covered_end;
+    }
+    (content, extent_count)
+}
+
+#[test]
+fn long_ranges_vanish_in_one_entry_and_are_purged_in_bounded_steps() {
+    let mut deferred_removal_count = 0;
+    for seed in 0..4 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, inode) = create_file();
+        let mut model = Vec::new();
+        let count_keys = |cluster: &TestCluster| cluster.get_inode(inode).unwrap().extent_count;
+        for value in 1..=40 {
+            let offsets: Vec<u64> =
+                (random.random_range(0..9000)..).step_by(3).take(3000).collect();
+            write_extents(&mut cluster, inode, &offsets, value);
+            let start = offsets[0] as usize;
+            model.resize(model.len().max(start + 9000), 0);
+            model[start..start + 9000].fill(value);
+
+            let (offset, length) = (random.random_range(0..12_000), random.random_range(1..9000));
+            let previous_key_count = count_keys(&cluster);
+            if random.random_ratio(1, 3) {
+                commit(&mut cluster, inode, FileChange::SetSize { size: offset }).unwrap();
+                model.resize(offset as usize, 0);
+            } else {
+                commit(&mut cluster, inode, FileChange::PunchHole { offset, length }).unwrap();
+                model.iter_mut().skip(offset as usize).take(length as usize).for_each(|b| *b = 0);
+            }
+            assert!(count_keys(&cluster) + 1024 >= previous_key_count, "seed {seed}");
+            assert!(read_content(&cluster, inode).0 == model, "seed {seed}");
+
+            let reader = cluster.get_reader(SHARD);
+            let items = reader.list_garbage(GarbageQueue::HiddenExtents, 0, u64::MAX, 9).unwrap();
+            deferred_removal_count += items.len();
+            // A command can be repeated after a failover.
+            for _ in 0..random.random_range(0..3) {
+                let previous_key_count = count_keys(&cluster);
+                cluster.apply(SHARD, Command::PurgeExtents(items.clone()));
+                assert!(count_keys(&cluster) + 1024 >= previous_key_count, "seed {seed}");
+            }
+        }
+        cluster.collect_garbage();
+        assert!(read_content(&cluster, inode) == (model.clone(), count_keys(&cluster)));
+        let allocated_bytes = model.iter().filter(|byte| **byte != 0).count() as u64;
+        assert_eq!(cluster.get_inode(inode).unwrap().allocated_bytes, allocated_bytes);
+
+        write_extents(&mut cluster, inode, &Vec::from_iter((0..9000).step_by(3)), 1);
+        commit(&mut cluster, inode, FileChange::SetSize { size: 100 }).unwrap();
+        unlink_file(&mut cluster);
+        cluster.collect_garbage();
+        let (start, end) = ([Prefix::Extent as u8], build_prefix_end(Prefix::Extent));
+        let store = cluster.get_reader(SHARD).store;
+        store.scan(&start, &end, &mut |key, _| panic!("extent key {key:?} remains")).unwrap();
+    }
+    assert!(deferred_removal_count > 20, "{deferred_removal_count}");
 }

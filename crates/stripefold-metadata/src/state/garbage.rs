@@ -7,13 +7,9 @@ use stripefold_protocol::{Error, InodeId, Result, SessionId, Stripe, encode};
 
 use super::extents::ReferenceChanges;
 use super::keys::{
-    Prefix, build_extent_key, build_inode_key, build_key, build_stripe_key, build_xattrs_key,
-    parse_key,
+    Prefix, build_inode_key, build_key, build_stripe_key, build_xattrs_key, parse_key,
 };
 use super::{Applier, Reader, RecordStore};
-
-/// Limits the time for which one purge occupies the state machine.
-const MAX_PURGED_EXTENT_COUNT: usize = 4096;
 
 /// A queue is ordered by the log index at which its items were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +19,8 @@ pub enum GarbageQueue {
     RetainedStripes,
     /// Stripes of purged inodes, which have been retained already.
     DeletableStripes,
+    /// Extent keys of truncated ranges and of purged inodes.
+    HiddenExtents,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,12 +30,19 @@ pub struct GarbageItem<T> {
     pub value: T,
 }
 
+impl<T> GarbageItem<T> {
+    pub(super) fn build_key(&self, suffix: &[u8]) -> Vec<u8> {
+        self.queue.build_key(self.index, suffix)
+    }
+}
+
 impl GarbageQueue {
     fn build_key(self, index: u64, suffix: &[u8]) -> Vec<u8> {
         let prefix = match self {
             Self::UnlinkedInodes => Prefix::UnlinkedInodes,
             Self::RetainedStripes => Prefix::RetainedStripes,
             Self::DeletableStripes => Prefix::DeletableStripes,
+            Self::HiddenExtents => Prefix::HiddenExtents,
         };
         build_key(prefix, &[index], suffix)
     }
@@ -75,21 +80,21 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     pub(super) fn enqueue_unlinked_inode(&mut self, inode: InodeId) {
-        self.enqueue(GarbageQueue::UnlinkedInodes, &inode.0.to_be_bytes(), encode(&inode));
+        self.enqueue(GarbageQueue::UnlinkedInodes, &inode.0.to_be_bytes(), &inode);
     }
 
     pub(super) fn enqueue_stripe(&mut self, queue: GarbageQueue, stripe: Stripe) {
-        self.enqueue(queue, &stripe.id.to_bytes(), encode(&stripe));
+        self.enqueue(queue, &stripe.id.to_bytes(), &stripe);
     }
 
-    fn enqueue(&mut self, queue: GarbageQueue, suffix: &[u8], value: Vec<u8>) {
+    pub(super) fn enqueue(&mut self, queue: GarbageQueue, suffix: &[u8], value: &impl Serialize) {
         self.state.header.garbage_count += 1;
-        self.store.put_new(queue.build_key(self.index, suffix), value);
+        self.store.put_new(queue.build_key(self.index, suffix), encode(value));
     }
 
     /// Returns false if the item was removed before, by a command of an earlier leader.
-    fn dequeue<T>(&mut self, item: &GarbageItem<T>, suffix: &[u8]) -> Result<bool> {
-        let key = item.queue.build_key(item.index, suffix);
+    pub(super) fn dequeue<T>(&mut self, item: &GarbageItem<T>, suffix: &[u8]) -> Result<bool> {
+        let key = item.build_key(suffix);
         let is_present = self.store.get(&key)?.is_some();
         if is_present {
             self.state.header.garbage_count -= 1;
@@ -130,52 +135,31 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Purges the inodes in order. Those that exceed the budget stay in the queue.
     pub(super) fn purge_inodes(&mut self, items: Vec<GarbageItem<InodeId>>) -> Result<()> {
         let mut references = ReferenceChanges::default();
-        let mut extent_budget = MAX_PURGED_EXTENT_COUNT;
         for item in items {
             // The last unpin adds a pinned inode to the queue again.
             if !self.get_reader().is_pinned(item.value) {
-                extent_budget -= self.purge_inode(item.value, extent_budget, &mut references)?;
-                if extent_budget == 0 {
-                    break;
-                }
+                self.purge_inode(item.value, &mut references)?;
             }
             self.dequeue(&item, &item.value.0.to_be_bytes())?;
         }
         self.apply_references(references, GarbageQueue::DeletableStripes)
     }
 
-    /// Returns the number of deleted extent keys. The inode goes first, so that no reader takes a
-    /// partly deleted map for holes.
-    fn purge_inode(
-        &mut self,
-        id: InodeId,
-        extent_budget: usize,
-        references: &mut ReferenceChanges,
-    ) -> Result<usize> {
-        if let Some(record) = self.get_reader().find_inode(id)? {
-            self.state.header.inode_count -= 1;
-            self.store.delete(build_inode_key(id));
-            self.state.file_locks.remove(self.store, id);
-            if record.inode.has_xattrs {
-                self.store.delete(build_xattrs_key(id));
-            }
-            if let Some(extents) = record.inode.extents {
-                extents.iter().for_each(|extent| references.add_extent(extent, -1));
-                return Ok(0);
-            }
+    fn purge_inode(&mut self, id: InodeId, references: &mut ReferenceChanges) -> Result<()> {
+        let Some(record) = self.get_reader().find_inode(id)? else { return Ok(()) };
+        self.state.header.inode_count -= 1;
+        self.store.delete(build_inode_key(id));
+        self.state.file_locks.remove(self.store, id);
+        if record.inode.has_xattrs {
+            self.store.delete(build_xattrs_key(id));
         }
-        let mut keys = Vec::new();
-        self.get_reader().scan_extent_keys(id, 0, |row| {
-            references.add_extent(&row.extent, -1);
-            keys.push(build_extent_key(id, row.extent.get_end()));
-            keys.len() < extent_budget
-        })?;
-        let deleted_count = keys.len();
-        keys.into_iter().for_each(|key| self.store.delete(key));
-        Ok(deleted_count)
+        match &record.inode.extents {
+            Some(extents) => extents.iter().for_each(|extent| references.add_extent(extent, -1)),
+            None => self.enqueue_extents(record.list_extent_ranges(0, u64::MAX)),
+        }
+        Ok(())
     }
 
     pub(super) fn finish_deletions(

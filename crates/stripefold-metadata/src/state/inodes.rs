@@ -10,6 +10,7 @@ use stripefold_protocol::{
     MAX_XATTR_BYTES, MODE_MASK, Result, Timestamp, encode,
 };
 
+use super::extent_generations::ExtentGenerations;
 use super::keys::{build_inode_key, build_xattrs_key};
 use super::{Applier, PartitionSummary, Reader, RecordStore};
 
@@ -17,6 +18,7 @@ use super::{Applier, PartitionSummary, Reader, RecordStore};
 pub struct InodeRecord {
     /// If `inode.extents` is `None`, the extents are separate keys.
     pub inode: Inode,
+    pub generations: ExtentGenerations,
     /// The log index of the last commit that removed bytes without replacing them.
     pub hole_version: u64,
     /// For a split directory, the last report of each partition.
@@ -74,8 +76,13 @@ impl Applier<'_> {
     pub(super) fn insert_inode(&mut self, inode: Inode) -> Entry {
         self.state.header.inode_count += 1;
         let (id, kind) = (inode.id, inode.kind);
-        let record =
-            InodeRecord { inode, hole_version: 0, summaries: Vec::new(), entry_time: self.time };
+        let record = InodeRecord {
+            inode,
+            generations: ExtentGenerations::default(),
+            hole_version: 0,
+            summaries: Vec::new(),
+            entry_time: self.time,
+        };
         self.store.put_new(build_inode_key(id), encode(&record));
         self.effects.inodes.push(record.inode);
         if kind == FileKind::Directory {

@@ -17,6 +17,7 @@ pub enum Prefix {
     RetainedStripes = 10,
     DeletableStripes = 11,
     TopologyLock = 12,
+    HiddenExtents = 20,
     Sessions = 32,
     Leases = 33,
     Revocations = 34,
@@ -68,8 +69,8 @@ pub fn build_entry_key(directory: InodeId, name: &Name) -> Vec<u8> {
 }
 
 /// Extents are keyed by their end, so a forward scan from an offset finds those that overlap it.
-pub fn build_extent_key(inode: InodeId, end: u64) -> Vec<u8> {
-    build_key(Prefix::Extent, &[inode.0, end], &[])
+pub fn build_extent_key(inode: InodeId, generation: u64, end: u64) -> Vec<u8> {
+    build_key(Prefix::Extent, &[inode.0, generation, end], &[])
 }
 
 pub fn build_xattrs_key(inode: InodeId) -> Vec<u8> {

@@ -4,6 +4,7 @@ mod command;
 mod commits;
 mod directories;
 mod exclusive;
+mod extent_generations;
 mod extents;
 mod file_locks;
 mod garbage;
@@ -36,6 +37,7 @@ use stripefold_protocol::{
 use stripefold_raft::{GroupStore, StateMachine};
 
 pub use self::command::*;
+pub use self::extent_generations::ExtentRange;
 use self::file_locks::HeldLock;
 pub use self::garbage::{GarbageItem, GarbageQueue};
 use self::keys::Prefix;
@@ -175,6 +177,7 @@ impl Applier<'_> {
             Command::MarkPartitionsClean(partitions) => self.mark_partitions_clean(partitions),
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,
+            Command::PurgeExtents(items) => self.purge_extents(items)?,
             Command::FinishDeletions(items) => self.finish_deletions(items)?,
             Command::ReserveInodeNumbers => {
                 return Ok(Reply::InodeNumbers(self.reserve_inode_numbers()));

@@ -64,10 +64,10 @@ impl Reader<'_> {
     }
 
     pub fn read_extents(&self, id: InodeId, start: u64, end: u64) -> Result<ExtentPage> {
-        let inode = self.get_inode(id)?.inode;
+        let record = self.get_inode(id)?;
         let mut extents = Vec::<Extent>::new();
         let (mut covered_end, mut inline_bytes) = (end, 0);
-        self.scan_extents(&inode, start, end, |row| {
+        self.scan_extents(&record, start, end, |row| {
             if extents.len() == MAX_PAGE_LENGTH || inline_bytes >= MAX_PAGE_INLINE_BYTES {
                 covered_end = row.extent.offset;
                 return false;
@@ -76,7 +76,7 @@ impl Reader<'_> {
             extents.push(row.extent);
             true
         })?;
-        Ok(ExtentPage { inode, extents, covered_end })
+        Ok(ExtentPage { inode: record.inode, extents, covered_end })
     }
 
     pub fn read_directory(&self, request: &ReadDirectory) -> Result<Exposure<DirectoryPage>> {

@@ -178,6 +178,13 @@ impl TestCluster {
                     100,
                 );
                 self.apply(shard, Command::PurgeInodes(inodes.unwrap()));
+                let extents = self.get_reader(shard).list_garbage(
+                    GarbageQueue::HiddenExtents,
+                    0,
+                    u64::MAX,
+                    9,
+                );
+                self.apply(shard, Command::PurgeExtents(extents.unwrap()));
                 for queue in [GarbageQueue::RetainedStripes, GarbageQueue::DeletableStripes] {
                     let stripes =
                         self.get_reader(shard).list_garbage(queue, 0, u64::MAX, 100).unwrap();

@@ -83,7 +83,7 @@ impl File {
                     }
                     backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
-                    if matches!(error, Error::FragmentNotFound | Error::Unavailable(_)) {
+                    if matches!(error, Error::Unavailable(_)) {
                         view = self.refetch_extent_view(position).await?;
                     }
                 }

@@ -72,7 +72,7 @@ struct Source {
 }
 
 /// Asks each source at most once. If they do not suffice, the error is `Busy` or `Timeout` if a
-/// source can still answer, else `FragmentNotFound` if the stripe can be gone, else `Unavailable`.
+/// source can still answer, else `Unavailable`.
 pub(super) async fn read_piece(
     nodes: &Arc<StorageNodes>,
     piece: Piece,
@@ -199,11 +199,16 @@ fn choose_source(sources: &[Source], target: u8, missing_count: usize) -> Option
 }
 
 fn describe_failure(stripe: &Stripe, sources: &[Source]) -> Error {
-    if sources.iter().any(|source| source.progress == Progress::Missing) {
-        return Error::FragmentNotFound;
-    }
-    let (id, count) = (stripe.id, stripe.data_count);
-    Error::Unavailable(format!("fewer than {count} fragments of stripe {id} are readable"))
+    let [failed_count, missing_count, corrupt_count] =
+        [Progress::Failed, Progress::Missing, Progress::Corrupt]
+            .map(|progress| sources.iter().filter(|source| source.progress == progress).count());
+    Error::Unavailable(format!(
+        "fewer than {} fragments of stripe {} are readable: of {} nodes, {failed_count} did not \
+         answer, {missing_count} lack the fragment and {corrupt_count} have a corrupt one",
+        stripe.data_count,
+        stripe.id,
+        sources.len()
+    ))
 }
 
 fn report_damage(nodes: &StorageNodes, stripe: &Stripe, sources: &[Source], is_readable: bool) {

@@ -1,6 +1,7 @@
 //! Calls to addresses, over one connection per address.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use stripefold_protocol::{Address, ClusterId, Error, Request, Result, decode};
 
 use crate::client_connection::{ClientConnection, Dialer, PendingCall};
 use crate::frame::OutgoingFrame;
+use crate::handshake::OwnCertificateRevoked;
 use crate::method_metrics::MethodMetrics;
 
 /// Connections open lazily. Calls to one address are sent in the order of their first poll.
@@ -33,8 +35,14 @@ impl Drop for ClientState {
 
 impl RpcClient {
     pub fn new(runtime: Runtime, network: Arc<dyn Network>, cluster_id: ClusterId) -> Self {
-        let revoked_certificates = RwLock::default();
-        let dialer = Arc::new(Dialer { runtime, network, cluster_id, revoked_certificates });
+        let (revoked_certificates, is_own_certificate_revoked) = Default::default();
+        let dialer = Arc::new(Dialer {
+            runtime,
+            network,
+            cluster_id,
+            revoked_certificates,
+            is_own_certificate_revoked,
+        });
         Self(Arc::new(ClientState {
             dialer,
             connections: RwLock::default(),
@@ -84,6 +92,14 @@ impl RpcClient {
         certificate_ids.clone_into(&mut self.0.dialer.revoked_certificates.write());
     }
 
+    /// Fails once a server has reported that the certificate of this process is revoked.
+    pub fn check_own_certificate(&self) -> Result<()> {
+        match self.0.dialer.is_own_certificate_revoked.load(Ordering::Relaxed) {
+            true => Err(Error::Unauthorized(OwnCertificateRevoked.to_string())),
+            false => Ok(()),
+        }
+    }
+
     fn find_connection(&self, address: &Address) -> Option<Arc<ClientConnection>> {
         self.0.connections.read().get(address).cloned()
     }
@@ -94,6 +110,7 @@ impl RpcClient {
         method: u16,
         frame: OutgoingFrame,
     ) -> Result<PendingCall> {
+        self.check_own_certificate()?;
         let is_usable = |connection: &Arc<ClientConnection>| !connection.needs_replacement();
         let connection = self.find_connection(address).filter(is_usable).unwrap_or_else(|| {
             let mut connections = self.0.connections.write();

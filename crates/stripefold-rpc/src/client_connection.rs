@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -18,7 +19,9 @@ use stripefold_protocol::{Address, ClusterId, Error, Result, Role};
 use crate::frame::{
     FrameKind, Header, OutgoingFrame, Reader, SendQueue, Writer, create_protocol_error,
 };
-use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
+use crate::handshake::{
+    HANDSHAKE_TIMEOUT, OwnCertificateRevoked, create_timeout_error, exchange_greetings,
+};
 
 /// A caller writes to the socket itself, which saves a thread wake-up, if at most this many calls
 /// are outstanding and its frame is short. Otherwise the connection's task writes in batches.
@@ -45,6 +48,7 @@ pub(crate) struct Dialer {
     pub network: Arc<dyn Network>,
     pub cluster_id: ClusterId,
     pub revoked_certificates: RwLock<Vec<u64>>,
+    pub is_own_certificate_revoked: AtomicBool,
 }
 
 impl Dialer {
@@ -60,7 +64,16 @@ impl Dialer {
             Ok(connection)
         };
         let result = self.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;
-        result.unwrap_or_else(|_| Err(create_timeout_error()))
+        result.unwrap_or_else(|_| Err(create_timeout_error())).inspect_err(|error| {
+            if error.get_ref().is_some_and(|cause| cause.is::<OwnCertificateRevoked>())
+                && !self.is_own_certificate_revoked.swap(true, Ordering::Relaxed)
+            {
+                tracing::error!(
+                    address,
+                    "{error}: all requests fail until it is restarted with a new one"
+                );
+            }
+        })
     }
 }
 

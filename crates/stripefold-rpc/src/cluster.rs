@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::{Network, Runtime, Task};
 use stripefold_protocol::controller::GetClusterMap;
 use stripefold_protocol::{
-    Address, ClusterConfig, ClusterMap, Error, Membership, NodeKind, PlacementGroup, RaftGroupId,
-    Settings,
+    Address, ClusterConfig, ClusterMap, Error, Membership, NodeId, NodeKind, PlacementGroup,
+    RaftGroupId, Settings,
 };
 use tokio::sync::{Notify, watch};
 
@@ -123,6 +123,18 @@ impl ClusterClient {
     /// Ignored unless `map` is newer.
     pub fn install_map(&self, map: impl Into<Arc<ClusterMap>>) {
         self.state.install_map(map.into());
+    }
+
+    /// Corrects the map until the controller, which may be unreachable without that, has done so.
+    /// Returns true if the map had another address.
+    pub fn update_node_address(&self, id: NodeId, address: &Address) -> bool {
+        self.state.map.send_if_modified(|map| {
+            let is_moved = map.nodes.get(&id).is_some_and(|node| node.address != *address);
+            if is_moved && let Some(node) = Arc::make_mut(map).nodes.get_mut(&id) {
+                Arc::make_mut(node).address = address.clone();
+            }
+            is_moved
+        })
     }
 
     /// Ignored unless `group` is newer.

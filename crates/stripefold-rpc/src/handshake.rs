@@ -15,6 +15,11 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAGIC: u32 = u32::from_le_bytes(*b"SFRP");
 const GREETING_LENGTH: usize = 17;
 
+/// The peer's verdict, which is permanent.
+#[derive(Debug, thiserror::Error)]
+#[error("the certificate of this process is revoked")]
+pub(crate) struct OwnCertificateRevoked;
+
 /// Fails if the ends differ in cluster or protocol version, or if a certificate is revoked.
 pub(crate) async fn exchange_greetings(
     connection: &mut Connection,
@@ -43,7 +48,7 @@ pub(crate) async fn exchange_greetings(
     } else if is_peer_revoked {
         format!("peer certificate {:016x} is revoked", connection.peer.certificate_id)
     } else if is_revoked {
-        "the certificate of this process is revoked".to_owned()
+        return Err(io::Error::other(OwnCertificateRevoked));
     } else {
         return Ok(());
     };

@@ -111,6 +111,7 @@ impl ClusterClient {
         let mut last_error = None;
         let mut used_relay = None;
         loop {
+            self.get_rpc().check_own_certificate()?;
             let now = runtime.now();
             if now >= deadline {
                 // If nothing was sent, the cause is that the map is missing.

@@ -26,6 +26,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// No request is read while the peer leaves this many response bytes unread.
 const MAX_UNSENT_LENGTH: usize = 16 << 20;
+/// Beyond this many, `Busy` replaces the long responses to requests that were admitted before.
+/// Suspending their handlers instead would let one peer hold resources that others wait for.
+const MAX_QUEUED_LENGTH: usize = 64 << 20;
 /// Responses are written when no request is readable, or after this many requests or bytes.
 const FLUSH_REQUEST_COUNT: usize = 64;
 const FLUSH_LENGTH: usize = 64 << 10;
@@ -155,7 +158,10 @@ async fn serve_requests(
         tokio::select! {
             biased;
             // Tokio's cooperative budget could suspend a first poll and so reorder requests.
-            Some((response, (header, _))) = unconstrained(running.next()) => {
+            Some((mut response, (header, _))) = unconstrained(running.next()) => {
+                if queue.get_length() >= MAX_QUEUED_LENGTH && response.get_length() > REQUEST_OVERHEAD {
+                    response = OutgoingFrame::encode_error(Error::Busy);
+                }
                 queue.push(FrameKind::Response, header.method, header.call_id, response);
             }
             Some(frame) = frames.next(), if can_read => {

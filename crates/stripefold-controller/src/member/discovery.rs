@@ -1,9 +1,10 @@
 //! Lets metadata nodes with stale maps find each other.
 //!
 //! After a power loss the cached maps can lack a node that is already a voter, or even the
-//! controller's next leader. That node knows the older ones, so every node announces itself.
+//! controller's next leader. That node knows the older ones, so every node announces itself. The
+//! announcements also spread new addresses while the controller has no quorum to record them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -51,21 +52,39 @@ impl Discovery {
     pub async fn send_announcements(&self, node: NodeId, address: &Address) -> Result<Infallible> {
         let (runtime, rpc) = (self.cluster.get_runtime(), self.cluster.get_rpc());
         loop {
+            self.update_address(node, address);
             let (map, start_time) = (self.cluster.get_map(), runtime.now());
             let (founding_id, map_version) = (map.replica_plan.founding_id, map.version);
             let request = AnnounceNode { node, address: address.clone(), founding_id, map_version };
             let peers = list_peers(&map);
-            let addresses = peers.values().filter(|peer_address| *peer_address != address);
+            let configured_addresses = &self.cluster.get_config().metadata_addresses;
+            let addresses = BTreeSet::from_iter(peers.values().chain(configured_addresses));
+            let addresses = addresses.into_iter().filter(|peer_address| *peer_address != address);
             join_all(addresses.map(|peer| rpc.call(peer, &request, ANNOUNCEMENT_INTERVAL))).await;
             runtime.sleep_until(start_time + ANNOUNCEMENT_INTERVAL).await;
         }
     }
 
-    /// For a node that cannot reach the controller.
-    pub async fn handle_announcement(&self, announcement: AnnounceNode) -> Result<()> {
+    fn update_address(&self, node: NodeId, address: &Address) {
+        if self.cluster.update_node_address(node, address) {
+            tracing::info!(%node, ?address, "a metadata node has a new address");
+            self.update_peers();
+        }
+    }
+
+    /// A node that `is_connected` to the controller gets new nodes and maps from there.
+    pub async fn handle_announcement(
+        &self,
+        announcement: AnnounceNode,
+        is_connected: bool,
+    ) -> Result<()> {
         let AnnounceNode { node, address, founding_id, map_version } = announcement;
         let map = self.cluster.get_map();
         if founding_id != map.replica_plan.founding_id {
+            return Ok(());
+        }
+        self.update_address(node, &address);
+        if is_connected {
             return Ok(());
         }
         if !map.nodes.contains_key(&node)

@@ -82,10 +82,8 @@ impl<S: StateMachine> Incarnation<S> {
         router.route(move |_, announcement: AnnounceNode| {
             let incarnation = incarnation.clone();
             async move {
-                if incarnation.is_connected.load(Ordering::Relaxed) {
-                    return Ok(());
-                }
-                incarnation.discovery.handle_announcement(announcement).await
+                let is_connected = incarnation.is_connected.load(Ordering::Relaxed);
+                incarnation.discovery.handle_announcement(announcement, is_connected).await
             }
         });
         let incarnation = self.clone();

@@ -88,7 +88,7 @@ fn a_lone_restarted_node_serves_its_cached_map() {
         cluster.start_metadata(&cluster.metadata[1]);
         cluster.world.sleep(10 * SECOND).await;
         let request = GetClusterMap { known_version: 0, should_wait: false };
-        let address = get_address(&cluster.metadata[1]);
+        let address = cluster.config.metadata_addresses[1].clone();
         let update = cluster.admin.get_rpc().call(&address, &request, SECOND).await;
         assert_eq!(update.unwrap().unwrap().changes, *map);
     });

@@ -88,8 +88,14 @@ pub fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-pub fn get_address(machine: &Machine) -> Address {
-    format!("{}:7000", machine.get_name()).into()
+/// All nodes use the port of the first metadata address.
+fn get_address(machine: &Machine, config: &ClusterConfig) -> Address {
+    let (_, port) = config.metadata_addresses[0].split_once(':').unwrap();
+    format!("{}:{port}", machine.get_name()).into()
+}
+
+fn list_addresses(machines: &[Machine], port: u16) -> Vec<Address> {
+    machines.iter().map(|machine| format!("{}:{port}", machine.get_name()).into()).collect()
 }
 
 impl Cluster {
@@ -100,7 +106,7 @@ impl Cluster {
             .collect();
         let config = ClusterConfig {
             cluster_id: ClusterId(1),
-            metadata_addresses: metadata.iter().map(get_address).collect(),
+            metadata_addresses: list_addresses(&metadata, 7000),
             settings: Settings { node_out_timeout: NODE_OUT_TIMEOUT, ..Settings::default() },
         };
         let admin_machine = world.add_machine("admin");
@@ -112,10 +118,11 @@ impl Cluster {
     pub fn start_metadata(&self, machine: &Machine) {
         let platform = machine.start(Role::Node);
         let config = self.config.clone();
+        let address = get_address(machine, &config);
         let node = NodeConfig {
             name: machine.get_name().into(),
-            listen_address: get_address(machine),
-            advertised_address: get_address(machine),
+            listen_address: address.clone(),
+            advertised_address: address,
             failure_domain: machine.get_name().into(),
         };
         let add_routes = |member: &Member<Register>, router: &mut Router| {
@@ -131,6 +138,18 @@ impl Cluster {
                 runtime.exit_process(&error.to_string());
             }
         });
+    }
+
+    /// Restarts every process with another address.
+    pub fn move_all_nodes(&mut self, port: u16) {
+        self.config.metadata_addresses = list_addresses(&self.metadata, port);
+        let storage_machines = self.storage.iter().map(|node| &node.machine);
+        self.metadata.iter().chain(storage_machines).for_each(Machine::kill);
+        self.admin_machine.kill();
+        self.metadata.iter().for_each(|machine| self.start_metadata(machine));
+        self.storage.iter().for_each(|node| self.start_storage(node));
+        let platform = self.admin_machine.start(Role::Admin);
+        self.admin = ClusterClient::new(platform.runtime, platform.network, self.config.clone());
     }
 
     pub fn add_metadata(&mut self) {
@@ -259,7 +278,7 @@ async fn run_storage(
     state: Arc<Mutex<StorageState>>,
 ) {
     let NodePlatform { runtime, network, .. } = platform;
-    let (id, address) = (state.lock().id, get_address(&machine));
+    let (id, address) = (state.lock().id, get_address(&machine, &config));
     let mut router = Router::new();
     router.route(move |_, _: ProbeStorage| async move { Ok(id) });
     let server =

@@ -229,3 +229,19 @@ fn replicas_converge_after_faults_in_the_middle_of_moves() {
         cluster.wait_for_status(60 * SECOND, is_balanced).await;
     });
 }
+
+#[test]
+fn cluster_recovers_when_all_addresses_change_at_once() {
+    run_scenario(5, 6, async |mut cluster| {
+        let node_ids = Vec::from_iter(cluster.fetch_map().await.nodes.keys().copied());
+        cluster.check_and_raise_shards(0).await;
+        for (value, port) in [(1, 7001), (2, 7000)] {
+            cluster.move_all_nodes(port);
+            cluster.wait_until_settled(10 * SECOND).await;
+            cluster.check_and_raise_shards(value).await;
+            let map = cluster.fetch_map().await;
+            assert_eq!(Vec::from_iter(map.nodes.keys().copied()), node_ids);
+            assert!(map.nodes.values().all(|node| node.address.ends_with(&format!(":{port}"))));
+        }
+    });
+}

@@ -82,6 +82,18 @@ fn bulk_requests_over_the_budget_wait() {
 }
 
 #[test]
+fn responses_to_admitted_requests_are_limited() {
+    simulate(|Fixture { client, address, .. }| async move {
+        let calls = (0..300).map(|_| client.call(&address, &ReadBlock, TIMEOUT));
+        let results: Vec<_> = FuturesUnordered::from_iter(calls).collect().await;
+        assert!(results.iter().all(|result| matches!(result, Ok(()) | Err(Error::Busy))));
+        let success_count = results.iter().flatten().count();
+        assert!((64..128).contains(&success_count), "{success_count} MiB were queued");
+        assert_eq!(client.call(&address, &ReadBlock, TIMEOUT).await, Ok(()));
+    });
+}
+
+#[test]
 fn clients_that_stop_within_a_frame_release_the_budget() {
     simulate(|Fixture { world, client, address, .. }| async move {
         let network = world.add_machine("stopped").start(Role::Client).network;

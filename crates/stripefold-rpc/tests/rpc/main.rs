@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Runtime;
 use stripefold_protocol::{ClusterId, Role, define_request};
@@ -31,10 +32,20 @@ define_request!(901, Increment => u64, Role::ANY);
 struct IdentifyAdmin;
 define_request!(902, IdentifyAdmin => u64, Role::ADMIN);
 
+/// Returns a payload of 1 MiB after a second.
+#[derive(Serialize, Deserialize)]
+struct ReadBlock;
+define_request!(903, ReadBlock => (), Role::ANY);
+
 fn create_router(runtime: &Runtime) -> Router {
     let mut router = Router::new();
     router.route_with_payload(|_, Echo(value), payload| async move { Ok((value, vec![payload])) });
     router.route(|peer, _: IdentifyAdmin| async move { Ok(peer.certificate_id) });
+    let (read_runtime, block) = (runtime.clone(), bytes::Bytes::from(vec![0; 1 << 20]));
+    router.route_with_payload(move |_, _: ReadBlock, _| {
+        let block = block.clone();
+        read_runtime.sleep(Duration::from_secs(1)).map(|()| Ok(((), vec![block])))
+    });
     let (runtime, counter) = (runtime.clone(), Arc::new(AtomicU64::new(0)));
     router.route(move |_, Increment(delay)| {
         let (runtime, counter) = (runtime.clone(), counter.clone());

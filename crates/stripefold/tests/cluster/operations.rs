@@ -1,6 +1,7 @@
 //! The procedures of docs/operations.md.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -96,13 +97,18 @@ fn a_terminated_mount_saves_its_open_files() {
 
 #[test]
 fn a_revoked_mount_loses_access_and_others_continue() {
-    let cluster = TestCluster::configure().with_setting("request_timeout=5s").start();
+    // A call that waited for this timeout would outlast the cluster.
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
     let path = cluster.get_state_directory().join("builder.pem");
     run_stripefold(&cluster, &["admin", "issue-certificate", "b1", "--output", format_path(&path)]);
     let mut mount = HelperMount::configure(&cluster, &format!("credentials={}", path.display()));
     run_command(&mut mount.command);
     let (revoked_file, file) = (mount.mountpoint.join("a"), cluster.get_mountpoint(0).join("a"));
     fs::write(&revoked_file, "old").unwrap();
+    let mut open_file = fs::File::create(mount.mountpoint.join("open")).unwrap();
+    open_file.write_all(&[1; 1 << 20]).unwrap();
+    open_file.sync_all().unwrap();
+    let mut reader = fs::File::open(mount.mountpoint.join("open")).unwrap();
     assert_eq!(fs::read(&revoked_file).unwrap(), b"old");
 
     let mut revoke_node = cluster.create_command(&["admin", "revoke-certificate", "node"]);
@@ -111,7 +117,10 @@ fn a_revoked_mount_loses_access_and_others_continue() {
     wait_until("the mount is refused", || fs::write(mount.mountpoint.join("b"), "").is_err());
     fs::write(&file, "new").unwrap();
     assert_eq!(fs::read(&revoked_file).unwrap_err().raw_os_error(), Some(libc::EIO));
-    assert!(fs::read_to_string(&mount.log_path).unwrap().contains("is revoked"));
+    assert!(reader.read(&mut [0; 1]).is_err());
+    assert!(open_file.write_all(&[2; 1 << 20]).and_then(|()| open_file.sync_all()).is_err());
+    drop((reader, open_file));
+    assert!(fs::read_to_string(&mount.log_path).unwrap().contains("is revoked: all requests fail"));
 
     run_command(Command::new("fusermount3").arg("-uz").arg(&mount.mountpoint));
     cluster.local.kill_all().unwrap();

@@ -13,10 +13,10 @@ use stripefold_protocol::{InodeId, Name};
 /// one invalidation.
 const MAX_RECORDS_PER_LEASE: usize = 65_536;
 /// A kernel timeout is rounded to timer ticks and starts only when the requesting thread runs.
-const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
+pub(crate) const KERNEL_TIMEOUT_SLACK: Duration = Duration::from_millis(100);
 /// A starved thread exceeds that slack, so a revocation still invalidates a record for this long
 /// after its deadline. If that is blocked, it waits only for the slack.
-const RECORD_RETENTION: Duration = Duration::from_secs(2);
+pub(crate) const RECORD_RETENTION: Duration = Duration::from_secs(2);
 
 /// Invalidation of what the kernel has cached from replies.
 ///
@@ -123,6 +123,14 @@ impl KernelRecords {
         self.create_validity(deadline)
     }
 
+    /// `deadline` is that of another record, so it includes the slack.
+    pub fn inherit_name(&mut self, name: &Name, deadline: Instant) {
+        self.record_name(
+            name,
+            Instant::default() + (deadline - (Instant::default() + KERNEL_TIMEOUT_SLACK)),
+        );
+    }
+
     pub fn record_inode(&mut self, inode: InodeId, deadline: Instant) -> Validity {
         extend_record(self.inodes.entry(inode).or_default(), deadline);
         self.create_validity(deadline)
@@ -180,7 +188,10 @@ impl KernelRecords {
         let entries = (!names.is_empty()).then(|| {
             runtime.run_until(names_deadline, kernel.invalidate_entries(directory, names))
         });
-        join(OptionFuture::from(attributes), OptionFuture::from(entries)).await;
+        let results = join(OptionFuture::from(attributes), OptionFuture::from(entries)).await;
+        if let (Some(Err(_)), _) | (_, Some(Err(_))) = results {
+            metrics::counter!("stripefold_client_blocked_invalidations_total").increment(1);
+        }
     }
 }
 

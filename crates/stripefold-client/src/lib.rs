@@ -10,6 +10,7 @@ mod page_cache;
 mod striped;
 mod types;
 
+pub use cache::ChangeGuard;
 pub use client::Client;
 pub use kernel::{KernelCache, Validity};
 pub use types::*;

@@ -64,6 +64,8 @@ pub struct Call {
     pub name: Option<Name>,
     /// Set for a rename, whose `entries` are the source and the target.
     pub rename_mode: Option<RenameMode>,
+    /// The kernel repeats the system call after `ESTALE`.
+    pub can_repeat: bool,
 }
 
 impl Call {
@@ -71,7 +73,15 @@ impl Call {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
         adapter.invalidator.record_request(caller);
         let (entries, name, rename_mode) = Default::default();
-        Self { adapter: adapter.clone(), caller, inode, entries, name, rename_mode }
+        Self {
+            adapter: adapter.clone(),
+            caller,
+            inode,
+            entries,
+            name,
+            rename_mode,
+            can_repeat: true,
+        }
     }
 
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
@@ -125,21 +135,29 @@ impl Call {
         F: Future<Output = Result<T>> + Send,
     {
         let (adapter, caller, entries) = (self.adapter.clone(), self.caller, self.entries.clone());
-        let is_retry =
+        let retry =
             adapter.retries.take_retry(caller, &entries, adapter.client.get_runtime().now());
-        let rename_mode = self.rename_mode;
+        let (rename_mode, can_repeat) = (self.rename_mode, self.can_repeat && retry.is_none());
         self.run(reply, async move {
-            if !is_retry {
-                let mut result = Ok(());
-                if let (Some(mode), [(source, name), (target, new_name)]) =
-                    (rename_mode, &entries[..])
-                    && adapter.client.prepare_rename(*source, name, *target, new_name, mode).await
-                {
-                    result = Err(Errno::Stale.into());
+            let (client, can_release) = (&adapter.client, can_repeat && caller.is_visible());
+            let _guard = client.begin_change(&entries, can_release);
+            let needs_lookup = match (rename_mode, &entries[..]) {
+                (Some(mode), [(source, name), (target, new_name)]) if can_repeat => {
+                    client.prepare_rename(*source, name, *target, new_name, mode).await
                 }
-                adapter.prepare_change(caller, &entries).await.and(result)?;
+                _ => false,
+            };
+            let result = if can_release && client.should_release_locks(&entries).await {
+                Err(Error::Conflict)
+            } else if needs_lookup {
+                Err(Errno::Stale.into())
+            } else {
+                operation(retry.is_some()).await
+            };
+            match result {
+                Err(Error::Conflict) if can_release => Err(adapter.release_locks(caller, &entries)),
+                result => result,
             }
-            operation(is_retry).await
         });
     }
 

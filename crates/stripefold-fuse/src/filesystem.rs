@@ -106,11 +106,12 @@ impl RequestHandler {
         reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        let (call, client) = (self.begin_change(request, parent, &name), self.0.client.clone());
-        let is_socket = inode.kind == FileKind::Socket;
-        let operation = async move { client.make_node(to_id(parent), &name, inode).await };
-        // The kernel does not repeat `bind` after ESTALE.
-        if is_socket { call.run(reply, operation) } else { call.run_change(reply, |_| operation) }
+        let mut call = self.begin_change(request, parent, &name);
+        // The kernel does not repeat `bind`.
+        call.can_repeat = inode.kind != FileKind::Socket;
+        respond_to_change!(call, reply, |adapter, _| {
+            adapter.client.make_node(to_id(parent), &name, inode).await
+        });
     }
 
     fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {

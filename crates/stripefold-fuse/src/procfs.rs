@@ -12,6 +12,27 @@ const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGTTOU,
 ];
 
+/// The kernel functions in which a thread sleeps for a directory lock, which depend on its version. None of
+/// them runs between a reply and its application.
+const DIRECTORY_LOCK_FUNCTIONS: [&str; 16] = [
+    "do_renameat2",
+    "do_rmdir",
+    "do_unlinkat",
+    "filename_create",
+    "filename_rmdir",
+    "filename_unlinkat",
+    "iterate_dir",
+    "lock_rename",
+    "lock_two_directories",
+    "lookup_slow",
+    "open_last_lookups",
+    "path_openat",
+    "rwsem_down_write_slowpath",
+    "start_dirop",
+    "start_renaming",
+    "walk_component",
+];
+
 fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
     // The file contains the thread's name, which need not be UTF-8.
     let bytes = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/{name}")).ok()?;
@@ -46,7 +67,7 @@ pub enum ThreadState {
     Runnable,
     /// In an uninterruptible sleep.
     Blocked,
-    /// In an interruptible sleep, stopped or gone.
+    /// In an interruptible sleep, waiting for a directory lock, stopped or gone.
     Inactive,
 }
 
@@ -54,9 +75,16 @@ pub fn read_thread_state(thread_id: u32) -> ThreadState {
     let stat = read_thread_file(thread_id, "stat").unwrap_or_default();
     match stat.rsplit_once(") ").and_then(|(_, fields)| fields.chars().next()) {
         Some('R') => ThreadState::Runnable,
-        Some('D') => ThreadState::Blocked,
+        Some('D') if !is_waiting_for_directory_lock(thread_id) => ThreadState::Blocked,
         _ => ThreadState::Inactive,
     }
+}
+
+fn is_waiting_for_directory_lock(thread_id: u32) -> bool {
+    let symbol = read_thread_file(thread_id, "wchan").unwrap_or_default();
+    // The compiler appends suffixes such as `.isra.0`.
+    let function = symbol.trim_start_matches('_').split('.').next().unwrap_or_default();
+    DIRECTORY_LOCK_FUNCTIONS.contains(&function)
 }
 
 pub fn read_cpu_nanoseconds(thread_id: u32) -> Option<u64> {

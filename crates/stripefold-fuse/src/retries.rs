@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefold_client::ChangeGuard;
 use stripefold_platform::{BoxFuture, Instant};
-use stripefold_protocol::{Errno, InodeId, Name, Result};
+use stripefold_protocol::{Errno, Error, InodeId, Name};
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
@@ -19,7 +20,7 @@ const RETRY_LIFETIME: Duration = Duration::from_secs(120);
 /// Bounds the wait of a repeated call for an invalidation that another request blocks.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-struct Retry {
+pub struct Retry {
     time: Instant,
     /// The name of the repeated change, if known. The repetition can end without one, as when
     /// `mkdir` finds the name present, and the change of another name is then a new call.
@@ -27,6 +28,14 @@ struct Retry {
     /// What the thread's next request waits for. That request belongs to the new path walk, so the
     /// thread holds no directory lock.
     invalidation: Option<BoxFuture<'static, ()>>,
+    /// Keeps names out of the kernel until the repeated change has returned.
+    _guard: Option<ChangeGuard>,
+}
+
+impl Retry {
+    fn new(time: Instant) -> Self {
+        Self { time, name: None, invalidation: None, _guard: None }
+    }
 }
 
 #[derive(Default)]
@@ -50,13 +59,17 @@ impl Retries {
             if threads.len() == threads.capacity() {
                 threads.retain(|_, retry| now - retry.time < RETRY_LIFETIME);
             }
-            let retry = Retry { time: now, name: None, invalidation: None };
-            threads.entry(caller.thread_id).or_insert(retry).time = now;
+            threads.entry(caller.thread_id).or_insert(Retry::new(now)).time = now;
         });
     }
 
-    /// Returns true if the kernel may not repeat the change of `entries` that `caller` requests.
-    pub fn take_retry(&self, caller: Caller, entries: &[(InodeId, Name)], now: Instant) -> bool {
+    /// Returns a record if the kernel may not repeat the change of `entries` that `caller` requests.
+    pub fn take_retry(
+        &self,
+        caller: Caller,
+        entries: &[(InodeId, Name)],
+        now: Instant,
+    ) -> Option<Retry> {
         let is_match = |retry: &Retry| {
             now - retry.time < RETRY_LIFETIME
                 && retry
@@ -64,38 +77,36 @@ impl Retries {
                     .as_ref()
                     .is_none_or(|name| entries.iter().any(|entry| entry.1 == *name))
         };
-        self.thread_count.load(SeqCst) > 0
-            && self.update_threads(|threads| match caller.is_visible() {
-                true => threads.remove(&caller.thread_id).is_some_and(|retry| is_match(&retry)),
-                // Invisible threads share one record.
-                false => threads.get(&caller.thread_id).is_some_and(is_match),
-            })
+        if self.thread_count.load(SeqCst) == 0 {
+            return None;
+        }
+        self.update_threads(|threads| match caller.is_visible() {
+            true => threads.remove(&caller.thread_id).filter(is_match),
+            // Invisible threads share one record.
+            false => threads.get(&caller.thread_id).is_some_and(is_match).then(|| Retry::new(now)),
+        })
     }
 }
 
 impl Adapter {
-    /// Fails with `ESTALE` if the kernel has to drop its names in the directories of `entries`
-    /// before it changes them.
-    pub async fn prepare_change(&self, caller: Caller, entries: &[(InodeId, Name)]) -> Result<()> {
-        if !caller.is_visible() {
-            return Ok(());
-        }
-        let invalidation @ Some(_) = self.client.prepare_change(entries).await else {
-            return Ok(());
-        };
+    /// Returns the error that makes the kernel release the locks of the directories of `entries`,
+    /// and repeat their change once it has dropped its names there.
+    pub fn release_locks(&self, caller: Caller, entries: &[(InodeId, Name)]) -> Error {
         let time = self.client.get_runtime().now();
-        let retry =
-            Retry { time, name: entries.first().map(|(_, name)| name.clone()), invalidation };
+        let (guard, invalidation) =
+            self.client.surrender_names(entries, time + 2 * INVALIDATION_TIMEOUT);
+        let name = entries.first().map(|(_, name)| name.clone());
+        let retry = Retry { time, name, invalidation: Some(invalidation), _guard: Some(guard) };
         self.retries.update_threads(|threads| threads.insert(caller.thread_id, retry));
         // The new path walk then sends a request even if it starts in the directory itself.
         for (directory, _) in entries {
             self.invalidator.close_gate(*directory, time + INVALIDATION_TIMEOUT);
         }
         metrics::counter!("stripefold_fuse_repeated_changes_total").increment(1);
-        Err(Errno::Stale.into())
+        Errno::Stale.into()
     }
 
-    /// Delays a request of a path walk that [`Self::prepare_change`] has caused.
+    /// Delays a request of a path walk that [`Self::release_locks`] has caused.
     pub async fn wait_before_retry(&self, caller: Caller) {
         if self.retries.thread_count.load(SeqCst) == 0 {
             return;

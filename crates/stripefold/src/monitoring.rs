@@ -33,6 +33,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_storage_scrubbed_bytes_total",
         ],
         "mount" => &[
+            "stripefold_client_blocked_invalidations_total",
             "stripefold_client_damaged_fragments_total",
             "stripefold_client_decoded_reads_total",
             "stripefold_client_expired_sessions_total",

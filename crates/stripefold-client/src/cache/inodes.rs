@@ -108,6 +108,11 @@ impl ShardCache {
         Some(cached.inode.clone())
     }
 
+    /// The directory whose lease covers `id` in its last known state, whether or not that is valid.
+    pub fn guess_parent(&self, id: InodeId) -> Option<InodeId> {
+        Some(self.inodes.get(&id)?.inode.parent)
+    }
+
     /// A directory whose mode and owner are valid.
     pub fn find_directory_owner(&mut self, id: InodeId) -> Option<Arc<Inode>> {
         let (_, unchanged_since) = self.find_leased_unit(LeaseKey::Attributes(id))?;

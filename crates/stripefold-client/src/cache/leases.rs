@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
 
-use super::{CacheRequest, Invalidation, ShardCache};
+use super::{CacheRequest, Invalidation, KeyInvalidation, ShardCache};
 use crate::kernel::KernelRecords;
 
 /// After this many unleased reads of a partition without an own change, its lease is requested
@@ -135,13 +135,13 @@ impl ShardCache {
         }
     }
 
-    /// Returns the revocations that are not being acknowledged yet, each with the invalidation that
-    /// must complete first.
+    /// Returns the revocations that are not being acknowledged yet. Each has to wait until
+    /// [`Self::find_invalidation`] returns `None`.
     pub fn apply_revocations(
         &mut self,
         session: SessionId,
         revocations: &[Revocation],
-    ) -> Vec<(Revocation, Option<Invalidation>)> {
+    ) -> Vec<Revocation> {
         let mut acknowledgements = Vec::new();
         for &revocation in revocations {
             if self.session != Some(session) || !self.unacknowledged.insert(revocation) {
@@ -157,7 +157,7 @@ impl ShardCache {
                 let unit = self.ensure_unit(key);
                 unit.abandoned_grant_index.take_if(|grant_index| *grant_index < index);
             }
-            acknowledgements.push((revocation, self.find_invalidation(key)));
+            acknowledgements.push(revocation);
         }
         acknowledgements
     }
@@ -174,9 +174,10 @@ impl ShardCache {
         let Some(unit) = self.units.get_mut(&key) else { return };
         let Some(grant) = unit.grant.take() else { return };
         unit.abandoned_grant_index = Some(grant.index);
+        unit.is_first_holder = false;
         self.grant_count -= 1;
         let records = std::mem::take(&mut unit.kernel);
-        self.start_invalidation(key, records);
+        self.start_invalidation(key, grant.index, records);
     }
 
     pub fn abandon_all_leases(&mut self) {
@@ -192,22 +193,31 @@ impl ShardCache {
 
     /// The unfinished invalidation of everything that the kernel held under earlier leases of `key`.
     pub fn find_invalidation(&self, key: LeaseKey) -> Option<Invalidation> {
-        let (_, invalidation) = self.invalidations.get(&key)?;
-        invalidation.peek().is_none().then(|| invalidation.clone())
+        Some(self.find_key_invalidation(key)?.completion.clone())
     }
 
-    fn start_invalidation(&mut self, key: LeaseKey, records: KernelRecords) {
+    pub(super) fn find_key_invalidation(&self, key: LeaseKey) -> Option<&KeyInvalidation> {
+        self.invalidations.get(&key).filter(|invalidation| invalidation.completion.peek().is_none())
+    }
+
+    pub(super) fn start_invalidation(
+        &mut self,
+        key: LeaseKey,
+        grant_index: u64,
+        records: KernelRecords,
+    ) {
         self.next_sweep = Instant::default();
         let kernel = self.context.kernel.get().filter(|_| records.get_deadline() > self.now);
         let Some(kernel) = kernel.cloned() else { return };
-        let previous_deadline = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
-        let names_deadline =
-            records.get_names_deadline().max(previous_deadline.unwrap_or_default());
+        let previous = self.find_key_invalidation(key);
+        let previous_deadline =
+            previous.map(|previous| previous.names_deadline).unwrap_or_default();
+        let names_deadline = records.get_names_deadline().max(previous_deadline);
         let runtime = &self.context.runtime;
         let work = records.invalidate(runtime.clone(), kernel, key.get_directory());
-        let previous = OptionFuture::from(self.find_invalidation(key));
-        let invalidation = join(previous, work).map(drop).boxed().shared();
-        runtime.spawn(invalidation.clone());
-        self.invalidations.insert(key, (names_deadline, invalidation));
+        let previous = OptionFuture::from(previous.map(|previous| previous.completion.clone()));
+        let completion = join(previous, work).map(drop).boxed().shared();
+        runtime.spawn(completion.clone());
+        self.invalidations.insert(key, KeyInvalidation { completion, names_deadline, grant_index });
     }
 }

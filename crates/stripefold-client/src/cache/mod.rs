@@ -3,8 +3,10 @@
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
+mod changes;
 mod deferred;
 mod inodes;
+mod kernel_names;
 mod leases;
 mod names;
 mod refusals;
@@ -26,6 +28,8 @@ use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+pub use self::changes::ChangeGuard;
+use self::changes::PendingChanges;
 use self::deferred::DeferredCreates;
 pub(crate) use self::deferred::{DEFERRAL_PERIOD, DeferredCreate};
 use self::inodes::CachedInode;
@@ -42,11 +46,21 @@ use crate::kernel::KernelRecords;
 /// Completes when the kernel no longer answers from a dropped lease.
 pub(crate) type Invalidation = Shared<BoxFuture<'static, ()>>;
 
+/// The invalidation of everything that the kernel held under earlier leases of one key.
+struct KeyInvalidation {
+    completion: Invalidation,
+    /// The latest deadline of its names.
+    names_deadline: Instant,
+    /// The latest of those leases.
+    grant_index: u64,
+}
+
 /// State that the caches of all shards share.
 pub(crate) struct CacheContext {
     runtime: Runtime,
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
+    pub changes: PendingChanges,
     byte_count: Arc<AtomicUsize>,
     /// A unit that the kernel depends on cannot be evicted, so these fill at most half the cache.
     kernel_unit_permits: Arc<Semaphore>,
@@ -58,6 +72,7 @@ impl CacheContext {
             runtime,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
+            changes: PendingChanges::default(),
             byte_count: Arc::default(),
             kernel_unit_permits: Arc::new(Semaphore::new(capacity / 2 / UNIT_BYTES)),
         }
@@ -107,8 +122,7 @@ pub(crate) struct ShardCache {
     keys_to_acquire: Vec<LeaseKey>,
     leases_to_release: Vec<(LeaseKey, u64)>,
     is_sending_leases: bool,
-    /// Each with the latest deadline of its names.
-    invalidations: FxHashMap<LeaseKey, (Instant, Invalidation)>,
+    invalidations: FxHashMap<LeaseKey, KeyInvalidation>,
     unacknowledged: BTreeSet<Revocation>,
     requests: Vec<CacheRequest>,
     next_sweep: Instant,
@@ -119,6 +133,8 @@ pub(crate) struct ShardCache {
 /// One lease key: its lease, and the items that the lease covers or would cover.
 struct Unit {
     grant: Option<Grant>,
+    /// Every other holder got its lease after `grant` did. At most one client can know that.
+    is_first_holder: bool,
     /// A grant that is no longer used, but that the shard still records.
     abandoned_grant_index: Option<u64>,
     revoked_index: u64,
@@ -199,6 +215,7 @@ impl ShardCache {
             charge.adjust(0, UNIT_BYTES);
             Unit {
                 grant: None,
+                is_first_holder: false,
                 abandoned_grant_index: None,
                 revoked_index: 0,
                 is_requested: false,

@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, hash_map};
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
 use super::{CacheRequest, Charge, ShardCache};
-use crate::Validity;
 
 /// A longer partition is cached name by name.
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
@@ -19,16 +17,6 @@ const ENTRIES_PER_MISS: u64 = 16;
 /// at their first miss would cost clients times entries (journal/scale.md).
 const MIN_SPLIT_MISS_COUNT: u64 = 64;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
-/// How long a directory keeps its names out of the kernel after a rename to an unleased name.
-const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
-
-/// The kernel timeout of a name is at most this, or the time since its directory last changed. An
-/// entry invalidation can be blocked, and the revocation then waits for that timeout.
-const MIN_NAME_TIMEOUT: Duration = Duration::from_millis(200);
-/// For this long after a grant, the kernel caches no name of a partition that is being changed.
-/// Mounts that start to change a directory together all get the lease, and with cached names each
-/// would block the invalidation that the others wait for.
-const NEW_LEASE_DURATION: Duration = Duration::from_millis(100);
 
 /// The part of a directory in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,11 +51,11 @@ pub(super) struct Names {
     misses: Option<(Partition, u64)>,
     last_entry_count: u64,
     is_fetching: bool,
-    kernel_exclusion_end: Instant,
+    pub kernel_exclusion_end: Instant,
     /// The time of the grant or of the last own change.
     pub change_time: Instant,
     pub grant_time: Instant,
-    own_change_time: Instant,
+    pub own_change_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
     /// The time of the last own create of a file that was not deferred.
@@ -248,7 +236,10 @@ impl ShardCache {
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
         let now = self.now;
-        let names = &mut self.ensure_unit(LeaseKey::Contents(change.directory)).names;
+        let unit = self.ensure_unit(LeaseKey::Contents(change.directory));
+        // The change has revoked all other leases.
+        unit.is_first_holder |= unit.grant.is_some_and(|grant| grant.index < change.index);
+        let names = &mut unit.names;
         (names.change_time, names.unleased_read_count) = (now, 0);
         names.own_change_time = now;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
@@ -269,80 +260,5 @@ impl ShardCache {
             let item = CachedName { index, entry: Some(*entry) };
             unit.names.insert(create_item_key(partition.directory, name), item, &mut unit.charge);
         }
-    }
-
-    /// Lets the kernel cache that `name` has the target `entry`, if the cache agrees.
-    pub fn allow_kernel_name(
-        &mut self,
-        partition: Partition,
-        name: &Name,
-        entry: Option<Entry>,
-    ) -> Validity {
-        let key = LeaseKey::Contents(partition.directory);
-        let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
-        // The lookup of an absent name precedes each create.
-        let may_be_changing =
-            entry.is_none() || self.now < unit.names.own_change_time + MIN_NAME_TIMEOUT;
-        if (may_be_changing && self.now < unit.names.grant_time + NEW_LEASE_DURATION)
-            || (entry.is_some() && self.now < unit.names.kernel_exclusion_end)
-        {
-            unit.kernel.record_uncacheable_name(name);
-            return Validity::default();
-        }
-        let timeout = (self.now - unit.names.change_time).max(MIN_NAME_TIMEOUT);
-        if self.find_name(partition, name) != Some(entry) {
-            return Validity::default();
-        }
-        let deadline = self.term_end.min(self.now + timeout);
-        let records = self.find_kernel_records(key);
-        records.map(|records| records.record_name(name, deadline)).unwrap_or_default()
-    }
-
-    /// The time until which the kernel may hold `name`, if that is in the future.
-    pub fn get_kernel_name_deadline(&self, directory: InodeId, name: &Name) -> Option<Instant> {
-        let key = LeaseKey::Contents(directory);
-        let recorded = self.units.get(&key).map(|unit| unit.kernel.get_name_deadline(name));
-        let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
-        recorded.max(invalidating).filter(|deadline| *deadline > self.now)
-    }
-
-    /// True if a blocked invalidation of this partition's names would last beyond `duration`.
-    pub fn has_kernel_names(&self, directory: InodeId, duration: Duration) -> bool {
-        let key = LeaseKey::Contents(directory);
-        let recorded = self.units.get(&key).map(|unit| unit.kernel.get_names_deadline());
-        let invalidating = self.find_invalidation(key).map(|_| self.invalidations[&key].0);
-        recorded.max(invalidating) > Some(self.now + duration)
-    }
-
-    /// True if other kernels can hold names of the partition only with the minimum timeout.
-    pub fn is_only_recent_user(&self, directory: InodeId) -> bool {
-        let unit = self.units.get(&LeaseKey::Contents(directory));
-        unit.is_some_and(|unit| self.now < unit.names.own_change_time + MIN_NAME_TIMEOUT)
-            || self.has_lease(LeaseKey::Exclusive(directory))
-    }
-
-    /// Records that a rename gives `name` the kernel timeout of another name. Returns false if no
-    /// lease covers `name`.
-    pub fn inherit_kernel_name(
-        &mut self,
-        partition: Partition,
-        name: &Name,
-        entry: Option<Entry>,
-        deadline: Instant,
-    ) -> bool {
-        let is_covered = self.find_name(partition, name) == Some(entry);
-        let records = self.find_kernel_records(LeaseKey::Contents(partition.directory));
-        records.filter(|_| is_covered).map(|records| records.record_name(name, deadline)).is_some()
-    }
-
-    /// Returns true if the kernel has to revalidate `name` to lose its timeout. The present names of
-    /// `directory` then get no timeout for a while, which also serves the renames that follow.
-    pub fn demand_revalidation(&mut self, directory: InodeId, name: &Name) -> bool {
-        let Some(unit) = self.units.get_mut(&LeaseKey::Contents(directory)) else { return false };
-        let is_demanded = unit.kernel.demand_revalidation(name, self.now);
-        if is_demanded {
-            unit.names.kernel_exclusion_end = self.now + KERNEL_EXCLUSION_DURATION;
-        }
-        is_demanded
     }
 }

@@ -59,7 +59,7 @@ impl ShardCache {
         if now < self.next_sweep {
             return;
         }
-        self.invalidations.retain(|_, (_, invalidation)| invalidation.peek().is_none());
+        self.invalidations.retain(|_, invalidation| invalidation.completion.peek().is_none());
         let mut next_sweep =
             if self.invalidations.is_empty() { now + LEASE_IDLE_TIMEOUT } else { now };
         let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());

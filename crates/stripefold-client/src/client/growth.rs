@@ -55,6 +55,8 @@ impl Client {
     }
 
     fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
+        // Most files have no reader, and so no padding.
+        self.find_padding(inode, u64::MAX)?;
         let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
         Some((self.find_padding(inode, new_size)?, new_size))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, NewInode, Operation};
+use stripefold_protocol::metadata::{Effects, EntryChange, NewInode, Operation};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
@@ -238,7 +238,8 @@ impl Client {
         let create_operation =
             || Operation::Create { directory, name: name.clone(), inode: inode.clone() };
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        let entry = find_new_entry(&effects, directory, name).ok_or_else(|| {
+        let entry = find_entry_change(&effects, directory, name).and_then(|change| change.entry);
+        let entry = entry.ok_or_else(|| {
             Error::Corrupt(format!("the result of creating {name:?} lacks its entry"))
         })?;
         take_changed_inode(effects, entry.inode)
@@ -269,7 +270,10 @@ impl Client {
     }
 }
 
-pub(super) fn find_new_entry(effects: &Effects, directory: InodeId, name: &Name) -> Option<Entry> {
-    let mut changes = effects.entries.iter();
-    changes.rfind(|change| change.directory == directory && change.name == *name)?.entry
+pub(super) fn find_entry_change<'a>(
+    effects: &'a Effects,
+    directory: InodeId,
+    name: &Name,
+) -> Option<&'a EntryChange> {
+    effects.entries.iter().rfind(|change| change.directory == directory && change.name == *name)
 }

@@ -2,11 +2,13 @@
 //! takes that timeout over, or the timeout has to end before the reply (I7).
 
 use futures::future::OptionFuture;
-use stripefold_protocol::metadata::{Effects, LeaseKey, Operation, Rename, RenameMode};
+use stripefold_protocol::metadata::{
+    Effects, EntryChange, LeaseKey, Operation, Rename, RenameMode,
+};
 use stripefold_protocol::{InodeId, Name, Result};
 
 use super::Client;
-use super::names::find_new_entry;
+use super::names::find_entry_change;
 
 type Location<'a> = (InodeId, &'a Name);
 
@@ -35,11 +37,14 @@ impl Client {
         let metadata = &self.0.metadata;
         let shard = metadata.locate_name(directory, name).shard;
         let target_shard = metadata.locate_name(target.0, target.1).shard;
-        metadata
-            .access_cache(shard, |cache| cache.get_kernel_name_deadline(directory, name))
-            .is_some()
-            && !metadata.wait_for_lease(target_shard, LeaseKey::Contents(target.0)).await
-            && metadata.access_cache(shard, |cache| cache.demand_revalidation(directory, name))
+        let deadline =
+            metadata.access_cache(shard, |cache| cache.get_kernel_name_deadline(directory, name));
+        let Some(deadline) = deadline else { return false };
+        // With this record, a revocation of the target's lease cannot complete during the rename.
+        metadata.wait_for_lasting_lease(target_shard, LeaseKey::Contents(target.0), deadline).await;
+        !metadata.access_cache(target_shard, |cache| {
+            cache.reserve_kernel_name(target.0, target.1, deadline)
+        }) && metadata.access_cache(shard, |cache| cache.demand_revalidation(directory, name))
     }
 
     pub async fn rename(
@@ -93,13 +98,23 @@ impl Client {
         let Some(deadline) = deadlines.into_iter().flatten().max() else { return };
 
         let partition = metadata.locate_name(target.0, target.1);
-        let entry = find_new_entry(effects, target.0, target.1);
-        let is_inherited =
-            metadata.wait_for_lease(partition.shard, LeaseKey::Contents(target.0)).await
-                && metadata.access_cache(partition.shard, |cache| {
-                    cache.inherit_kernel_name(partition, target.1, entry, deadline)
-                });
-        if !is_inherited {
+        let change = find_entry_change(effects, target.0, target.1);
+        let inherit_name = || {
+            metadata.access_cache(partition.shard, |cache| {
+                cache.find_name(partition, target.1) == Some(change.and_then(|change| change.entry))
+                    && cache.reserve_kernel_name(target.0, target.1, deadline)
+            })
+        };
+        let extend_invalidation = |change: &EntryChange| {
+            metadata.access_cache(change.shard, |cache| cache.extend_invalidation(change, deadline))
+        };
+        if inherit_name() || change.is_some_and(extend_invalidation) {
+            return;
+        }
+        metadata
+            .wait_for_lasting_lease(partition.shard, LeaseKey::Contents(target.0), deadline)
+            .await;
+        if !inherit_name() {
             metrics::counter!("stripefold_client_delayed_renames_total").increment(1);
             let invalidation = kernel.invalidate_entries(directory, vec![name.clone()]);
             drop(self.get_runtime().run_until(deadline, invalidation).await);

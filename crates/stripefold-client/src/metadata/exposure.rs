@@ -13,7 +13,7 @@ use stripefold_protocol::metadata::WaitForRevocations;
 use stripefold_protocol::{InodeId, ShardId};
 
 use super::Metadata;
-use crate::cache::Partition;
+use crate::cache::{Partition, ShardCache};
 
 /// How long a read may block an invalidation of its directory.
 const MAX_BLOCKING_DURATION: Duration = Duration::from_millis(300);
@@ -56,7 +56,9 @@ impl Metadata {
         };
         // The kernel holds the directory lock during this read. If that blocks an invalidation for
         // long, the wait moves to this client's mutations.
-        if self.list_kernel_name_shards(directory, MAX_BLOCKING_DURATION).is_empty() {
+        let is_blocking =
+            |cache: &ShardCache| cache.has_lasting_kernel_names(directory, MAX_BLOCKING_DURATION);
+        if self.list_shards(directory, is_blocking).is_empty() {
             return exposure.await;
         }
         let exposure = exposure.boxed().shared();

@@ -1,40 +1,66 @@
 //! The kernel's cached names in a directory that this client changes. The kernel holds the directory
 //! lock during the change, so they cannot be invalidated until it has returned.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use stripefold_platform::BoxFuture;
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::metadata::{HasOtherHolders, LeaseKey, Operation, Rename, RenameMode};
-use stripefold_protocol::{FileKind, InodeId, Name, ShardId};
+use stripefold_protocol::{Entry, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
 use super::effects::list_changed_names;
+use crate::cache::{ChangeGuard, ShardCache};
 
 /// An unanswered `HasOtherHolders` leaves the search for the leader to the mutation.
 const HOLDER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Metadata {
-    /// Implements [`crate::Client::prepare_change`].
-    pub async fn surrender_kernel_names(
+    pub fn begin_change(&self, names: &[(InodeId, Name)], can_repeat: bool) -> ChangeGuard {
+        self.cache_context.changes.begin_change(names, can_repeat)
+    }
+
+    /// Implements [`crate::Client::should_release_locks`].
+    ///
+    /// A change keeps its locks only if it waits for nobody, or if this client is the first holder
+    /// of the leases that it revokes and of those that its locks block. Two clients cannot both be
+    /// the first holder of one lease, so their changes cannot wait for each other.
+    pub async fn should_release_locks(self: &Arc<Self>, names: &[(InodeId, Name)]) -> bool {
+        let mut leases =
+            BTreeSet::from_iter(self.list_partitions(names, ShardCache::has_kernel_names));
+        if leases.is_empty() {
+            return false;
+        }
+        if !self.exposures.is_empty() || self.is_invalidating_names(names) {
+            return true;
+        }
+        for (directory, name) in names {
+            let shard = self.locate_name(*directory, name).shard;
+            leases.insert((shard, *directory));
+            let entry = self.access_cache(shard, |cache| cache.guess_entry(*directory, name));
+            if let Some(Entry { inode, .. }) =
+                entry.filter(|entry| entry.kind != FileKind::Directory)
+            {
+                let parent =
+                    self.access_cache(inode.get_shard(), |cache| cache.guess_parent(inode));
+                leases.insert((inode.get_shard(), parent.unwrap_or(*directory)));
+            }
+        }
+        let queries = leases.into_iter().map(|(shard, id)| self.has_earlier_holder(shard, id));
+        join_all(queries).await.contains(&true) || self.is_invalidating_names(names)
+    }
+
+    /// Implements [`crate::Client::surrender_names`].
+    pub fn surrender_kernel_names(
         self: &Arc<Self>,
         names: &[(InodeId, Name)],
-    ) -> Option<BoxFuture<'static, ()>> {
-        let mut partitions = Vec::new();
-        for &(directory, _) in names {
-            let shards = self.list_kernel_name_shards(directory, Duration::ZERO);
-            partitions.extend(shards.into_iter().map(|shard| (shard, directory)));
-        }
-        if partitions.is_empty() {
-            return None;
-        }
-        let queries =
-            names.iter().map(|(directory, name)| self.is_leased_by_others(*directory, name));
-        if self.exposures.is_empty() && !join_all(queries).await.contains(&true) {
-            return None;
-        }
+        deadline: Instant,
+    ) -> (ChangeGuard, BoxFuture<'static, ()>) {
+        let guard = self.cache_context.changes.begin_repetition(names, deadline);
+        let partitions = self.list_partitions(names, ShardCache::has_kernel_names);
         let invalidations = partitions.into_iter().filter_map(|(shard, directory)| {
             let key = LeaseKey::Contents(directory);
             self.access_cache(shard, |cache| {
@@ -42,31 +68,68 @@ impl Metadata {
                 cache.find_invalidation(key)
             })
         });
-        Some(join_all(invalidations).map(drop).boxed())
+        (guard, join_all(invalidations).map(drop).boxed())
     }
 
-    /// The partitions of `directory` whose names the kernel holds for longer than `duration`.
-    pub(super) fn list_kernel_name_shards(
+    /// The shard and directory of each partition of the directories of `names` that `is_selected`
+    /// accepts.
+    fn list_partitions(
+        self: &Arc<Self>,
+        names: &[(InodeId, Name)],
+        is_selected: impl Fn(&ShardCache, InodeId) -> bool,
+    ) -> Vec<(ShardId, InodeId)> {
+        let directories = BTreeSet::from_iter(names.iter().map(|(directory, _)| *directory));
+        let partitions = directories.into_iter().flat_map(|directory| {
+            let shards = self.list_shards(directory, |cache| is_selected(cache, directory));
+            shards.into_iter().map(move |shard| (shard, directory))
+        });
+        partitions.collect()
+    }
+
+    /// The shards of the partitions of `directory` whose cache `is_selected` accepts.
+    pub(super) fn list_shards(
         self: &Arc<Self>,
         directory: InodeId,
-        duration: Duration,
+        is_selected: impl Fn(&ShardCache) -> bool,
     ) -> Vec<ShardId> {
         let (partitions, home_shard) = (self.get_partitions(directory), [directory.get_shard()]);
-        let has_names = |shard: &ShardId| {
-            self.access_cache(*shard, |cache| cache.has_kernel_names(directory, duration))
-        };
-        partitions.as_deref().unwrap_or(&home_shard).iter().copied().filter(has_names).collect()
+        let shards = partitions.as_deref().unwrap_or(&home_shard).iter().copied();
+        shards.filter(|shard| self.access_cache(*shard, |cache| is_selected(cache))).collect()
     }
 
-    async fn is_leased_by_others(self: &Arc<Self>, directory: InodeId, name: &Name) -> bool {
-        let shard = self.locate_name(directory, name).shard;
-        if self.access_cache(shard, |cache| cache.is_only_recent_user(directory)) {
+    fn is_invalidating_names(self: &Arc<Self>, names: &[(InodeId, Name)]) -> bool {
+        !self.list_partitions(names, ShardCache::is_invalidating_names).is_empty()
+    }
+
+    /// True if the cause of a `Conflict` of `operation`, such as a split, can be waiting for an
+    /// invalidation that the caller's directory lock blocks, and the caller can release that lock.
+    pub(super) fn should_report_conflict(
+        self: &Arc<Self>,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> bool {
+        list_changed_names(shard, operation).into_iter().flatten().any(|(_, directory, _)| {
+            self.cache_context.changes.can_repeat(directory)
+                && !self
+                    .list_shards(directory, |cache| cache.is_invalidating_names(directory))
+                    .is_empty()
+        })
+    }
+
+    async fn has_earlier_holder(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> bool {
+        let key = LeaseKey::Contents(directory);
+        let (is_first_holder, grant_index) = self
+            .access_cache(shard, |cache| (cache.is_first_holder(key), cache.find_grant_index(key)));
+        if is_first_holder {
             return false;
         }
-        let cache = self.get_cache_id();
-        let request = HasOtherHolders { shard, key: LeaseKey::Contents(directory), cache };
+        let request = HasOtherHolders { shard, key, cache: self.get_cache_id() };
         let deadline = self.get_runtime().now() + HOLDER_QUERY_TIMEOUT;
-        self.cluster.call_leader(shard, &request, deadline).await.unwrap_or(true)
+        let has_others = self.cluster.call_leader(shard, &request, deadline).await.unwrap_or(true);
+        if let Some(grant_index) = grant_index.filter(|_| !has_others) {
+            self.access_cache(shard, |cache| cache.record_only_holder(key, grant_index));
+        }
+        has_others
     }
 
     /// Another client can use a new name, and close a file below it, before `operation` returns.

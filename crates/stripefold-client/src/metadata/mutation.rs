@@ -116,6 +116,9 @@ impl Metadata {
                         && self.get_runtime().now() < deadline =>
                 {
                     backoff.wait(self.get_runtime()).await;
+                    if self.should_report_conflict(session.get_handle().shard, operation) {
+                        return Err(Error::Conflict);
+                    }
                 }
                 result => return result,
             }

@@ -170,8 +170,18 @@ impl Metadata {
         session: &Session,
         deadline: Instant,
     ) -> Result<()> {
+        self.extend_term(session, self.get_runtime().now(), deadline).await
+    }
+
+    /// Renews `session` if its term ends by `time`.
+    pub(super) async fn extend_term(
+        self: &Arc<Self>,
+        session: &Session,
+        time: Instant,
+        deadline: Instant,
+    ) -> Result<()> {
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
-        while !session.is_expired() && session.get_term_end() <= self.get_runtime().now() {
+        while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle, deadline).await?;
             let (request, request_time) =
                 (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());

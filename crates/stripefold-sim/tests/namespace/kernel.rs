@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stripefold_client::{Client, KernelCache, OpenOptions, Validity};
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
-use stripefold_protocol::{InodeId, Name, Role};
+use stripefold_protocol::{Error, InodeId, Name, Role};
 use stripefold_sim_platform::Machine;
 
 use crate::*;
@@ -18,6 +18,8 @@ use crate::*;
 struct RecordingKernel {
     invalidated_names: Mutex<Vec<Location>>,
     blocked_directories: Mutex<BTreeSet<InodeId>>,
+    /// Stands for the lock of every directory.
+    directory_lock: Arc<tokio::sync::Mutex<()>>,
     suspended_duration: Mutex<Duration>,
 }
 
@@ -35,12 +37,13 @@ impl KernelCache for RecordingKernel {
             return std::future::pending().boxed();
         }
         self.invalidated_names.lock().extend(names.into_iter().map(|name| (directory, name)));
-        std::future::ready(()).boxed()
+        self.directory_lock.clone().lock_owned().map(drop).boxed()
     }
 }
 
 async fn connect_client(scenario: &Scenario) -> (Client, Arc<RecordingKernel>) {
-    connect_client_on(scenario, &scenario.cluster.add_machine("c")).await
+    let name = format!("client-{}", scenario.now().as_micros());
+    connect_client_on(scenario, &scenario.cluster.add_machine(&name)).await
 }
 
 async fn connect_client_on(
@@ -263,7 +266,8 @@ fn rename_does_not_wait_for_a_timeout_that_was_already_invalidated() {
         a.write_file(&source, b"").await.unwrap();
         scenario.warm_name(&a.client, &source).await;
         cache_stable_name(scenario, &client, &source).await;
-        client.prepare_change(std::slice::from_ref(&source)).await.unwrap().await;
+        assert!(client.should_release_locks(std::slice::from_ref(&source)).await);
+        client.surrender_names(std::slice::from_ref(&source), Default::default()).1.await;
         get_name_validity(&client, &source).await;
         scenario.sleep(Duration::from_millis(20)).await;
         get_name_validity(&client, &source).await;
@@ -277,5 +281,106 @@ fn rename_does_not_wait_for_a_timeout_that_was_already_invalidated() {
         let other = create_location(ROOT, "other");
         let ((result, delay), _) = futures::join!(rename, a.write_file(&other, b""));
         assert!(result.is_ok() && delay < 2 * PROPAGATION_DELAY, "{delay:?}");
+    });
+}
+
+/// Far below the minimum timeout of a name.
+const UNBLOCKED_DELAY: Duration = Duration::from_millis(100);
+
+/// Unlinks `location` as a mount does. The repeated call finds the lease granted again.
+async fn unlink_under_lock(
+    scenario: &Scenario,
+    mount: &(Client, Arc<RecordingKernel>),
+    location: &Location,
+) {
+    let ((client, kernel), names) = (mount, std::slice::from_ref(location));
+    let lock = kernel.directory_lock.lock().await;
+    let guard = client.begin_change(names, true);
+    if !client.should_release_locks(names).await {
+        match client.unlink(location.0, &location.1).await {
+            Err(Error::Conflict) => {}
+            result => return result.unwrap(),
+        }
+    }
+    let (_retry, invalidation) =
+        client.surrender_names(names, client.get_runtime().now() + LEASE_TERM);
+    drop((guard, lock));
+    invalidation.await;
+    get_name_validity(client, location).await;
+    scenario.sleep(UNBLOCKED_DELAY / 5).await;
+    let _lock = kernel.directory_lock.lock().await;
+    get_name_validity(client, location).await;
+    let _guard = client.begin_change(names, false);
+    client.unlink(location.0, &location.1).await.unwrap();
+}
+
+#[test]
+fn concurrent_unlinks_of_cached_files_wait_for_no_timeout() {
+    // With an earlier change, one client is the first holder and keeps its lock.
+    for has_first_holder in [false, true] {
+        run_default_scenario(async |scenario| {
+            let mounts = [connect_client(scenario).await, connect_client(scenario).await];
+            let files = create_files(&scenario.a, ROOT, "file", 3).await;
+            if has_first_holder {
+                scenario.warm_name(&mounts[0].0, &files[2]).await;
+                mounts[0].0.unlink(ROOT, &files[2].1).await.unwrap();
+            }
+            for (client, _) in &mounts {
+                scenario.warm_name(client, &files[0]).await;
+            }
+            scenario.sleep(LEASE_TERM).await;
+            for (client, _) in &mounts {
+                get_name_validity(client, &files[0]).await;
+            }
+            let unlinks =
+                [0, 1].map(|index| unlink_under_lock(scenario, &mounts[index], &files[index]));
+            let (_, delay) = scenario.measure_duration(join_all(unlinks)).await;
+            assert!(delay < UNBLOCKED_DELAY, "{delay:?}");
+        });
+    }
+}
+
+#[test]
+fn change_releases_the_lock_that_blocks_a_split() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 4;
+    run_scenario(1, configure, async |scenario| {
+        let mount = connect_client(scenario).await;
+        let files = create_files(&scenario.a, ROOT, "file", 3).await;
+        cache_stable_name(scenario, &mount.0, &files[0]).await;
+        let lock = mount.1.directory_lock.lock().await;
+        let inode = mount.0.lookup_cached(ROOT, &files[0].1).unwrap().attributes.inode.id;
+        mount.0.link(inode, ROOT, &create_location(ROOT, "fourth").1).await.unwrap();
+        let names = &files[1..2];
+        let guard = mount.0.begin_change(names, true);
+        let unlink = mount.0.unlink(ROOT, &files[1].1);
+        let (result, delay) = scenario.measure_duration(unlink).await;
+        assert!(result == Err(Error::Conflict) && delay < UNBLOCKED_DELAY, "{result:?} {delay:?}");
+        drop((guard, lock));
+        let (_, delay) =
+            scenario.measure_duration(unlink_under_lock(scenario, &mount, &files[1])).await;
+        assert!(delay < UNBLOCKED_DELAY, "{delay:?}");
+    });
+}
+
+#[test]
+fn revocation_during_a_rename_invalidates_its_target_before_the_acknowledgement() {
+    run_default_scenario(async |scenario| {
+        let (a, (client, kernel)) = (&scenario.a, connect_client(scenario).await);
+        let [source, target, other] =
+            ["source", "target", "other"].map(|name| create_location(ROOT, name));
+        a.write_file(&source, b"").await.unwrap();
+        cache_stable_name(scenario, &client, &source).await;
+        let lock = kernel.directory_lock.lock().await;
+        let rename = async {
+            scenario.sleep(UNBLOCKED_DELAY / 5).await;
+            client.rename(ROOT, &source.1, ROOT, &target.1, RenameMode::Replace).await.unwrap();
+            drop(lock);
+        };
+        let create = async {
+            a.write_file(&other, b"").await.unwrap();
+            assert!(kernel.invalidated_names.lock().contains(&target));
+        };
+        let (_, delay) = scenario.measure_duration(futures::future::join(create, rename)).await;
+        assert!(delay < UNBLOCKED_DELAY, "{delay:?}");
     });
 }

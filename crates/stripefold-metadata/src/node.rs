@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
-use stripefold_raft::Group;
+use stripefold_raft::{Group, Leadership};
 use tokio::sync::Notify;
 
 use crate::leader::Leader;
@@ -96,6 +96,24 @@ impl Shards {
         drop(leaders);
         self.leader_started.notify_waiters();
         Ok(leader)
+    }
+
+    /// Like [`Self::get_leader`], but first waits for a running election. Callers that were refused
+    /// at once would keep asking the very nodes that have to vote (journal/scale.md).
+    pub async fn wait_for_election(&self, shard: ShardId) -> Result<Arc<Leader>> {
+        if let Ok(leader) = self.get_leader(shard) {
+            return Ok(leader);
+        }
+        let cluster = self.member.get_cluster();
+        let is_settled = |leadership: &Leadership| match leadership.leader {
+            Some(leader) if leader == self.member.get_node_id() => leadership.is_serving,
+            leader => leader.is_some_and(|leader| !cluster.is_node_suspected(leader)),
+        };
+        let mut leadership = self.member.get_shard(shard)?.watch_leadership();
+        let timeout = cluster.get_settings().election_timeout / 2;
+        let election = async { drop(leadership.wait_for(is_settled).await) };
+        drop(cluster.get_runtime().run_with_timeout(timeout, election).await);
+        self.get_leader(shard)
     }
 
     /// Returns the running leaders among `shards`.

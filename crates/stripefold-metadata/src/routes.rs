@@ -26,11 +26,13 @@ impl Routes<'_> {
     ) where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
-        let shards = self.shards.clone();
+        let context = Arc::new((self.shards.clone(), handle));
         self.router.route(move |peer, request: R| {
-            let response =
-                shards.get_leader(get_shard(&request)).map(|leader| handle(leader, peer, request));
-            async move { response?.await }
+            let context = context.clone();
+            async move {
+                let (shards, handle) = &*context;
+                handle(shards.wait_for_election(get_shard(&request)).await?, peer, request).await
+            }
         });
     }
 }

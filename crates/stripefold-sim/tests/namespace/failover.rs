@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use stripefold_protocol::NodeKind;
+use stripefold_protocol::{Name, NodeKind};
 use stripefold_sim_platform::Machine;
 
 use crate::*;
@@ -77,4 +77,21 @@ fn idle_holder_delays_a_create_by_at_most_one_second_after_its_leader_is_paused(
             assert!(result.is_ok() && delay <= Duration::from_secs(1), "{delay:?}");
         });
     }
+}
+
+#[test]
+fn a_call_sends_few_requests_during_an_election() {
+    run_default_scenario(async |scenario| {
+        let cluster = &scenario.cluster;
+        let (network, machine) = (cluster.get_world().get_network(), &scenario.a.machine);
+        let name = Name::new(&[b'n'; 255][..]).unwrap();
+        scenario.get_shard_statistics().await;
+        scenario.a.make_directory(ROOT, "session").await.unwrap();
+        cluster.find_leader(ROOT.get_shard()).unwrap().machine.kill();
+        let initial_bytes = network.get_sent_bytes(machine);
+        scenario.a.make_node(&(ROOT, name), FileKind::Regular).await.unwrap();
+        let sent_bytes = network.get_sent_bytes(machine) - initial_bytes;
+        println!("sent {sent_bytes} bytes");
+        assert!(sent_bytes < 2500, "sent {sent_bytes} bytes");
+    });
 }

@@ -137,12 +137,11 @@ impl<'a> Planner<'a> {
             .count()
     }
 
+    /// Ties go to the lowest id, so the groups that one node leads tend to have the same followers,
+    /// and their entries share requests (journal/scale.md).
     fn choose_receiver(&self, group: RaftGroupId, replaced: Option<NodeId>) -> Option<NodeId> {
         let targets = self.map.list_target_replicas(group);
-        // Rotating the candidates varies which nodes share groups.
-        let candidates =
-            self.nodes.keys().copied().cycle().skip(group.0 as usize % self.nodes.len());
-        (candidates.take(self.nodes.len()))
+        (self.nodes.keys().copied())
             .filter(|node| self.can_receive(*node) && !targets.contains(node))
             .min_by_key(|node| {
                 (self.count_in_domain(&targets, *node, replaced), self.replica_counts[node])
@@ -240,14 +239,14 @@ impl<'a> Planner<'a> {
             led_groups.entry(leader).or_default().push(group);
         }
         let mut donors: Vec<_> = self.nodes.keys().copied().collect();
-        donors.sort_by_key(|node| Reverse(led_groups[node].len()));
-        for donor in donors {
-            while let Some(chain) = self.find_transfer_chain(donor, &led_groups) {
-                for (group, old_leader, leader) in chain {
-                    led_groups.entry(old_leader).or_default().retain(|other| *other != group);
-                    led_groups.entry(leader).or_default().push(group);
-                    self.prefer_leader(group, leader);
-                }
+        loop {
+            donors.sort_by_key(|node| Reverse(led_groups[node].len()));
+            let find_chain = |donor: &NodeId| self.find_transfer_chain(*donor, &led_groups);
+            let Some(chain) = donors.iter().find_map(find_chain) else { return };
+            for (group, old_leader, leader) in chain {
+                led_groups.entry(old_leader).or_default().retain(|other| *other != group);
+                led_groups.entry(leader).or_default().push(group);
+                self.prefer_leader(group, leader);
             }
         }
     }

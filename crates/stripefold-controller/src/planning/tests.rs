@@ -352,3 +352,16 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
     }
     assert!(leader_counts.values().all(|count| *count == 4), "{leader_counts:?}");
 }
+
+#[test]
+fn the_shards_of_one_founding_leader_have_the_same_followers() {
+    for node_count in [6, 10, 20, 24, 64] {
+        let nodes = (0..node_count).map(|number| describe_node(NodeKind::Metadata, number, 64));
+        let map = create_map(nodes.collect(), &Settings::default(), 1).unwrap();
+        let mut peers = BTreeMap::<_, Vec<BTreeSet<_>>>::new();
+        for replicas in &map.raft_groups[1..] {
+            peers.entry(replicas[0]).or_default().push(replicas.iter().collect());
+        }
+        assert!(peers.values().all(|sets| sets.len() == 2 && sets[0] == sets[1]), "{peers:?}");
+    }
+}

@@ -44,6 +44,15 @@ struct NetworkState {
     /// For each host, how many more of its writes succeed before one resets its connection.
     writes_until_reset: BTreeMap<Host, u32>,
     sent_bytes: BTreeMap<Host, u64>,
+    /// The hosts with a limited rate.
+    links: BTreeMap<Host, Link>,
+}
+
+/// A queue in each direction, which all connections of a host share.
+struct Link {
+    bytes_per_second: u64,
+    /// For sending and for receiving.
+    busy_until: [Duration; 2],
 }
 
 enum Packet {
@@ -63,6 +72,8 @@ struct Socket {
     /// Bytes written since the other end disappeared.
     lost_length: usize,
     is_shut_down: bool,
+    /// When the last bytes for this end have passed the links of both hosts.
+    transfer_end: Duration,
 }
 
 impl NetworkState {
@@ -84,8 +95,17 @@ impl NetworkState {
     }
 
     fn send_packet(&mut self, receiver: SocketId, packet: Packet) {
-        let arrival = self.generate_arrival_time();
+        let (now, mut arrival) = (self.executor.now(), self.generate_arrival_time());
         let Some(socket) = self.sockets.get_mut(&receiver) else { return };
+        for (direction, host) in [&socket.remote_host, &socket.host].into_iter().enumerate() {
+            if let (Some(link), Packet::Data(bytes)) = (self.links.get_mut(host), &packet) {
+                let seconds = bytes.len() as f64 / link.bytes_per_second as f64;
+                let busy_until = &mut link.busy_until[direction];
+                *busy_until = now.max(*busy_until) + Duration::from_secs_f64(seconds);
+                socket.transfer_end = socket.transfer_end.max(*busy_until);
+            }
+        }
+        arrival += socket.transfer_end.saturating_sub(now);
         let arrival = socket.incoming.back().map_or(arrival, |(last, _)| arrival.max(*last));
         let writer = match &packet {
             Packet::Data(bytes) => {
@@ -137,12 +157,19 @@ impl SimulatedNetwork {
             connection_count: 0,
             writes_until_reset: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
+            links: BTreeMap::new(),
         })))
     }
 
     /// Sets the one-way latency. The default is 50 to 250 microseconds.
     pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
         self.0.lock().latency = latency;
+    }
+
+    /// Limits what `machine` sends, and what it receives. Its connections get equal shares.
+    pub fn set_link_rate(&self, machine: &Machine, bytes_per_second: u64) {
+        let link = Link { bytes_per_second, busy_until: Default::default() };
+        self.0.lock().links.insert(machine.0.name.clone(), link);
     }
 
     /// Delays each write, and all that follow it on its connection, with `probability`.
@@ -248,6 +275,7 @@ impl Socket {
             writer: None,
             lost_length: 0,
             is_shut_down: false,
+            transfer_end: Duration::ZERO,
         }
     }
 }

@@ -11,6 +11,8 @@ use super::{Packet, SimulatedNetwork, SocketId};
 
 /// A writer blocks when this many of its bytes are unread.
 const SOCKET_BUFFER_LENGTH: usize = 2 << 20;
+/// The bytes that one connection has in the queue of a link with a limited rate.
+const WINDOW_LENGTH: usize = 32 << 10;
 
 pub(super) struct Stream {
     pub network: SimulatedNetwork,
@@ -66,7 +68,12 @@ impl AsyncWrite for Stream {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let state = &mut *self.network.0.lock();
-        let remote_length = state.sockets.get(&(self.id ^ 1)).map(|end| end.incoming_length);
+        let remote = state.sockets.get(&(self.id ^ 1));
+        if let Some(remote) = remote.filter(|end| end.transfer_end > state.executor.now()) {
+            state.executor.add_timer(remote.transfer_end, context.waker().clone());
+            return Poll::Pending;
+        }
+        let remote_length = remote.map(|end| end.incoming_length);
         let socket = state.sockets.get_mut(&self.id).ok_or(ErrorKind::NetworkDown)?;
         let reset_time = socket
             .incoming
@@ -83,6 +90,8 @@ impl AsyncWrite for Stream {
             }
             return Poll::Pending;
         }
+        let is_limited = [&socket.host, &socket.remote_host].map(|h| state.links.contains_key(h));
+        let room = if is_limited.contains(&true) { room.min(WINDOW_LENGTH) } else { room };
         let length = room.min(slices.iter().map(|slice| slice.len()).sum());
         let host = socket.host.clone();
         state.executor.record_in_trace(length as u64);

@@ -40,8 +40,8 @@ struct State {
     overlay: FxHashMap<FragmentKey, Change>,
     /// The previous overlay, while it is written to the store.
     flushing: Arc<FxHashMap<FragmentKey, Change>>,
-    /// Recently used entries, newer generation first.
-    cache: [FxHashMap<FragmentKey, IndexEntry>; 2],
+    /// Recent lookups, newer generation first. A write looks up its absent key before and after its sync.
+    cache: [FxHashMap<FragmentKey, Option<IndexEntry>>; 2],
     change_count: u64,
 }
 
@@ -56,11 +56,11 @@ impl State {
     /// Returns `None` if only the store knows the answer.
     fn find_entry(&self, key: &FragmentKey) -> Option<Option<IndexEntry>> {
         let change = self.overlay.get(key).or_else(|| self.flushing.get(key));
-        let find_cached = || self.cache.iter().find_map(|cache| cache.get(key).copied()).map(Some);
+        let find_cached = || self.cache.iter().find_map(|cache| cache.get(key).copied());
         change.map(|change| change.entry).or_else(find_cached)
     }
 
-    fn cache_entry(&mut self, key: FragmentKey, entry: IndexEntry) {
+    fn cache_entry(&mut self, key: FragmentKey, entry: Option<IndexEntry>) {
         if self.cache[0].len() >= CACHE_GENERATION_LENGTH {
             self.cache.swap(0, 1);
             self.cache[0].clear();
@@ -109,13 +109,13 @@ impl Index {
         };
         let value = self.store.get(&encode_fragment_key(key));
         let value = value.map_err(|error| self.fail(convert_store_error(error)))?;
-        let Some(value) = value else { return Ok(None) };
-        let entry = decode_entry(&value).map_err(|error| self.fail(error))?;
+        let entry = value.map(|value| decode_entry(&value)).transpose();
+        let entry = entry.map_err(|error| self.fail(error))?;
         let mut state = self.state.lock();
         if state.change_count == change_count {
             state.cache_entry(*key, entry);
         }
-        Ok(Some(entry))
+        Ok(entry)
     }
 
     /// Applies a synced record of `length` bytes. Only one thread applies records.
@@ -141,7 +141,7 @@ impl Index {
             }
             if let Some(entry) = entry {
                 state.summary.count_entry(key.slot, &entry, 1);
-                state.cache_entry(key, entry);
+                state.cache_entry(key, Some(entry));
             }
             let previous_position = previous.map(|entry| entry.position);
             state.overlay.entry(key).or_insert(Change { previous_position, entry }).entry = entry;

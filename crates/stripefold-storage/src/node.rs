@@ -16,7 +16,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::heartbeat::Reports;
-use crate::repair::{DamageQueue, Pacer};
+use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Pacer, SourceLoads};
 use crate::store::{SlotId, Store};
 
 /// How long a request waits for the node to join, or for a newer cluster map.
@@ -41,6 +41,8 @@ pub struct Node {
     has_joined: SetOnce<()>,
     pub client_reads: Semaphore,
     pub repair_reads: Semaphore,
+    pub rebuild_batches: Semaphore,
+    pub source_loads: SourceLoads,
     storage_node_count: AtomicUsize,
 }
 
@@ -59,6 +61,8 @@ impl Node {
             has_joined: SetOnce::new(),
             client_reads: Semaphore::new(CLIENT_READ_CONCURRENCY),
             repair_reads: Semaphore::new(REPAIR_READ_CONCURRENCY),
+            rebuild_batches: Semaphore::new(BATCH_CONCURRENCY),
+            source_loads: SourceLoads::default(),
             storage_node_count: AtomicUsize::new(0),
         }
     }

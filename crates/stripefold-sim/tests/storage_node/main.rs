@@ -29,11 +29,18 @@ struct Fixture {
 }
 
 fn run_scenario(configure: impl Fn(&mut Settings), scenario: impl AsyncFn(&mut Fixture)) {
+    run_scenario_on_cluster(|options| configure(&mut options.settings), scenario);
+}
+
+fn run_scenario_on_cluster(
+    configure: impl Fn(&mut ClusterOptions),
+    scenario: impl AsyncFn(&mut Fixture),
+) {
     for seed in 0..2 {
         let mut options = ClusterOptions::default();
         options.settings.node_out_timeout = Duration::from_secs(2);
         options.settings.garbage_retention = Duration::from_secs(2);
-        configure(&mut options.settings);
+        configure(&mut options);
         Simulation::new(seed).with_poll_limit(5_000_000).run(async |world| {
             let cluster = SimulatedCluster::start(&world, options).await;
             let (nodes, mount) =

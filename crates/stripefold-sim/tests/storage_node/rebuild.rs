@@ -1,6 +1,9 @@
 use stripefold_protocol::controller::{Administer, Health};
 
-use crate::{TIMEOUT, run_scenario};
+use crate::{Fixture, TIMEOUT, run_scenario, run_scenario_on_cluster};
+
+const LINK_RATE: u64 = 10_000_000;
+const SLOW_LINK_RATE: u64 = 1_000_000;
 
 #[test]
 fn second_failure_during_a_rebuild_loses_nothing() {
@@ -83,6 +86,48 @@ fn power_loss_of_all_nodes_during_a_rebuild_loses_nothing() {
             }
             fixture.wait_for_redundancy().await;
             fixture.verify_files().await;
+        },
+    );
+}
+
+/// Returns the restored bytes per second and survivor, while one survivor has a slow link.
+async fn measure_rebuild_rate(fixture: &mut Fixture) -> u64 {
+    for _ in 0..24 {
+        fixture.write_file(16 << 20).await.unwrap();
+    }
+    fixture.sleep_seconds(2).await;
+    let (world, admin) = (fixture.cluster.get_world(), fixture.cluster.get_admin());
+    let id = fixture.cluster.find_node_id(&fixture.nodes[0]).unwrap();
+    let statuses = fixture.cluster.get_status().await.unwrap().nodes;
+    let lost_bytes =
+        statuses.iter().find(|status| status.node.id == id).unwrap().usage.stored_bytes;
+    let network = world.get_network();
+    fixture.nodes.iter().for_each(|node| network.set_link_rate(&node.machine, LINK_RATE));
+    network.set_link_rate(&fixture.nodes[1].machine, SLOW_LINK_RATE);
+    fixture.nodes[0].machine.kill();
+    fixture.wait_for_incomplete_slots().await;
+    let start = world.now();
+    // The slots that the slow node receives are limited by its link, whatever their sources are.
+    let slow_id = fixture.cluster.find_node_id(&fixture.nodes[1]).unwrap();
+    let is_complete = || {
+        let map = admin.get_map();
+        let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
+        slots.all(|slot| slot.is_complete || slot.holder == slow_id)
+    };
+    assert!(world.wait_until(TIMEOUT, is_complete).await);
+    let seconds = (world.now() - start).as_secs_f64();
+    (lost_bytes as f64 / seconds) as u64 / (fixture.nodes.len() as u64 - 1)
+}
+
+#[test]
+fn slow_source_does_not_limit_a_rebuild() {
+    run_scenario_on_cluster(
+        |options| options.storage_node_count = 14,
+        async |fixture| {
+            let rate = measure_rebuild_rate(fixture).await;
+            println!("{rate} bytes per second and survivor");
+            // Equal shares would limit the rate to the slow link's rate divided by k = 4.
+            assert!(rate > SLOW_LINK_RATE / 2);
         },
     );
 }

@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
 
-use super::fetch::pull_and_store;
+use super::fetch::{Pull, pull_and_store};
 use super::source::list_sources;
 use crate::node::{Node, find_slot};
 use crate::store::FragmentKey;
@@ -118,7 +118,8 @@ async fn repair_fragment(node: &Node, key: FragmentKey) -> Result<Outcome> {
             None => return Ok(Outcome::Undecided),
         }
     }
-    if !pull_and_store(node, key.slot, vec![(key.stripe, list_sources(group))]).await?.is_empty() {
+    let pull = Pull::from_all_sources(key.stripe, list_sources(group));
+    if !pull_and_store(node, key.slot, vec![pull]).await?.is_empty() {
         tracing::warn!(stripe = %key.stripe, slot = ?key.slot, %error, "repaired fragment");
         metrics::counter!("stripefold_storage_repaired_fragments_total").increment(1);
         return Ok(Outcome::Resolved);

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_erasure::Decoder;
 use stripefold_protocol::{Result, StripeId};
@@ -15,11 +16,35 @@ use super::source::{MAX_PULL_LENGTH, Source};
 use crate::node::Node;
 use crate::store::{Fragment, MAX_PLAN_BYTES, SlotId, measure_parts};
 
-/// Overlaps the pulls of one batch with the decoding and the sync of others.
-const BATCH_CONCURRENCY: usize = 3;
+/// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
+/// so that the last slot is rebuilt as fast as several.
+pub const BATCH_CONCURRENCY: usize = 8;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 
-/// A stripe and the sources from which it is pulled.
-pub type Pull = (StripeId, Vec<Source>);
+/// The fragments of one stripe that have not arrived yet.
+pub struct Pull {
+    stripe: StripeId,
+    /// The sources that have not been asked.
+    sources: Vec<Source>,
+    missing_count: usize,
+}
+
+impl Pull {
+    pub fn from_all_sources(stripe: StripeId, sources: Vec<Source>) -> Self {
+        Self { stripe, missing_count: sources.len(), sources }
+    }
+
+    /// Needs one previous holder of `slot` if there is one, otherwise k sources of distinct slots.
+    fn from_fewest_sources(listed: &ListedFragment, slot: SlotId) -> Self {
+        let stripe = listed.fragment.stripe;
+        if let Some(copy) = listed.sources.iter().find(|source| source.slot == slot) {
+            return Self::from_all_sources(stripe.id, vec![*copy]);
+        }
+        let mut sources = listed.sources.clone();
+        sources.dedup_by_key(|source| source.slot);
+        Self { stripe: stripe.id, sources, missing_count: stripe.data_count.into() }
+    }
+}
 
 /// Restores the fragments in `slot` and returns those for which that was impossible.
 pub async fn restore_fragments(
@@ -52,14 +77,11 @@ async fn restore_batch(
     slot: SlotId,
     mut batch: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
-    let rotation = node.runtime.generate_u64() as u32 as usize;
+    let _permit = node.rebuild_batches.acquire().await;
     for uses_all_sources in [false, true] {
-        let plan_pull = |listed: &ListedFragment| {
-            let sources = match uses_all_sources {
-                false => select_sources(listed, slot, rotation),
-                true => listed.sources.clone(),
-            };
-            (listed.fragment.stripe.id, sources)
+        let plan_pull = |listed: &ListedFragment| match uses_all_sources {
+            false => Pull::from_fewest_sources(listed, slot),
+            true => Pull::from_all_sources(listed.fragment.stripe.id, listed.sources.clone()),
         };
         let restored = pull_and_store(node, slot, batch.iter().map(plan_pull).collect()).await?;
         batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
@@ -67,17 +89,60 @@ async fn restore_batch(
     Ok(batch)
 }
 
-/// One previous holder of `slot` if there is one, otherwise k sources of distinct slots.
-fn select_sources(listed: &ListedFragment, slot: SlotId, rotation: usize) -> Vec<Source> {
-    if let Some(copy) = listed.sources.iter().find(|source| source.slot == slot) {
-        return vec![*copy];
+/// Assigns each missing fragment to the fastest source that has not been asked for its stripe.
+fn plan_requests(node: &Node, pulls: &mut [Pull]) -> BTreeMap<Source, Vec<StripeId>> {
+    let now = node.runtime.now();
+    let mut delays = BTreeMap::new();
+    let mut requests: BTreeMap<Source, Vec<StripeId>> = BTreeMap::new();
+    for pull in pulls {
+        pull.sources.sort_by_key(|source| {
+            // The jitter keeps all receivers from choosing the same sources.
+            let estimate = || node.source_loads.estimate_delay(source.node, now);
+            *delays.entry(source.node).or_insert_with(|| node.runtime.add_jitter(estimate()))
+        });
+        for source in pull.sources.drain(..pull.missing_count.min(pull.sources.len())) {
+            requests.entry(source).or_default().push(pull.stripe);
+        }
     }
-    let mut sources = listed.sources.clone();
-    sources.dedup_by_key(|source| source.slot);
-    let rotation = rotation % sources.len().max(1);
-    sources.rotate_left(rotation);
-    sources.truncate(listed.fragment.stripe.data_count.into());
-    sources
+    requests
+}
+
+/// Asks the spare sources once, for the fragments that are absent from a response or that take
+/// twice as long as the median request.
+async fn pull_fragments(node: &Node, mut pulls: Vec<Pull>) -> Vec<(Fragment, Bytes)> {
+    pulls.sort_by_key(|pull| pull.stripe);
+    let source_count: usize = pulls.iter().map(|pull| pull.missing_count).sum();
+    let amplification = (source_count / pulls.len()) as u8;
+    let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
+    let start = node.runtime.now();
+    for has_spare_round in [true, false] {
+        for (source, stripes) in plan_requests(node, &mut pulls) {
+            let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
+            calls.push(async move {
+                let response = source.pull_fragments(node, stripes, amplification).await;
+                response.inspect(|_| running_pull.mark_answered()).unwrap_or_default()
+            });
+        }
+        let (call_count, mut hedge_time) = (calls.len(), None);
+        while pulls.iter().any(|pull| pull.missing_count > 0) {
+            let response = match hedge_time {
+                Some(time) => node.runtime.run_until(time, calls.next()).await.unwrap_or_default(),
+                None => calls.next().await,
+            };
+            let Some(response) = response else { break };
+            for (fragment, _) in &response {
+                if let Ok(index) = pulls.binary_search_by_key(&fragment.stripe.id, |p| p.stripe) {
+                    pulls[index].missing_count = pulls[index].missing_count.saturating_sub(1);
+                }
+            }
+            responses.extend(response);
+            if has_spare_round && calls.len() <= call_count / 2 {
+                let now = node.runtime.now();
+                hedge_time.get_or_insert(now + MIN_HEDGE_DELAY.max(now - start));
+            }
+        }
+    }
+    responses
 }
 
 /// Returns the restored stripes in ascending order. Fails only if the local store fails.
@@ -85,15 +150,7 @@ pub async fn pull_and_store(node: &Node, slot: SlotId, pulls: Vec<Pull>) -> Resu
     if pulls.is_empty() {
         return Ok(Vec::new());
     }
-    let source_count: usize = pulls.iter().map(|(_, sources)| sources.len()).sum();
-    let amplification = (source_count / pulls.len()) as u8;
-    let mut requests: BTreeMap<Source, Vec<StripeId>> = BTreeMap::new();
-    for (stripe, sources) in pulls {
-        sources.into_iter().for_each(|source| requests.entry(source).or_default().push(stripe));
-    }
-    let calls = requests.into_iter();
-    let calls = calls.map(|(source, stripes)| source.pull_fragments(node, stripes, amplification));
-    let responses = join_all(calls).await.into_iter().flatten().flatten().collect();
+    let responses = pull_fragments(node, pulls).await;
     let fragments = node.runtime.run_blocking(move || decode_fragments(slot, responses)).await;
 
     let stripes: Vec<_> = fragments.iter().map(|(fragment, _)| fragment.stripe.id).collect();

@@ -7,9 +7,12 @@ mod listing;
 mod pacer;
 mod rebuild;
 mod source;
+mod source_load;
 
 pub use damage::{DamageQueue, repair_fragments};
+pub use fetch::BATCH_CONCURRENCY;
 pub use inventory::compare_inventories;
 pub use pacer::{Activity, Pacer};
 pub use rebuild::rebuild_slots;
 pub use source::{serve_fragments, serve_listing};
+pub use source_load::SourceLoads;

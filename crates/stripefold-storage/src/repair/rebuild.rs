@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{pending, select_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
@@ -17,6 +18,8 @@ use crate::store::{Fragment, Reader, SlotId};
 
 const SLOT_CONCURRENCY: usize = 2;
 const RETRY_CONCURRENCY: usize = 2;
+/// The next page of a listing arrives and starts before the last batch of a page ends.
+const PAGE_CONCURRENCY: usize = 2;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// With more unrestored fragments than this, the next attempt lists the group again.
@@ -175,17 +178,19 @@ async fn run_attempt(
             remainder.map(|fragment| ListedFragment { fragment, sources: sources.clone() });
         return restore_needed(&node, slot, listed.collect()).await;
     }
-    let mut listing = GroupListing::new(&node, group, slot);
+    let node = &node;
+    let pages =
+        stream::try_unfold(GroupListing::new(node, group, slot), |mut listing| async move {
+            let Some(mut page) = listing.read_page().await? else { return Ok(None) };
+            let mut estimates = node.reports.expected_slot_bytes.lock();
+            estimates.entry(slot).and_modify(|bytes| *bytes = Some(listing.slot_bytes));
+            page.retain(|listed| !listed.sources.contains(&listing.target));
+            Ok(Some((restore_needed(node, slot, page), listing)))
+        });
+    let mut results = pages.try_buffer_unordered(PAGE_CONCURRENCY).boxed();
     let mut remainder = Vec::new();
     let mut remainder_length = 0;
-    while let Some(mut page) = listing.read_page().await? {
-        let expected_slot_bytes = &node.reports.expected_slot_bytes;
-        expected_slot_bytes
-            .lock()
-            .entry(slot)
-            .and_modify(|bytes| *bytes = Some(listing.slot_bytes));
-        page.retain(|listed| !listed.sources.contains(&listing.target));
-        let unrestored = restore_needed(&node, slot, page).await?;
+    while let Some(unrestored) = results.try_next().await? {
         remainder_length += unrestored.len();
         remainder.extend(unrestored);
         remainder.truncate(MAX_REMAINDER_LENGTH);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Network, Runtime};
+use stripefold_platform::{Instant, Network, Runtime};
 use stripefold_protocol::{Address, ClusterId, Error, Request, Result, decode};
 
 use crate::client_connection::{ClientConnection, Dialer, PendingCall};
@@ -85,6 +85,12 @@ impl RpcClient {
     /// notices a silent peer within about 300 ms.
     pub fn is_suspected(&self, address: &Address) -> bool {
         self.find_connection(address).is_some_and(|connection| connection.check_suspicion())
+    }
+
+    /// True if `address` has sent a part of a response, or has acknowledged a part of a long request.
+    pub fn has_received_since(&self, address: &Address, time: Instant) -> bool {
+        let connection = self.find_connection(address);
+        connection.is_some_and(|connection| connection.get_last_receive_time() > time)
     }
 
     /// Refuses new connections to servers with these certificates.

@@ -173,6 +173,10 @@ impl ClientConnection {
         Ok(PendingCall { connection: self, call_id, receiver })
     }
 
+    pub fn get_last_receive_time(&self) -> Instant {
+        self.state.lock().last_receive_time
+    }
+
     /// Sends a ping if the peer has been silent.
     pub fn check_suspicion(&self) -> bool {
         let (mut state, now) = (self.state.lock(), self.runtime.now());

@@ -6,13 +6,15 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{BoxFuture, Join, Ready, join, ready};
 use futures::stream::{FuturesUnordered, unfold};
-use stripefold_platform::{Connection, Runtime};
+use stripefold_platform::{Connection, Instant, Runtime};
 use stripefold_protocol::{Error, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
@@ -35,6 +37,8 @@ const FLUSH_LENGTH: usize = 64 << 10;
 /// Added to each request's length, which makes a byte limit a limit of the count too.
 const REQUEST_OVERHEAD: usize = 2048;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
+/// While long requests arrive, a pong at this interval lets the peer tell a slow link from silence.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Limits the bytes of unanswered requests.
 ///
@@ -86,6 +90,7 @@ async fn read_frame(
     reader: &mut Reader,
     connection_budget: &RequestBudget,
     server_budget: Option<&RequestBudget>,
+    mut on_bulk_progress: impl FnMut(),
 ) -> io::Result<IncomingFrame> {
     let header = Header::read(reader).await?;
     let admission = async {
@@ -97,7 +102,12 @@ async fn read_frame(
     };
     let admission = admission.await;
     let timeout = if server_budget.is_some() { BODY_TIMEOUT } else { IDLE_TIMEOUT };
-    let body = runtime.run_with_timeout(timeout, header.read_body(reader, || ())).await;
+    let on_progress = || {
+        if header.get_body_length() > MAX_SMALL_REQUEST_LENGTH {
+            on_bulk_progress();
+        }
+    };
+    let body = runtime.run_with_timeout(timeout, header.read_body(reader, on_progress)).await;
     let (message, payload) = body.map_err(|_| {
         io::Error::new(io::ErrorKind::TimedOut, format!("frame is incomplete after {timeout:?}"))
     })??;
@@ -135,12 +145,26 @@ async fn serve_requests(
     let connection_budget = &RequestBudget::create_for_connection();
     // Clients' requests wait for Raft and repair traffic, so they must not be able to block it.
     let server_budget = (peer.role != Role::Node).then_some(&state.budget);
-    let mut frames = pin!(unfold(reader, |mut reader| async move {
-        Some((
-            read_frame(&state.runtime, &mut reader, connection_budget, server_budget).await,
-            reader,
-        ))
-    }));
+    let is_pong_due = &AtomicBool::new(false);
+    let mut frames =
+        pin!(unfold((reader, Instant::default()), |(mut reader, mut pong_time)| async move {
+            let report_progress = || {
+                let now = state.runtime.now();
+                if now >= pong_time {
+                    pong_time = now + PROGRESS_INTERVAL;
+                    is_pong_due.store(true, Relaxed);
+                }
+            };
+            let frame = read_frame(
+                &state.runtime,
+                &mut reader,
+                connection_budget,
+                server_budget,
+                report_progress,
+            )
+            .await;
+            Some((frame, (reader, pong_time)))
+        }));
     let mut queue = SendQueue::default();
     let (mut needs_flush, mut unflushed_request_count) = (false, 0);
     let (mut idle_timer, mut is_idle) = (state.runtime.sleep(IDLE_TIMEOUT), true);
@@ -184,6 +208,11 @@ async fn serve_requests(
                     }
                     (kind, _) => return Err(create_protocol_error(format!("unexpected {kind:?}"))),
                 }
+            }
+            // Needs no waker, because only the previous branch sets the flag.
+            () = poll_fn(|_| if is_pong_due.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending }) => {
+                is_pong_due.store(false, Relaxed);
+                queue.push(FrameKind::Pong, 0, 0, OutgoingFrame::create_empty());
             }
             result = poll_fn(|context| queue.poll_write(&mut writer, context)), if needs_flush => {
                 result?;

@@ -6,8 +6,9 @@ use stripefold_platform::Instant;
 use stripefold_protocol::NodeId;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// Applies until the first response of a class arrives.
+/// These two apply until the first response of a class arrives.
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const INITIAL_GAP_LIMIT: Duration = Duration::from_secs(1);
 const MIN_STALL_DELAY: Duration = Duration::from_millis(60);
 /// One hedge is earned per this many responses. A hedge costs up to k + m requests.
 const RESPONSES_PER_HEDGE: u32 = 100;
@@ -16,6 +17,10 @@ const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
 const MARGIN_STEP: Duration = Duration::from_millis(10);
 const MAX_MARGIN: Duration = Duration::from_secs(2);
 const MARGIN_HALF_LIFE: Duration = Duration::from_secs(5);
+/// The peak gap shrinks by this factor per bulk response, so that false alarms are a share of
+/// the requests at any rate.
+const PEAK_DECAY_FACTOR: f64 = 0.999;
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
 /// Stalls on three nodes within this time are attributed to overload and not to disks.
 const STALL_WINDOW: Duration = Duration::from_secs(10);
 
@@ -30,6 +35,10 @@ impl RequestClass {
 
     pub fn for_write(length: usize) -> Self {
         Self(2 + usize::from(length > MAX_SMALL_REQUEST_LENGTH))
+    }
+
+    pub fn is_bulk(self) -> bool {
+        self.0 % 2 == 1
     }
 
     /// A large write is usually slow because the disks are saturated. A hedge adds to that load, and
@@ -54,6 +63,8 @@ pub(super) struct HedgePolicy {
     budget: u32,
     /// The margin at the time of the last false alarm.
     margin: (Duration, Instant),
+    /// The longest recent silence of a node during a bulk request, and the time of its last change.
+    peak_gap: (Duration, Instant),
     /// The last two nodes with a stall, newest first.
     stalls: [Option<(NodeId, Instant)>; 2],
 }
@@ -64,6 +75,7 @@ impl Default for HedgePolicy {
             estimates: [None; 4],
             budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE,
             margin: Default::default(),
+            peak_gap: Default::default(),
             stalls: [None; 2],
         }
     }
@@ -72,6 +84,9 @@ impl Default for HedgePolicy {
 impl HedgePolicy {
     pub fn record_response(&mut self, class: RequestClass, start: Instant, now: Instant) {
         self.budget = (self.budget + 1).min(MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE);
+        if class.is_bulk() {
+            self.peak_gap.0 = self.peak_gap.0.mul_f64(PEAK_DECAY_FACTOR);
+        }
         // The response of a node that was paused must not delay later hedges.
         let latency = (now - start).min(2 * self.get_hedge_delay(class));
         let estimate = self.estimates[class.0].get_or_insert(LatencyEstimate {
@@ -97,18 +112,35 @@ impl HedgePolicy {
     }
 
     /// True if a request is far overdue although requests that started no earlier were answered,
-    /// which points to one node's disk and not to overload.
-    pub fn is_stalled(&self, class: RequestClass, start: Instant, now: Instant) -> bool {
+    /// which points to one node's disk and not to overload. `delay` is the time since its arrival.
+    pub fn is_stalled(
+        &self,
+        class: RequestClass,
+        start: Instant,
+        delay: Duration,
+        now: Instant,
+    ) -> bool {
         self.estimates[class.0].is_some_and(|estimate| estimate.latest_answered_start >= start)
-            && now - start
-                >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class)) + self.get_margin(now)
+            && delay >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class)) + self.get_margin(now)
+    }
+
+    /// How long queues and retransmissions can keep a healthy node silent during a bulk request.
+    /// A hedge takes the expected latency itself, so a shorter limit would gain little.
+    pub fn get_gap_limit(&self, class: RequestClass, now: Instant) -> Duration {
+        let has_estimate = self.estimates[class.0].is_some();
+        let latency =
+            if has_estimate { self.get_expected_latency(class) } else { INITIAL_GAP_LIMIT };
+        latency.max(2 * apply_decay(self.peak_gap, PEAK_HALF_LIFE, now))
+    }
+
+    pub fn record_gap(&mut self, gap: Duration, now: Instant) {
+        self.peak_gap = (gap.max(apply_decay(self.peak_gap, PEAK_HALF_LIFE, now)), now);
     }
 
     /// Extends the delays of the hedges that are exempt from the budget. On a saturated network
     /// healthy nodes look silent or stalled, and each such hedge would saturate it further.
     pub fn get_margin(&self, now: Instant) -> Duration {
-        let (margin, alarm_time) = self.margin;
-        margin.mul_f64((-(now - alarm_time).div_duration_f64(MARGIN_HALF_LIFE)).exp2())
+        apply_decay(self.margin, MARGIN_HALF_LIFE, now)
     }
 
     /// A healthy node has looked faulty for `delay`.
@@ -134,6 +166,14 @@ impl HedgePolicy {
     pub fn try_spend_hedge(&mut self) -> bool {
         self.budget.checked_sub(RESPONSES_PER_HEDGE).map(|rest| self.budget = rest).is_some()
     }
+}
+
+pub(super) fn apply_decay(
+    (value, time): (Duration, Instant),
+    half_life: Duration,
+    now: Instant,
+) -> Duration {
+    value.mul_f64((-(now - time).div_duration_f64(half_life)).exp2())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! and requests avoid it until it answers again. Probes are sent only on behalf of requests, so an
 //! idle client sends none.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,26 +13,30 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use metrics::counter;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::storage::{ProbeStorage, RepairFragment};
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
-use super::hedge::{HedgePolicy, RequestClass};
+use super::hedge::{HedgePolicy, RequestClass, apply_decay};
 use super::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(25);
 /// Silence is counted in timer expirations, so that a stall of this process counts only once.
 const SILENT_CHECK_COUNT: u32 = 4;
+/// Silence behind bulk requests in more failure domains than this is attributed to the network.
+const MAX_SILENT_DOMAIN_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a response overrides the node's down state in the cluster map.
 const RESPONSE_VALIDITY: Duration = Duration::from_secs(1);
 /// How long a stalled, failing or full disk is avoided.
 const DISK_PENALTY: Duration = Duration::from_secs(1);
+/// A slow node's latency decays, so that the node is tried again.
+const BULK_LATENCY_HALF_LIFE: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
 
 /// Ordered from best to worst.
@@ -49,12 +54,41 @@ struct NodeState {
     /// `Silent` or `Down`, until the next response.
     suspicion: Option<Health>,
     last_response: Option<Instant>,
-    /// When the requests sent so far should be complete. A probe queues behind them.
+    /// The latest start time of a request or probe that has been answered.
+    latest_answered_start: Instant,
+    /// When the short requests sent so far should be complete. A probe queues behind them.
     busy_until: Instant,
     impaired_until: Instant,
     full_until: Instant,
-    is_probing: bool,
+    /// Has one more reference per running bulk request.
+    bulk_requests: Arc<()>,
+    /// Smoothed, with the time of its last sample.
+    bulk_latency: (Duration, Instant),
+    last_bulk_class: Option<RequestClass>,
+    /// `Some` while a probe runs.
+    silence: Option<Silence>,
     next_probe: Instant,
+}
+
+/// A period in which no byte has arrived from a node.
+#[derive(Clone, Copy)]
+struct Silence {
+    start: Instant,
+    /// `Some` during bulk requests, which report their progress but can saturate a link.
+    bulk_class: Option<RequestClass>,
+    suspicion_time: Option<Instant>,
+}
+
+impl NodeState {
+    fn count_bulk_requests(&self) -> usize {
+        Arc::strong_count(&self.bulk_requests) - 1
+    }
+
+    fn start_silence(&mut self, start: Instant) {
+        let has_bulk_requests = self.suspicion.is_none() && self.count_bulk_requests() > 0;
+        let bulk_class = self.last_bulk_class.filter(|_| has_bulk_requests);
+        self.silence = Some(Silence { start, bulk_class, suspicion_time: None });
+    }
 }
 
 #[derive(Default)]
@@ -114,6 +148,14 @@ impl StorageNodes {
         self.update_node(node, |state| now < state.full_until)
     }
 
+    /// Grows with the recent latency and with the number of this client's bulk requests to `node`.
+    pub fn estimate_load(&self, node: NodeId, now: Instant) -> Duration {
+        self.update_node(node, |state| {
+            let latency = apply_decay(state.bulk_latency, BULK_LATENCY_HALF_LIFE, now);
+            (latency + MIN_CHECK_INTERVAL) * (state.count_bulk_requests() as u32 + 1)
+        })
+    }
+
     /// Sends a request. Calls `report_late` and keeps waiting if the caller should hedge it.
     pub async fn call<R: Request>(
         self: &Arc<Self>,
@@ -123,17 +165,25 @@ impl StorageNodes {
         report_late: impl FnOnce(),
     ) -> Result<Bytes> {
         let start = self.runtime.now();
+        let (mut probe_time, mut _bulk_request) = (start, None);
         let hedge_delay = {
             let State { nodes, policy } = &mut *self.state.lock();
-            let busy_until = &mut nodes.entry(call.node.id).or_default().busy_until;
-            *busy_until = (*busy_until).max(start + policy.get_expected_latency(call.class));
+            let node = nodes.entry(call.node.id).or_default();
+            if call.class.is_bulk() {
+                node.last_bulk_class = Some(call.class);
+                _bulk_request = Some(node.bulk_requests.clone());
+            } else {
+                // Under load, an earlier probe would accompany most requests.
+                probe_time = start + policy.get_expected_latency(call.class);
+                node.busy_until = node.busy_until.max(probe_time);
+            }
             policy.get_hedge_delay(call.class)
         };
         // Half of the time is left for another attempt.
         let timeout = (call.deadline - start).min(self.cluster.get_settings().request_timeout / 2);
         let rpc = self.cluster.get_rpc();
         let response = pin!(rpc.call_with_payload(&call.node.address, request, payload, timeout));
-        let lateness = pin!(self.wait_until_late(&call, start, hedge_delay));
+        let lateness = pin!(self.wait_until_late(&call, start, probe_time, hedge_delay));
         let result = match select(response, lateness).await {
             Either::Left((result, _)) => result,
             Either::Right((reason, response)) => {
@@ -142,9 +192,15 @@ impl StorageNodes {
                 response.await
             }
         };
-        self.record_outcome(call.node, result.as_ref().err());
+        self.record_outcome(call.node, start, result.as_ref().err());
         if result.is_ok() {
-            self.state.lock().policy.record_response(call.class, start, self.runtime.now());
+            let (now, State { nodes, policy }) = (self.runtime.now(), &mut *self.state.lock());
+            policy.record_response(call.class, start, now);
+            if call.class.is_bulk() {
+                let latency = &mut nodes.entry(call.node.id).or_default().bulk_latency;
+                let previous = apply_decay(*latency, BULK_LATENCY_HALF_LIFE, now);
+                *latency = ((previous + (now - start)) / 2, now);
+            }
         }
         result.map(|(_, payload)| payload)
     }
@@ -167,20 +223,27 @@ impl StorageNodes {
         self: &Arc<Self>,
         call: &Call<'_>,
         start: Instant,
+        probe_time: Instant,
         hedge_delay: Duration,
     ) -> &'static str {
         self.runtime.sleep_until(start + hedge_delay.min(MAX_FIRST_CHECK_DELAY)).await;
-        let mut previous_check = start;
+        let (mut previous_check, mut arrival) = (start, start);
         loop {
             let suspicion_raised = pin!(self.suspicion_raised.notified());
             let now = self.runtime.now();
             if self.check_health(call.node, now) >= Health::Silent {
                 return "suspected";
             }
-            if !self.has_answered_since(call.node.id, previous_check) {
+            if now >= probe_time && !self.has_received_since(call.node, previous_check) {
                 self.start_probe(call.node);
             }
-            if self.state.lock().policy.is_stalled(call.class, start, now) {
+            // A bulk request can be in transit until the node answers something that followed it.
+            if call.class.is_bulk()
+                && self.update_node(call.node.id, |state| state.latest_answered_start <= start)
+            {
+                arrival = now;
+            }
+            if self.state.lock().policy.is_stalled(call.class, start, now - arrival, now) {
                 self.update_node(call.node.id, |state| state.impaired_until = now + DISK_PENALTY);
                 self.state.lock().policy.record_stall(call.node.id, now - start, now);
                 return "stalled";
@@ -192,62 +255,100 @@ impl StorageNodes {
                 return "slow";
             }
             previous_check = now;
-            let interval = MIN_CHECK_INTERVAL.max((now - start) / 8);
+            let interval = MIN_CHECK_INTERVAL.max((now - start) / 8).max(probe_time - now);
             select(suspicion_raised, self.runtime.sleep(interval)).await;
         }
     }
 
     fn start_probe(self: &Arc<Self>, node: &Arc<Node>) {
-        if self.update_node(node.id, |state| std::mem::replace(&mut state.is_probing, true)) {
+        let start = self.runtime.now();
+        let start_silence =
+            |state: &mut NodeState| state.silence.is_none().then(|| state.start_silence(start));
+        if self.update_node(node.id, start_silence).is_none() {
             return;
         }
         let (nodes, node) = (self.clone(), node.clone());
         self.runtime.spawn(async move {
-            let (rpc, start) = (nodes.cluster.get_rpc(), nodes.runtime.now());
-            let response = pin!(rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT));
-            let result = match select(response, pin!(nodes.detect_silence(&node))).await {
-                Either::Left((result, _)) => result,
-                Either::Right(((), response)) => response.await.inspect(|_| {
-                    let now = nodes.runtime.now();
-                    nodes.state.lock().policy.record_false_alarm(now - start, now);
-                }),
+            let result = tokio::select! {
+                biased;
+                result = nodes.cluster.get_rpc().call(&node.address, &ProbeStorage, PROBE_TIMEOUT) => result,
+                never = nodes.watch_silence(&node) => match never {},
             };
             let error = result.map_or_else(Some, |id| (id != node.id).then_some(Error::WrongNode));
-            nodes.record_outcome(&node, error.as_ref());
+            if error.is_none() {
+                nodes.end_silence(node.id);
+            }
+            nodes.record_outcome(&node, start, error.as_ref());
             let next_probe = nodes.runtime.now() + PROBE_INTERVAL;
             nodes.update_node(node.id, |state| {
-                state.is_probing = false;
+                state.silence = None;
                 state.next_probe = next_probe;
             });
         });
     }
 
-    /// Suspects `node` as soon as it has answered nothing during consecutive checks.
-    async fn detect_silence(&self, node: &Node) {
+    /// Suspects `node` whenever nothing has arrived from it for too long.
+    async fn watch_silence(&self, node: &Node) -> Infallible {
         loop {
-            let start = self.runtime.now();
-            let busy_until = self.update_node(node.id, |state| state.busy_until);
-            for _ in 0..SILENT_CHECK_COUNT {
-                self.runtime.sleep(MIN_CHECK_INTERVAL).await;
-            }
-            self.runtime.sleep_until(busy_until + MIN_CHECK_INTERVAL).await;
-            // False alarms of other probes can raise the margin during the wait.
-            let silence_end = self.runtime.now();
-            loop {
-                let now = self.runtime.now();
-                let margin_end = silence_end + self.state.lock().policy.get_margin(now);
-                if margin_end <= now + MIN_CHECK_INTERVAL {
+            let (silence, busy_until) =
+                self.update_node(node.id, |state| (state.silence, state.busy_until));
+            let mut silence = silence.expect("a probe is running");
+            for check_count in 1.. {
+                let interval = MIN_CHECK_INTERVAL.max((self.runtime.now() - silence.start) / 16);
+                self.runtime.sleep(interval).await;
+                if self.has_received_since(node, silence.start) {
                     break;
                 }
-                self.runtime.sleep_until(margin_end).await;
+                if check_count >= SILENT_CHECK_COUNT
+                    && silence.suspicion_time.is_none()
+                    && self.is_suspicious(silence, busy_until)
+                {
+                    silence.suspicion_time = Some(self.runtime.now());
+                    self.update_node(node.id, |state| state.silence = Some(silence));
+                    self.suspect(node, Health::Silent);
+                }
             }
-            if !self.has_answered_since(node.id, start) {
-                return self.suspect(node, Health::Silent);
-            }
+            self.end_silence(node.id);
         }
     }
 
-    fn record_outcome(&self, node: &Node, error: Option<&Error>) {
+    fn is_suspicious(&self, silence: Silence, busy_until: Instant) -> bool {
+        let (map, now) = (self.cluster.get_map(), self.runtime.now());
+        let State { nodes, policy } = &*self.state.lock();
+        let min_end = silence.start + MIN_CHECK_INTERVAL * (SILENT_CHECK_COUNT - 1);
+        if now < min_end.max(busy_until + MIN_CHECK_INTERVAL) + policy.get_margin(now) {
+            return false;
+        }
+        let Some(class) = silence.bulk_class else { return true };
+        // Many silent nodes reveal a saturated link before any gap has been measured.
+        let duration = now - silence.start;
+        let silent_nodes = nodes.iter().filter(|(_, node)| {
+            let is_comparable = |other: Silence| now - other.start >= duration / 2;
+            node.suspicion.is_none() && node.silence.is_some_and(is_comparable)
+        });
+        let domains = silent_nodes.filter_map(|(id, _)| Some(&map.nodes.get(id)?.failure_domain));
+        duration >= policy.get_gap_limit(class, now)
+            && domains.collect::<FxHashSet<_>>().len() <= MAX_SILENT_DOMAIN_COUNT
+    }
+
+    /// Bytes have arrived from `node` during a probe.
+    fn end_silence(&self, node: NodeId) {
+        let now = self.runtime.now();
+        let State { nodes, policy } = &mut *self.state.lock();
+        let node = nodes.entry(node).or_default();
+        let Some(Silence { start, bulk_class, suspicion_time }) = node.silence else { return };
+        if suspicion_time.is_some() {
+            policy.record_false_alarm(now - start, now);
+        }
+        if bulk_class.is_some() {
+            // The gap ends at the suspicion, so that a node that was paused adds no outlier.
+            policy.record_gap(suspicion_time.unwrap_or(now) - start, now);
+        }
+        node.suspicion.take_if(|health| *health == Health::Silent);
+        node.start_silence(now);
+    }
+
+    fn record_outcome(&self, node: &Node, start: Instant, error: Option<&Error>) {
         let now = self.runtime.now();
         match error {
             // The probe decides whether the node is silent.
@@ -256,6 +357,7 @@ impl StorageNodes {
             _ => self.update_node(node.id, |state| {
                 state.suspicion = None;
                 state.last_response = Some(now);
+                state.latest_answered_start = state.latest_answered_start.max(start);
                 match error {
                     Some(Error::Posix(Errno::NoSpace)) => state.full_until = now + DISK_PENALTY,
                     Some(Error::Disk(_)) => state.impaired_until = now + DISK_PENALTY,
@@ -278,8 +380,8 @@ impl StorageNodes {
         }
     }
 
-    fn has_answered_since(&self, node: NodeId, time: Instant) -> bool {
-        self.update_node(node, |state| state.last_response > Some(time))
+    fn has_received_since(&self, node: &Node, time: Instant) -> bool {
+        self.cluster.get_rpc().has_received_since(&node.address, time)
     }
 
     fn update_node<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeState) -> T) -> T {

@@ -15,6 +15,9 @@ use super::nodes::{Health, StorageNodes};
 const SAMPLE_COUNT: usize = 16;
 /// Free space decides between this many groups that allow the full k.
 const CHOICE_COUNT: usize = 2;
+/// A long stripe goes to one of the `CHOICE_COUNT` least loaded of this many groups. Otherwise all of a
+/// stream's uploads end up waiting for the slowest node.
+const LOAD_CHOICE_COUNT: usize = 8;
 /// Below this node count a client soon has a connection to every node, so affinity gains nothing.
 const MIN_AFFINITY_NODE_COUNT: usize = 32;
 const MAX_AFFINITY_LENGTH: usize = 512 << 10;
@@ -77,6 +80,7 @@ struct Search<'a> {
     excluded_nodes: &'a [NodeId],
     /// The k at which fragments still have `min_fragment_size`.
     max_data_count: usize,
+    choice_count: usize,
 }
 
 /// Fails with `NoSpace` if only full nodes prevent a placement, and otherwise with `Unavailable`.
@@ -92,6 +96,7 @@ pub(super) fn choose_placement(
         now: nodes.runtime.now(),
         excluded_nodes,
         max_data_count: (length / min_fragment_size).max(1),
+        choice_count: if length < MAX_AFFINITY_LENGTH { CHOICE_COUNT } else { LOAD_CHOICE_COUNT },
     };
     let placement = match length {
         ..MAX_AFFINITY_LENGTH if search.map.nodes.len() >= MIN_AFFINITY_NODE_COUNT => {
@@ -172,7 +177,8 @@ impl Search<'_> {
         let mut candidates = Vec::new();
         let mut full_width_count = 0;
         for (step, index) in random_indexes.chain(all_indexes).enumerate() {
-            if full_width_count == CHOICE_COUNT || (step >= SAMPLE_COUNT && !candidates.is_empty())
+            if full_width_count == self.choice_count
+                || (step >= SAMPLE_COUNT && !candidates.is_empty())
             {
                 break;
             }
@@ -180,6 +186,14 @@ impl Search<'_> {
                 full_width_count += usize::from(self.has_full_width(&placement));
                 candidates.push(placement);
             }
+        }
+        if candidates.len() > CHOICE_COUNT {
+            candidates.sort_by_cached_key(|placement| {
+                let members = placement.members.iter();
+                let loads = members.map(|(_, node)| self.nodes.estimate_load(node.id, self.now));
+                (Reverse(placement.get_data_count()), loads.max())
+            });
+            candidates.truncate(CHOICE_COUNT);
         }
         candidates.into_iter().min_by_key(|placement| {
             let used_percents = placement.members.iter().map(|(_, node)| node.used_percent);

@@ -61,6 +61,27 @@ fn stalled_disk_adds_little_delay() {
 }
 
 #[test]
+fn two_paused_nodes_add_little_delay_to_a_stream() {
+    run_test(
+        3,
+        |_| {},
+        async |fixture| {
+            fixture.world.get_network().set_link_rate(&fixture.writer_machine, 3_000_000_000);
+            let write_stream = || fixture.measure_duration(fixture.write_file(48 * MIB));
+            let (_, normal_duration) = write_stream().await;
+            let fault = async {
+                fixture.sleep_milliseconds(10).await;
+                fixture.storage_nodes[..2].iter().for_each(|node| node.machine.pause());
+            };
+            let ((_, duration), ()) = join(write_stream(), fault).await;
+            println!("stream: {normal_duration:?} before, {duration:?} during the fault");
+            assert!(fixture.take_count("stripefold_client_stripe_rewrites_total") > 0);
+            assert!(duration <= normal_duration + MAX_ADDED_DELAY);
+        },
+    );
+}
+
+#[test]
 fn first_request_to_a_paused_node_is_hedged() {
     run_test(
         2,

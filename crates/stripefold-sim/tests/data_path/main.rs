@@ -5,4 +5,5 @@ mod fixture;
 mod latency;
 mod placement;
 mod requests;
+mod saturation;
 mod semantics;

@@ -1,0 +1,48 @@
+//! Streams on links that they saturate.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+
+const STREAM_LENGTH: usize = 96 * MIB;
+
+/// Returns the bytes that the writer sends per byte of data and parity, and the stream's duration.
+async fn measure_stream(fixture: &Fixture) -> (f64, Duration) {
+    let (_, duration) = fixture.measure_duration(fixture.write_file(STREAM_LENGTH)).await;
+    let sent_bytes = fixture.world.get_network().get_sent_bytes(&fixture.writer_machine);
+    let ratio = sent_bytes as f64 / (1.5 * STREAM_LENGTH as f64);
+    println!("{ratio:.3} times the required bytes in {duration:?}");
+    (ratio, duration)
+}
+
+#[test]
+fn saturated_link_with_retransmissions_causes_few_rewrites() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let network = fixture.world.get_network();
+            network.set_link_rate(&fixture.writer_machine, 25_000_000);
+            network.set_stalls(0.002, Duration::from_millis(400));
+            assert!(measure_stream(fixture).await.0 < 1.1);
+        },
+    );
+}
+
+#[test]
+fn stream_avoids_a_slow_node_without_rewrites() {
+    const SLOW_LINK_RATE: u64 = 2_000_000;
+    run_test_on_cluster(
+        2,
+        |options| options.storage_node_count = 12,
+        async |fixture| {
+            let network = fixture.world.get_network();
+            network.set_link_rate(&fixture.writer_machine, 100_000_000);
+            network.set_link_rate(&fixture.storage_nodes[0].machine, SLOW_LINK_RATE);
+            let (ratio, duration) = measure_stream(fixture).await;
+            let equal_share = 1.5 * STREAM_LENGTH as f64 / 12.0;
+            assert!(ratio < 1.1);
+            assert!(duration.as_secs_f64() < 0.75 * equal_share / SLOW_LINK_RATE as f64);
+        },
+    );
+}

@@ -1,15 +1,17 @@
-//! A peer sends random requests. They can stall a group, but must never cause a panic.
+//! Random requests and invalid records can stall a group, but must never cause a panic.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use stripefold_disk::LogEvent;
 use stripefold_protocol::{
-    Address, ClusterId, NodeId, RaftGroupId, Request, Result, Role, Settings,
+    Address, ClusterId, Error, NodeId, RaftGroupId, Request, Result, Role, Settings, encode,
 };
 use stripefold_rpc::{Router, RpcClient, Server};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::entry::{EntryId, EntryRun, Payload};
+use crate::log_record::{LogRecord, ReplayedLog};
 use crate::message::{Body, Envelope, Header, Heartbeat, Message, SnapshotChunk, VoteKind};
 use crate::witness::LogCounter;
 use crate::{GroupMembers, GroupStatus, GroupStore, MembershipChange, RaftHost, StateMachine};
@@ -153,4 +155,11 @@ async fn send_random_requests(world: World) -> u64 {
 fn random_requests_cause_no_panic() {
     let commit_indexes = (0..100).map(|seed| Simulation::new(seed).run(send_random_requests));
     assert!(commit_indexes.sum::<u64>() > 1000, "too few requests passed validation");
+}
+
+#[test]
+fn log_counter_that_cannot_be_incremented_is_corruption() {
+    let record = LogRecord::Counters { own_counter: u64::MAX, witnessed: Vec::new() };
+    let event = LogEvent::Record { position: Default::default(), payload: encode(&record).into() };
+    assert!(matches!(ReplayedLog::default().replay_event(event), Err(Error::Corrupt(_))));
 }

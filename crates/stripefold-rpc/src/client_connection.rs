@@ -357,3 +357,40 @@ impl ClientConnection {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stripefold_sim_platform::Simulation;
+    use tokio::io::{AsyncReadExt, BufWriter, duplex};
+
+    use super::*;
+
+    #[test]
+    fn late_inline_write_keeps_the_waker_of_a_pending_flush() {
+        Simulation::new(0).run(async |world| {
+            let (socket, mut peer) = duplex(1);
+            let [mut batch, mut queue] = [(); 2].map(|()| SendQueue::default());
+            batch.push(FrameKind::Ping, 0, 0, OutgoingFrame::create_empty());
+            queue.push(FrameKind::Ping, 0, 0, OutgoingFrame::create_empty());
+            let mut received = vec![0; batch.get_length() + queue.get_length()];
+            let runtime = world.get_runtime();
+            let connection = Arc::new(ClientConnection {
+                runtime: runtime.clone(),
+                address: "server:1".into(),
+                state: Mutex::new(State { queue, needs_write: true, ..State::default() }),
+                output: Mutex::new(Some((Box::new(BufWriter::new(socket)), batch))),
+                task_waker: AtomicWaker::new(),
+            });
+            let writer = connection.clone();
+            let _task = runtime.spawn_scoped(async move { writer.write_requests().await });
+            world.sleep(Duration::from_millis(1)).await;
+
+            // The rest of `start_call`, for a caller that was preempted until now.
+            if !connection.try_write_inline() {
+                connection.request_write(&mut connection.state.lock());
+            }
+            let read = peer.read_exact(&mut received);
+            runtime.run_with_timeout(Duration::from_secs(1), read).await.unwrap().unwrap();
+        });
+    }
+}

@@ -11,6 +11,10 @@ use parking_lot::Mutex;
 pub struct CounterTotals(Arc<Mutex<BTreeMap<String, Arc<AtomicU64>>>>);
 
 impl CounterTotals {
+    pub fn get_total(&self, name: &str) -> u64 {
+        self.0.lock().get(name).map_or(0, |total| total.load(Relaxed))
+    }
+
     pub fn print_totals(&self) {
         for (name, total) in self.0.lock().iter() {
             println!("{:>14} {name}", total.load(Relaxed));

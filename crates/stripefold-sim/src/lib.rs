@@ -7,6 +7,7 @@ mod availability;
 pub mod checks;
 mod clients;
 mod cluster;
+pub mod counters;
 mod faults;
 pub mod fuzzing;
 mod kernel;

@@ -1,7 +1,5 @@
 //! Searches seeds in parallel, or replays one.
 
-mod counters;
-
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -72,7 +70,7 @@ fn main() -> ExitCode {
         // A failure is printed with its seed instead.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let counters = counters::CounterTotals::default();
+    let counters = stripefold_sim::counters::CounterTotals::default();
     if arguments.counters {
         metrics::set_global_recorder(counters.clone()).expect("no other recorder is set");
     }

@@ -142,7 +142,6 @@ impl Leader {
             }
             let copy_map = |draft: &mut ClusterState| {
                 draft.map = (*founding_map).clone();
-                draft.cohorts = vec![0; draft.map.placement_groups.len()];
                 Ok(())
             };
             if self.edit_state(copy_map).await.is_err() {

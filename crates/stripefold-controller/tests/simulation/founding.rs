@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use stripefold_disk::write_record_file;
 use stripefold_protocol::controller::{GetClusterMap, HeartbeatVerdict};
-use stripefold_protocol::{NodeKind, RaftGroupId, ShardId};
+use stripefold_protocol::{ClusterMap, NodeKind, RaftGroupId, Role, ShardId};
 use stripefold_sim_platform::{CrashKind, Simulation};
 
 use crate::harness::*;
@@ -179,5 +180,27 @@ fn storage_nodes_that_start_one_by_one_get_one_layout() {
         for group in &cluster.fetch_map().await.placement_groups {
             assert_eq!((group.code.get_width(), group.epoch), (11, 1));
         }
+    });
+}
+
+#[test]
+fn empty_controller_state_beside_a_map_with_placement_groups_ends_the_process() {
+    run_scenario(1, 6, async |cluster| {
+        let machine = &cluster.metadata[0];
+        cluster.world.sleep(2 * SECOND).await;
+        let mut map = ClusterMap::clone(&*cluster.fetch_map().await);
+        let node_id = cluster.find_id(machine).await;
+        machine.kill();
+        let disk = machine.start(Role::Node).disk;
+        disk.remove_store(&format!("{node_id}-raft-state")).unwrap();
+        for name in disk.list_files().unwrap().iter().filter(|name| name.contains("raft-log")) {
+            disk.remove_file(name).unwrap();
+        }
+        map.replica_plan.founded_group_count = 0;
+        write_record_file(&*disk, "cluster-map", &map).await.unwrap();
+        machine.kill();
+        cluster.start_metadata(machine);
+        assert!(cluster.world.wait_until(5 * SECOND, || !machine.is_running()).await);
+        assert!(machine.get_exit_reason().unwrap().contains("controller's state is empty"));
     });
 }

@@ -290,6 +290,7 @@ impl Leader {
         if !self.read(|reader| reader.state.leases.has_revocations(key)) {
             return None;
         }
+        let examined_count = metrics::counter!("stripefold_metadata_examined_revocations_total");
         let (mut timers, lease_term) = (self.timers.lock(), self.get_lease_term());
         self.read(|reader| {
             let (leases, now) = (&reader.state.leases, self.runtime.now());
@@ -297,6 +298,7 @@ impl Leader {
             let revocations = leases.list_key_revocations(key, cursor);
             let mut is_prefix_complete = true;
             for (id, revocation) in revocations.take_while(|row| row.1.index <= last_index) {
+                examined_count.increment(1);
                 if is_prefix_complete {
                     timers.cursors.insert(key, (revocation.index, id));
                 }

@@ -4,6 +4,7 @@ mod directories;
 mod exclusive;
 mod failover;
 mod kernel;
+mod lapsed_terms;
 mod leases;
 mod locks;
 mod races;

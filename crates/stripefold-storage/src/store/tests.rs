@@ -134,3 +134,34 @@ fn damaged_record_head_is_an_error_or_a_valid_record() {
         }
     }
 }
+
+#[test]
+fn two_index_entries_with_one_position_are_corruption() {
+    Simulation::new(0).run(async |world| {
+        let platform = world.add_machine("node").start(Role::Node);
+        let store = Store::open(&platform, &Settings::default(), false).await.unwrap();
+        for sequence in [1, 2] {
+            let record = Record::Fragment(create_write(sequence, 1).fragment);
+            store.index.apply_record(LogPosition::default(), 100, &record).unwrap();
+        }
+        assert!(matches!(store.index.flush(), Err(Error::Corrupt(_))));
+    });
+}
+
+#[test]
+fn damaged_usage_figures_cause_no_overflow() {
+    Simulation::new(0).run(async |world| {
+        let platform = world.add_machine("node").start(Role::Node);
+        let store = Store::open(&platform, &Settings::default(), false).await.unwrap();
+        {
+            let mut summary = store.index.lock_summary();
+            summary.written_bytes = u64::MAX;
+            (summary.total.fragment_count, summary.total.stored_bytes) = (u64::MAX, u64::MAX);
+        }
+        let write = create_write(1, 1);
+        store.restore_fragments(vec![(write.fragment, vec![write.payload])]).await.ok();
+        store.fence_group(GROUP, 2).await.unwrap();
+        let result = store.write_fragment(create_write(2, 2)).await;
+        assert_eq!(result, Err(stripefold_protocol::Errno::NoSpace.into()));
+    });
+}

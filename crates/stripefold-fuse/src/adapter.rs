@@ -39,6 +39,8 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
+    /// See [`Self::prepare_suspend`].
+    pub uncached_until_seconds: AtomicU64,
     pub request_count: Counter,
     pub io_error_count: Counter,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
@@ -80,6 +82,7 @@ impl Adapter {
             use_strict_locks,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
+            uncached_until_seconds: AtomicU64::new(0),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             setid_filter: std::array::from_fn(|_| AtomicU64::new(0)),

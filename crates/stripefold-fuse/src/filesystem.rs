@@ -18,6 +18,7 @@ use crate::adapter::Adapter;
 use crate::convert::*;
 use crate::dispatch::Call;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
+use crate::suspend::SUSPEND_XATTR_NAME;
 
 /// The kernel's default limit for one READ or WRITE.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -422,6 +423,11 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, name: &OsStr, buffer_length: u32,
         reply: ReplyXattr,
     ) {
+        if name == SUSPEND_XATTR_NAME && request.uid() == Some(0) {
+            return respond!(self.begin(request, inode), reply, |adapter| {
+                adapter.prepare_suspend().map(|()| Ok(XattrData { bytes: Bytes::new(), buffer_length })).await
+            });
+        }
         if !is_xattr_supported(name) {
             return reply.error(Errno::ENODATA);
         }

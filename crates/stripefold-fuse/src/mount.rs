@@ -32,10 +32,9 @@ pub struct MountOptions {
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
-    /// Makes the `close` of every descriptor release the process's POSIX locks on the file, also of
-    /// a read-only one that was opened before the first lock. Off because each read-only `close`
-    /// then waits for a request. Turn it on for a program that unlocks in this way. See
-    /// journal/fuse-requests.md.
+    /// Makes the kernel report each `close`, so that it releases the process's POSIX locks at once
+    /// and without `/proc`. Off because each read-only `close` then waits for a request. Turn it on
+    /// for a mount that may not inspect the locking processes. See journal/fuse-requests.md.
     pub use_strict_locks: bool,
     /// Threads that read requests from the kernel.
     pub thread_count: usize,

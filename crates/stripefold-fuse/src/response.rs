@@ -57,7 +57,12 @@ pub trait Response<R>: Send + Sized + 'static {
 
 impl Call {
     fn get_timeout(&self, validity: &Validity) -> Duration {
-        validity.get_timeout(self.adapter.client.get_runtime().now())
+        let now = self.adapter.client.get_runtime().now();
+        if self.adapter.is_suspend_imminent(now) {
+            Duration::ZERO
+        } else {
+            validity.get_timeout(now)
+        }
     }
 
     fn get_attribute_timeout(

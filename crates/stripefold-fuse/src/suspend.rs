@@ -1,7 +1,8 @@
-//! Detection of a machine suspend, during which the kernel's cache timeouts do not advance.
+//! A machine suspend, during which the kernel's cache timeouts do not advance.
 
 use std::io;
 use std::sync::Weak;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -10,7 +11,29 @@ use rustix::time::{
     timerfd_create, timerfd_settime,
 };
 
+use stripefold_platform::Instant;
+
 use crate::adapter::Adapter;
+
+/// Root reads this extended attribute to call [`Adapter::prepare_suspend`].
+pub const SUSPEND_XATTR_NAME: &str = "system.stripefold.suspend";
+/// How long after that call the suspend may begin. systemd waits 90 s for other sleep hooks.
+const MAX_SUSPEND_DELAY: Duration = Duration::from_secs(100);
+
+impl Adapter {
+    /// Returns when the kernel has no valid name or attribute, and gives it none for a while.
+    pub async fn prepare_suspend(&self) {
+        let runtime = self.client.get_runtime();
+        let lease_term = self.client.get_cluster().get_settings().get_effective_lease_term();
+        let end_time = runtime.now() + lease_term + MAX_SUSPEND_DELAY;
+        self.uncached_until_seconds.store(end_time.0.as_secs(), SeqCst);
+        runtime.sleep(lease_term).await;
+    }
+
+    pub fn is_suspend_imminent(&self, now: Instant) -> bool {
+        now.0.as_secs() < self.uncached_until_seconds.load(SeqCst)
+    }
+}
 
 /// The time for which the machine has been suspended since it booted.
 pub fn read_suspended_duration() -> Duration {
@@ -29,6 +52,7 @@ pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
         it_value: Timespec { tv_sec: i64::MAX, tv_nsec: 0 },
     };
     timerfd_settime(&timer, TimerfdTimerFlags::ABSTIME | TimerfdTimerFlags::CANCEL_ON_SET, &never)?;
+    let mut duration = read_suspended_duration();
     loop {
         match rustix::io::read(&timer, &mut [0; 8]) {
             Ok(_) | Err(Errno::CANCELED | Errno::INTR) => {}
@@ -36,5 +60,9 @@ pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
         }
         let Some(adapter) = adapter.upgrade() else { return Ok(()) };
         adapter.client.check_for_suspend();
+        let previous_duration = std::mem::replace(&mut duration, read_suspended_duration());
+        if duration > previous_duration + Duration::from_millis(100) {
+            adapter.uncached_until_seconds.store(0, SeqCst);
+        }
     }
 }

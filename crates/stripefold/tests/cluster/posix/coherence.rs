@@ -165,6 +165,27 @@ fn concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size() {
 }
 
 #[test]
+fn direct_writes_replace_cached_pages() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let path = cluster.get_mountpoint(0).join("log");
+    let mut expected = vec![1; 100];
+    save_file(&path, &expected).unwrap();
+    for value in 2..30 {
+        warm_caches(|| assert_eq!(fs::read(&path).unwrap(), expected));
+        let mut file = File::options().append(true).open(&path).unwrap();
+        file.write_all(&[value; 10]).unwrap();
+        expected.extend([value; 10]);
+        assert_eq!(fs::read(&path).unwrap(), expected);
+
+        // The handle stays direct without O_APPEND.
+        rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::empty()).unwrap();
+        rustix::io::pwrite(&file, &[value], 0).unwrap();
+        expected[0] = value;
+        assert_eq!(fs::read(&path).unwrap(), expected);
+    }
+}
+
+#[test]
 fn alternating_appends_stay_in_order() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -1,4 +1,4 @@
-//! An invalidation that races with a reply which the kernel has not applied yet.
+//! Kernel timeouts that start late or stand still.
 
 use std::fs::{self, File};
 use std::thread;
@@ -73,4 +73,22 @@ fn check_rename_during_starvation(idle_duration: Duration) {
         fs::rename(a.join("old"), a.join("new")).unwrap();
     });
     assert_errno(stat(), libc::ENOENT);
+}
+
+#[test]
+fn kernel_caches_nothing_after_the_announcement_of_a_suspend() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().with_mounts(1).with_setting("lease_term=2s").start();
+    let mountpoint = cluster.get_mountpoint(0);
+    let is_cached = || {
+        let count_requests = || cluster.read_metric("mount-0", "stripefold_fuse_requests_total");
+        let request_count = count_requests();
+        assert_errno(fs::metadata(mountpoint.join("absent")), libc::ENOENT);
+        count_requests() == request_count
+    };
+    wait_until("the kernel caches the absent name", is_cached);
+    rustix::fs::getxattr(&mountpoint, "system.stripefold.suspend", &mut [0; 1]).unwrap();
+    warm_caches(|| assert!(!is_cached()));
 }

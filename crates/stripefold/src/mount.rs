@@ -39,9 +39,12 @@ pub struct MountArguments {
     /// Drop all cached names at once when a single name cannot be invalidated
     #[arg(long = "epoch-invalidation")]
     use_epoch_invalidation: bool,
-    /// Let the close of any read-only descriptor release POSIX locks, at the cost of a request
+    /// Report each close of a read-only descriptor to the mount, so POSIX locks need no /proc
     #[arg(long = "strict-locks")]
     use_strict_locks: bool,
+    /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
+    #[arg(long = "new-session", hide = true)]
+    should_start_session: bool,
     /// Threads that read requests from the kernel
     #[arg(long = "fuse-threads", value_name = "COUNT")]
     fuse_thread_count: Option<NonZeroUsize>,
@@ -78,6 +81,9 @@ impl MountArguments {
                 .context("cannot reach the cluster")?;
             let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
                 .with_context(describe_failure)?;
+            if self.should_start_session {
+                rustix::process::setsid().context("cannot start a session")?;
+            }
             let result = tokio::select! {
                 result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
                 result = serve_until_signal() => {

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -61,7 +60,7 @@ impl MountHelper {
         let (flags, log_path) = self.translate_options()?;
         let mut command = Command::new(std::env::current_exe()?);
         // The source column must equal that of /etc/fstab, or `mount -a` would mount again.
-        command.arg("mount").arg("--source").arg(&self.config_directory);
+        command.args(["mount", "--new-session", "--source"]).arg(&self.config_directory);
         command.arg("--config-dir").arg(std::path::absolute(&self.config_directory)?);
         command.args(flags).arg(std::path::absolute(&self.mountpoint)?);
         if self.is_verbose {
@@ -80,8 +79,6 @@ impl MountHelper {
         })?;
         let log_start = log.seek(SeekFrom::End(0))?;
         command.current_dir("/").stdin(Stdio::null()).stdout(Stdio::piped());
-        // SAFETY: the closure only makes a system call, which is async-signal-safe.
-        unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
         let mut child = command.stderr(log.try_clone()?).spawn()?;
         let output = BufReader::new(child.stdout.take().context("no standard output")?);
         if output.lines().map_while(Result::ok).any(|line| line == READY_MESSAGE) {

@@ -1,6 +1,7 @@
 //! The state of a mount, and the requests that need more than one call of the client.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -15,11 +16,13 @@ use stripefold_client::{
 use stripefold_protocol::metadata::{AttributeChanges, NewInode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
+use crate::MountOptions;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
 use crate::procfs;
+use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 use crate::retries::Retries;
 
@@ -31,6 +34,7 @@ pub struct Adapter {
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
     pub locking_handles: LockingHandles,
+    pub readers: Arc<Readers>,
     pub retries: Retries,
     /// See [`crate::MountOptions::use_strict_locks`].
     use_strict_locks: bool,
@@ -72,14 +76,15 @@ fn check_access(inode: &Inode, uid: u32, groups: &[u32], flags: OpenFlags) -> Re
 }
 
 impl Adapter {
-    pub fn new(client: Client, invalidator: Invalidator, use_strict_locks: bool) -> Self {
+    pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
         Self {
             client,
             invalidator,
             interrupts: Interrupts::default(),
             locking_handles: LockingHandles::default(),
             retries: Retries::default(),
-            use_strict_locks,
+            readers: Readers::new(options.thread_count.max(1), options.poll_duration),
+            use_strict_locks: options.use_strict_locks,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
             uncached_until_seconds: AtomicU64::new(0),

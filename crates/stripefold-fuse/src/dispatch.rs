@@ -38,14 +38,12 @@ impl Caller {
 pub struct Interrupts(Mutex<FxHashMap<u64, watch::Sender<bool>>>);
 
 impl Interrupts {
-    pub fn interrupt(&self, request_id: u64) {
-        if let Some(sender) = self.0.lock().get(&request_id) {
-            sender.send_replace(true);
-        }
+    /// Returns false if the request is not registered.
+    pub fn interrupt(&self, request_id: u64) -> bool {
+        self.0.lock().get(&request_id).map(|sender| sender.send_replace(true)).is_some()
     }
 
-    /// `Call::run` registers a request in this way before its handler returns, after which fuser
-    /// repeats an interrupt that arrived earlier.
+    /// Registers the request. `Call::run` does so for each request that has to wait.
     pub async fn wait_for_interrupt(&self, caller: Caller) {
         let mut receiver = self.0.lock().entry(caller.request_id).or_default().subscribe();
         let _ = receiver.wait_for(|is_interrupted| *is_interrupted).await;
@@ -85,7 +83,8 @@ impl Call {
     }
 
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
-    /// so that no program sees `EINTR` for an operation that takes effect.
+    /// so that no program sees `EINTR` for an operation that takes effect. The thread can be parked
+    /// before this returns, so it is a handler's last step.
     pub fn run<R, T>(self, reply: R, operation: impl Future<Output = Result<T>> + Send + 'static)
     where
         R: ErrorReply,
@@ -123,7 +122,9 @@ impl Call {
             }
         };
         let runtime = adapter.client.get_runtime();
-        runtime.run_woken_tasks(|| runtime.poll_then_spawn(task));
+        let mut is_answered = false;
+        runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
+        adapter.readers.leave_handler(is_answered);
     }
 
     /// Like [`Self::run`] for a change of `entries`, which can first make the kernel repeat the

@@ -90,6 +90,11 @@ fn is_xattr_supported(name: &OsStr) -> bool {
 
 impl RequestHandler {
     fn begin(&self, request: &Request, inode: INodeNo) -> Call {
+        self.begin_copy(request, inode, 0)
+    }
+
+    fn begin_copy(&self, request: &Request, inode: INodeNo, length: usize) -> Call {
+        self.0.readers.enter_handler(length);
         Call::new(&self.0, request, to_id(inode))
     }
 
@@ -159,8 +164,8 @@ impl Filesystem for RequestHandler {
     }
 
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
-        self.0.interrupts.interrupt(request_id.0);
-        Ok(())
+        // After EAGAIN, fuser repeats the interrupt until the request is answered.
+        self.0.interrupts.interrupt(request_id.0).then_some(()).ok_or(Errno::EAGAIN)
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -289,7 +294,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
     ) {
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin_copy(request, inode, length as usize), reply, |adapter| {
             adapter.client.read(to_handle(handle), offset, length as usize).await
         });
     }
@@ -298,7 +303,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
         write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let call = self.begin(request, inode);
+        let call = self.begin_copy(request, inode, data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
         let write = || self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never();
@@ -365,7 +370,7 @@ impl Filesystem for RequestHandler {
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = self.0.client.open_directory(to_id(inode));
-        reply.opened(FileHandle(handle.0), FopenFlags::empty());
+        self.0.readers.run_handler(|| reply.opened(FileHandle(handle.0), FopenFlags::empty()));
     }
 
     fn readdir(
@@ -394,7 +399,7 @@ impl Filesystem for RequestHandler {
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
         self.0.client.release_directory(DirectoryHandle(handle.0));
-        reply.ok();
+        self.0.readers.run_handler(|| reply.ok());
     }
 
     fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -429,7 +434,7 @@ impl Filesystem for RequestHandler {
             });
         }
         if !is_xattr_supported(name) {
-            return reply.error(Errno::ENODATA);
+            return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
         let name = name.to_owned();
         respond!(self.begin(request, inode), reply, |adapter| {

@@ -10,6 +10,7 @@ mod invalidation;
 mod locks;
 mod mount;
 mod procfs;
+mod readers;
 mod response;
 mod retries;
 mod suspend;

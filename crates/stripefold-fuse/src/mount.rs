@@ -1,8 +1,10 @@
 //! Mounting and unmounting.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use futures::FutureExt;
@@ -36,8 +38,10 @@ pub struct MountOptions {
     /// and without `/proc`. Off because each read-only `close` then waits for a request. Turn it on
     /// for a mount that may not inspect the locking processes. See journal/fuse-requests.md.
     pub use_strict_locks: bool,
-    /// Threads that read requests from the kernel.
+    /// The most threads that read requests from the kernel.
     pub thread_count: usize,
+    /// How long a thread polls for the next request after a reply, while such polls succeed.
+    pub poll_duration: Duration,
 }
 
 impl Default for MountOptions {
@@ -53,6 +57,7 @@ impl Default for MountOptions {
             use_epoch_invalidation: false,
             use_strict_locks: false,
             thread_count: core_count.clamp(2, 16),
+            poll_duration: Duration::from_micros(100),
         }
     }
 }
@@ -132,7 +137,8 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     check_fuse_available()?;
     let invalidator =
         Invalidator::new(client.get_runtime().clone(), options.use_epoch_invalidation);
-    let adapter = Adapter::new(client.clone(), invalidator.clone(), options.use_strict_locks);
+    let adapter = Adapter::new(client.clone(), invalidator.clone(), options);
+    let readers = adapter.readers.clone();
     let handler = RequestHandler(Arc::new(adapter));
     let adapter = Arc::downgrade(&handler.0);
     std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {
@@ -142,6 +148,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     })?;
     let mut session = Session::new(handler, mountpoint, &options.to_config())
         .map_err(|error| explain_mount_error(error, mountpoint))?;
+    readers.start(session.as_fd().try_clone_to_owned()?)?;
     invalidator.connect(session.notifier());
     client.set_kernel_cache(Arc::new(invalidator.clone()));
 
@@ -149,6 +156,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();
+        readers.close();
         invalidator.disconnect();
         drop(sender.send(result));
     })?;

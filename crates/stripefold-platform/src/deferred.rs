@@ -11,13 +11,16 @@ use crate::Runtime;
 impl Runtime {
     /// Polls `future` on this thread, and spawns it when it is first woken. A future that is ready
     /// wakes no other thread, and one that sends a request wakes none until the reply arrives.
-    pub fn poll_then_spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+    /// Returns true if the first poll completed it.
+    pub fn poll_then_spawn(&self, future: impl Future<Output = ()> + Send + 'static) -> bool {
         let mut future = Box::pin(future);
         let task = Arc::new(DeferredTask { runtime: self.clone(), state: Mutex::default() });
         let waker = Waker::from(task.clone());
-        if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+        let is_ready = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+        if !is_ready {
             task.update(|state| state.future = Some(future));
         }
+        is_ready
     }
 }
 
@@ -70,7 +73,7 @@ mod tests {
                 }
                 output_sender.send(input.await).unwrap();
             };
-            runtime.poll_then_spawn(task);
+            assert!(!runtime.poll_then_spawn(task));
             input_sender.send(7).unwrap();
             assert_eq!(output.await, Ok(Ok(7)));
         }

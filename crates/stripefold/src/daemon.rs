@@ -50,7 +50,7 @@ pub struct DaemonOptions {
     busy_poll_duration: Duration,
 }
 
-fn parse_busy_poll_duration(text: &str) -> Result<Duration> {
+pub fn parse_busy_poll_duration(text: &str) -> Result<Duration> {
     let duration = humantime::parse_duration(text)?;
     anyhow::ensure!(duration <= MAX_BUSY_POLL_DURATION, "the limit is {MAX_BUSY_POLL_DURATION:?}");
     Ok(duration)

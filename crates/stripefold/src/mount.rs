@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stripefold_client::Client;
@@ -9,7 +10,7 @@ use stripefold_fuse::MountOptions;
 use stripefold_protocol::Role;
 
 use crate::config::ClusterOptions;
-use crate::daemon::{DaemonOptions, serve_until_signal};
+use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until_signal};
 
 #[derive(clap::Args)]
 pub struct MountArguments {
@@ -45,9 +46,13 @@ pub struct MountArguments {
     /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
     #[arg(long = "new-session", hide = true)]
     should_start_session: bool,
-    /// Threads that read requests from the kernel
+    /// The most threads that read requests from the kernel
     #[arg(long = "fuse-threads", value_name = "COUNT")]
     fuse_thread_count: Option<NonZeroUsize>,
+    /// Poll for the next request for this long after a reply; 0s disables it [default: 100us]
+    #[arg(long = "fuse-poll", value_name = "DURATION", env = "STRIPEFOLD_FUSE_POLL")]
+    #[arg(value_parser = parse_busy_poll_duration)]
+    fuse_poll_duration: Option<Duration>,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -74,6 +79,7 @@ impl MountArguments {
             use_epoch_invalidation: self.use_epoch_invalidation,
             use_strict_locks: self.use_strict_locks,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
+            poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),
         };
         self.daemon.run_daemon("mount", async |runtime| {
             let client = Client::connect(runtime, network, config)

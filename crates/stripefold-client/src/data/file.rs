@@ -120,7 +120,7 @@ impl File {
         let (upload, handle) = upload.remote_handle();
         batch.upload = Some(handle);
         match length {
-            ..=MAX_EAGER_UPLOAD_LENGTH => self.context.runtime.poll_then_spawn(upload),
+            ..=MAX_EAGER_UPLOAD_LENGTH => _ = self.context.runtime.poll_then_spawn(upload),
             _ => self.context.runtime.spawn(upload),
         }
     }

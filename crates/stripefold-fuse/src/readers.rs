@@ -1,0 +1,240 @@
+//! Decides how many threads read requests from the kernel.
+//!
+//! The kernel wakes the reader that has slept longest, whose caches are the coldest. So the threads
+//! that the load does not need are parked at the end of a handler, and the remaining reader polls
+//! briefly for the caller's next request. See journal/fuse-readers.md.
+
+use std::cell::RefCell;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+/// Handlers that block for this long get a replacement. One can depend on another request, as when it
+/// reads the procfs files of a process that is closing files in `execve`.
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// A reader is added after this many consecutive handlers that ended with a request waiting.
+const BACKLOG_LIMIT: u32 = 16;
+/// Longer copies take more time than a wake-up, so concurrent streams get a reader each.
+const MAX_SHORT_COPY_LENGTH: usize = 64 << 10;
+/// A poll that finds a request earns one credit, and one that finds none costs one.
+const MAX_POLL_CREDIT: u32 = 8;
+/// Without credit, one of this many requests is followed by a poll.
+const POLL_PROBE_INTERVAL: u64 = 32;
+
+pub struct Readers {
+    device: OnceLock<OwnedFd>,
+    poll_duration: Duration,
+    state: Mutex<State>,
+    monitor_wakeup: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// Threads that are neither in a handler nor parked.
+    reader_count: usize,
+    /// Threads that have run no handler. Their exit is not noticed, so none is parked meanwhile.
+    unseen_count: usize,
+    /// The last one has the warmest caches.
+    parked: Vec<Arc<Condvar>>,
+    request_count: u64,
+    backlog_count: u32,
+    poll_credit: u32,
+    is_monitor_idle: bool,
+    is_closed: bool,
+}
+
+struct ReaderThread {
+    readers: Arc<Readers>,
+    wakeup: Arc<Condvar>,
+    is_in_handler: bool,
+    is_copying: bool,
+}
+
+/// A thread exits only after the connection has ended.
+impl Drop for ReaderThread {
+    fn drop(&mut self) {
+        self.readers.close();
+    }
+}
+
+thread_local! {
+    static THREAD: RefCell<Option<ReaderThread>> = const { RefCell::new(None) };
+}
+
+fn add_reader(mut state: MutexGuard<'_, State>) {
+    if let Some(wakeup) = state.parked.pop() {
+        state.reader_count += 1;
+        // The wake-up is slow, and must not delay the other readers.
+        drop(state);
+        wakeup.notify_one();
+    }
+}
+
+impl Readers {
+    pub fn new(thread_count: usize, poll_duration: Duration) -> Arc<Self> {
+        let state =
+            State { reader_count: thread_count, unseen_count: thread_count, ..State::default() };
+        let (device, monitor_wakeup) = Default::default();
+        Arc::new(Self { device, poll_duration, state: Mutex::new(state), monitor_wakeup })
+    }
+
+    pub fn start(self: &Arc<Self>, device: OwnedFd) -> io::Result<()> {
+        drop(self.device.set(device));
+        let readers = self.clone();
+        let builder = std::thread::Builder::new().name("fuse-monitor".to_owned());
+        builder.spawn(move || readers.replace_blocked_readers()).map(drop)
+    }
+
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.parked.drain(..).for_each(|wakeup| _ = wakeup.notify_one());
+        self.monitor_wakeup.notify_one();
+    }
+
+    /// Call before a handler can block. A handler that returns without [`Self::leave_handler`] only
+    /// causes a superfluous replacement.
+    pub fn enter_handler(self: &Arc<Self>, copy_length: usize) {
+        THREAD.with_borrow_mut(|thread| {
+            let mut state = self.state.lock();
+            let thread = thread.get_or_insert_with(|| {
+                state.unseen_count -= 1;
+                let (wakeup, is_in_handler, is_copying) = Default::default();
+                ReaderThread { readers: self.clone(), wakeup, is_in_handler, is_copying }
+            });
+            state.reader_count -= usize::from(!thread.is_in_handler);
+            state.request_count += 1;
+            (thread.is_in_handler, thread.is_copying) = (true, copy_length > MAX_SHORT_COPY_LENGTH);
+            if std::mem::take(&mut state.is_monitor_idle) {
+                self.monitor_wakeup.notify_one();
+            }
+            if thread.is_copying && state.reader_count == 0 {
+                add_reader(state);
+            }
+        });
+    }
+
+    /// Returns when this thread should read the next request. If the last one `is_answered`, its
+    /// caller can send another at once.
+    pub fn leave_handler(&self, is_answered: bool) {
+        THREAD.with_borrow_mut(|thread| {
+            let Some(thread) = thread.as_mut().filter(|thread| thread.is_in_handler) else {
+                return;
+            };
+            thread.is_in_handler = false;
+            let has_backlog = self.has_request();
+            let mut state = self.state.lock();
+            state.backlog_count = if has_backlog { state.backlog_count + 1 } else { 0 };
+            let is_needed = has_backlog || thread.is_copying || state.reader_count == 0;
+            if !is_needed && state.unseen_count == 0 && !state.is_closed {
+                state.parked.push(thread.wakeup.clone());
+                // parking_lot has no spurious wake-ups.
+                return thread.wakeup.wait(&mut state);
+            }
+            state.reader_count += 1;
+            let may_poll =
+                state.poll_credit > 0 || state.request_count.is_multiple_of(POLL_PROBE_INTERVAL);
+            if state.backlog_count == BACKLOG_LIMIT {
+                state.backlog_count = 0;
+                add_reader(state);
+            } else if !has_backlog && is_answered && may_poll && state.reader_count == 1 {
+                drop(state);
+                self.poll_for_request();
+            }
+        });
+    }
+
+    /// For a handler that answers at once.
+    pub fn run_handler(self: &Arc<Self>, handler: impl FnOnce()) {
+        self.enter_handler(0);
+        handler();
+        self.leave_handler(true);
+    }
+
+    /// Also true after the connection has ended.
+    fn has_request(&self) -> bool {
+        self.device.get().is_none_or(|device| {
+            poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
+        })
+    }
+
+    /// Does not yield: behind a compiler, the only reader would wait for a whole time slice.
+    fn poll_for_request(&self) {
+        let deadline = Instant::now() + self.poll_duration;
+        let mut is_found = false;
+        while !is_found && Instant::now() < deadline {
+            is_found = self.has_request();
+        }
+        let credit = &mut self.state.lock().poll_credit;
+        *credit =
+            if is_found { MAX_POLL_CREDIT.min(*credit + 1) } else { credit.saturating_sub(1) };
+    }
+
+    fn replace_blocked_readers(&self) {
+        loop {
+            let mut state = self.state.lock();
+            let is_waiting = |state: &mut State| state.is_monitor_idle && !state.is_closed;
+            self.monitor_wakeup.wait_while(&mut state, is_waiting);
+            if state.is_closed {
+                return;
+            }
+            let request_count = state.request_count;
+            self.monitor_wakeup.wait_for(&mut state, CHECK_INTERVAL);
+            match (state.request_count == request_count, state.reader_count) {
+                (true, 0) => add_reader(state),
+                (is_unchanged, _) => state.is_monitor_idle = is_unchanged,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    const THREAD_COUNT: usize = 4;
+    /// A request whose handler ends only when all threads are in such a handler.
+    const BLOCKING_REQUEST: u8 = 1;
+
+    #[test]
+    fn parked_threads_replace_blocked_handlers_and_exit_with_the_connection() {
+        let (device, mut kernel) = io::pipe().unwrap();
+        let readers = Readers::new(THREAD_COUNT, Duration::from_micros(100));
+        readers.start(device.try_clone().unwrap().into()).unwrap();
+        let barrier = Barrier::new(THREAD_COUNT);
+        let (reply_sender, replies) = mpsc::channel();
+        std::thread::scope(|scope| {
+            for _ in 0..THREAD_COUNT {
+                scope.spawn(|| {
+                    let mut request = [0];
+                    while (&device).read_exact(&mut request).is_ok() {
+                        readers.run_handler(|| {
+                            if request == [BLOCKING_REQUEST] {
+                                barrier.wait();
+                            }
+                            reply_sender.send(()).unwrap();
+                        });
+                    }
+                });
+            }
+            for _ in 0..3 {
+                kernel.write_all(&[BLOCKING_REQUEST; THREAD_COUNT]).unwrap();
+                assert_eq!(replies.iter().take(THREAD_COUNT).count(), THREAD_COUNT);
+                while readers.state.lock().parked.len() < THREAD_COUNT - 1 {
+                    kernel.write_all(&[0]).unwrap();
+                    replies.recv().unwrap();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+            drop(kernel);
+        });
+        assert!(readers.state.lock().parked.is_empty());
+    }
+}

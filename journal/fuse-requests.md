@@ -35,6 +35,26 @@ owner, can come from another process that inherited the descriptor, and can arri
 so it would release locks that must stay. Without the option a lock is only held too long, which is the
 safe direction, and a warm open, read and close waits for one request instead of two.
 
+That default still left a wrong answer, so the adapter now compares descriptor tables in `/proc`
+(`descriptors.rs`), which costs nothing until a file with a read-only handle gets a range lock.
+
+| Idea | Result |
+|---|---|
+| Release the opener's locks at RELEASE | Not built, for the three reasons above; each releases a lock too early |
+| Let `locks_remove_posix` send an unlock | Impossible: it returns early while the inode has no lock in the kernel's own list, and `fuse_setlk` drops unlocks at close (6.1) |
+| List the locker's descriptors while its `fcntl` waits | Chosen. It covers inherited descriptors, and a `close` before the lock is not in the list |
+
+FUSE sends an open file description lock exactly like a POSIX lock, and no `close` of another descriptor may
+release it. Only `/proc/TID/syscall` tells them apart. A reopen can reuse the descriptor's number, so OPEN checks first.
+
+## Direct writes on older kernels
+
+`fuse_direct_write_iter` of 6.1 drops no page before or after a write. The adapter dropped them in the
+background after the reply, so `cat log; echo x >>log; cat log` could read the old page. The existing test with
+concurrent readers passed on 6.1 all the same, because open readers already caused a synchronous drop;
+`direct_writes_replace_cached_pages` failed there at its append. The drop now precedes the reply.
+Write-only handles stay on the page cache there: the drop would write a dirty mapped page over the new bytes.
+
 ## Cached listings: not built
 
 `FOPEN_CACHE_DIR` would cut a repeated listing from five requests to two. But a listing that the kernel

@@ -42,3 +42,17 @@ unchanged for seconds is the subject of [directory-lock.md](directory-lock.md).
   path walk until the expiry is done. The next create sends that GETATTR with the directory lock held,
   and the request does not show it, so the cycle only moves into the mount. It does work while this
   mount's own request holds the lock: see [directory-lock.md](directory-lock.md).
+
+## Replies that are applied after their timeout
+
+A revocation waited for a starved thread only until the recorded timeout. With a timeout of about 300 ms and a
+thread starved for 850 ms, a renamed name stayed visible (`posix/delayed_reply.rs`). A cut-off mount had the same gap.
+
+| Option | Result |
+|---|---|
+| Delay the acknowledgement until the thread has run | Not built: the shard stops waiting at the end of the term |
+| `inval_entry` for that one name | Not built: a directory would lose its working directories and submounts |
+| Hold all path walks through the directory until the thread has run | Not built: `/proc` cannot show whether a runnable thread was preempted before or after it applied the reply, so one niced process would stall a directory |
+| Hold a walk only if the shard contradicts the reply | Chosen |
+
+A warm call sends no request, so it pays nothing. A cold one stores its name in the thread's record.

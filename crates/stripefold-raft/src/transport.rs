@@ -19,7 +19,8 @@ use crate::node::Node;
 use crate::replica::{Answers, HeartbeatOutcome};
 use crate::snapshot;
 
-const MAX_REQUESTS_IN_FLIGHT: usize = 4;
+/// One request waits for the peer's sync while the next travels. More only cost CPU time.
+const MAX_REQUESTS_IN_FLIGHT: usize = 2;
 /// A request ends with the message that exceeds this length.
 const TARGET_REQUEST_LENGTH: usize = 2 << 20;
 const MAX_OUTBOX_LENGTH: usize = 64 << 20;

@@ -146,11 +146,6 @@ impl Node {
         result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
     }
 
-    pub async fn sync_store(&self) -> Result<()> {
-        let store = self.store.clone();
-        self.runtime.run_on_thread("raft-sync", async move { store.sync().await }).await
-    }
-
     pub async fn run_timer(self: Arc<Self>) -> Result<()> {
         let mut deadline = self.runtime.now();
         let mut was_late = false;

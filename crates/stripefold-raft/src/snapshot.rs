@@ -169,7 +169,7 @@ pub(crate) async fn receive_chunk(
     node.run_disk_job(move |node| node.store.write(batch)).await?;
     if !chunk.is_last {
         if state.next_sequence.is_multiple_of(CHUNKS_PER_SYNC) {
-            node.sync_store().await?;
+            node.store.sync_on_thread().await?;
         }
         return Ok(SnapshotAnswer::Continue);
     }
@@ -214,7 +214,7 @@ async fn install_snapshot(
         Ok((checkpoint, replaced.key_space))
     };
     let (checkpoint, replaced_key_space) = node.run_disk_job(switch_state).await?;
-    node.sync_store().await?;
+    node.store.sync_on_thread().await?;
     group.update(node, |replica| replica.finish_installation(node, &checkpoint))?;
     tracing::info!(group = %group.id, index = checkpoint.applied.index, "installed a Raft snapshot");
     Ok(replaced_key_space)

@@ -120,6 +120,11 @@ impl StateStore {
         result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
     }
 
+    pub async fn sync_on_thread(self: &Arc<Self>) -> Result<()> {
+        let store = self.clone();
+        self.runtime.run_on_thread("raft-sync", async move { store.sync().await }).await
+    }
+
     pub fn read_checkpoint(
         &self,
         reader: &dyn KeyValueReader,
@@ -198,7 +203,8 @@ impl StateStore {
                 let job = move || job_store.delete_batch(key_space, &start);
                 next_key = store.runtime.run_blocking(job).await?;
             }
-            Ok(())
+            // An idle node writes no checkpoint that would make the deletion durable.
+            store.sync_on_thread().await
         }));
     }
 

@@ -18,7 +18,7 @@ use crate::{GroupMembers, GroupStatus, GroupStore, MembershipChange, RaftHost, S
 
 const GROUP: RaftGroupId = RaftGroupId(0);
 
-struct Discard;
+pub(crate) struct Discard;
 
 impl StateMachine for Discard {
     type Output = ();

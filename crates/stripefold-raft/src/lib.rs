@@ -21,6 +21,8 @@ mod node;
 mod replica;
 mod snapshot;
 mod state_store;
+#[cfg(test)]
+mod transfer_tests;
 mod transport;
 mod witness;
 

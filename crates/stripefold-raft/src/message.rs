@@ -51,6 +51,8 @@ pub(crate) enum HeartbeatAnswer {
     /// The follower grants no vote for `lease_milliseconds`.
     Following {
         lease_milliseconds: u32,
+        /// Committed entries that the follower would have to apply before it could serve as leader.
+        unapplied_count: u64,
     },
     NeedsSnapshot,
     HigherTerm(u64),
@@ -59,8 +61,9 @@ pub(crate) enum HeartbeatAnswer {
 }
 
 impl HeartbeatAnswer {
-    pub fn from_lease(lease: Duration) -> Self {
-        Self::Following { lease_milliseconds: lease.as_millis().try_into().unwrap_or(u32::MAX) }
+    pub fn from_lease(lease: Duration, unapplied_count: u64) -> Self {
+        let lease_milliseconds = lease.as_millis().try_into().unwrap_or(u32::MAX);
+        Self::Following { lease_milliseconds, unapplied_count }
     }
 }
 

@@ -96,7 +96,7 @@ impl Replica {
         }
         let lease = node.timing.granted_lease;
         self.election.lease_end = self.election.lease_end.max(node.runtime.now() + lease);
-        HeartbeatAnswer::from_lease(lease)
+        HeartbeatAnswer::from_lease(lease, self.raft.raft_log.committed - self.applied_index)
     }
 
     /// A failed connection usually means a dead process, so the election timeout is skipped.

@@ -17,7 +17,7 @@ use crate::message::{Heartbeat, HeartbeatAnswer, is_valid_term};
 use crate::node::Node;
 
 const MAX_FETCHED_RECORD_COUNT: usize = 2048;
-/// The most committed entries that a follower can lack and still count as caught up.
+/// The most committed entries that a follower can lack or leave unapplied and still count as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 4096;
 /// The leader uses this share of a lease, which tolerates clock rates that differ by 20%.
 const USABLE_LEASE_SHARE: f64 = 0.8;
@@ -27,6 +27,7 @@ pub(super) struct Follower {
     pub answered_round: u64,
     pub answer_time: Option<Instant>,
     pub lease_end: Instant,
+    unapplied_count: u64,
     is_append_queued: bool,
     is_fetching: bool,
 }
@@ -63,9 +64,10 @@ impl Replica {
         let is_active = follower.answer_time.is_some_and(is_recent);
         // In an idle group, a follower that has the whole log stays in the probe state.
         let has_whole_log = progress.matched == self.raft.raft_log.last_index();
+        let applied_index = progress.matched.saturating_sub(follower.unapplied_count);
         let is_caught_up = is_active
             && (progress.state == ProgressState::Replicate || has_whole_log)
-            && progress.matched + MAX_CAUGHT_UP_LAG >= self.raft.raft_log.committed;
+            && applied_index + MAX_CAUGHT_UP_LAG >= self.raft.raft_log.committed;
         Some(FollowerStatus { matched_index: progress.matched, is_active, is_caught_up })
     }
 
@@ -169,7 +171,8 @@ impl Replica {
         let mut outcome = HeartbeatOutcome::Done;
         let Some((follower, progress)) = self.find_follower(term, id) else { return outcome };
         let needs_snapshot = match answer {
-            HeartbeatAnswer::Following { lease_milliseconds } => {
+            HeartbeatAnswer::Following { lease_milliseconds, unapplied_count } => {
+                follower.unapplied_count = unapplied_count;
                 let lease = Duration::from_millis(lease_milliseconds.into());
                 follower.lease_end = sent.time + lease.mul_f64(USABLE_LEASE_SHARE);
                 follower.answered_round = sent.round;

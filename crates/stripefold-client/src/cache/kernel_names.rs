@@ -16,9 +16,8 @@ const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 /// The kernel timeout of a name is at most this, or the time since its directory last changed. An
 /// entry invalidation can be blocked, and the revocation then waits for that timeout.
 const MIN_NAME_TIMEOUT: Duration = Duration::from_millis(200);
-/// For this long after a grant, the kernel caches no name of a partition that is being changed.
-/// Mounts that start to change a directory together all get the lease, and with cached names each
-/// would block the invalidation that the others wait for.
+/// For this long after a grant, the kernel caches no absent name. Mounts that start to create files
+/// in a directory together all get the lease, and each would have to repeat its first call.
 const NEW_LEASE_DURATION: Duration = Duration::from_millis(100);
 
 impl ShardCache {
@@ -31,10 +30,7 @@ impl ShardCache {
     ) -> Validity {
         let key = LeaseKey::Contents(partition.directory);
         let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
-        // The lookup of an absent name precedes each create.
-        let may_be_changing =
-            entry.is_none() || self.now < unit.names.own_change_time + MIN_NAME_TIMEOUT;
-        if (may_be_changing && self.now < unit.names.grant_time + NEW_LEASE_DURATION)
+        if (entry.is_none() && self.now < unit.names.grant_time + NEW_LEASE_DURATION)
             || (entry.is_some() && self.now < unit.names.kernel_exclusion_end)
             || self.context.changes.excludes_names(
                 partition.directory,

@@ -13,7 +13,7 @@ use crate::kernel::KernelRecords;
 
 /// After this many unleased reads of a partition without an own change, its lease is requested
 /// despite the backoff.
-const URGENT_READ_COUNT: u32 = 64;
+const URGENT_READ_COUNT: u32 = 32;
 
 pub(crate) struct LeaseBatch {
     pub keys_to_acquire: Vec<LeaseKey>,
@@ -30,8 +30,7 @@ impl ShardCache {
             self.units.get(&key).is_some_and(|unit| unit.grant.is_some() || unit.is_requested);
         if is_needless
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
-            || !self.record_unleased_reads(key, 1)
-                && self.context.refusals.is_backing_off(key, self.now)
+            || !self.record_unleased_read(key) && self.is_backing_off(key)
         {
             return;
         }
@@ -40,12 +39,25 @@ impl ShardCache {
         self.start_sending_leases();
     }
 
+    /// Requests the lease of a partition that is being listed, since a `stat` of each entry is
+    /// likely to follow.
+    pub fn request_urgent_lease(&mut self, key: LeaseKey) {
+        if !self.has_lease(key) {
+            self.ensure_unit(key).names.unleased_read_count = URGENT_READ_COUNT;
+            self.request_lease(key);
+        }
+    }
+
+    pub fn is_backing_off(&self, key: LeaseKey) -> bool {
+        self.context.refusals.is_backing_off(key, self.now)
+    }
+
     /// Returns true if the lease of `key` has become urgent.
-    pub fn record_unleased_reads(&mut self, key: LeaseKey, count: u32) -> bool {
+    fn record_unleased_read(&mut self, key: LeaseKey) -> bool {
         let (LeaseKey::Contents(_), Some(unit)) = (key, self.units.get_mut(&key)) else {
             return false;
         };
-        unit.names.unleased_read_count = unit.names.unleased_read_count.saturating_add(count);
+        unit.names.unleased_read_count = unit.names.unleased_read_count.saturating_add(1);
         unit.names.unleased_read_count >= URGENT_READ_COUNT
     }
 

@@ -13,9 +13,6 @@ use super::{CacheRequest, Charge, ShardCache};
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 /// A listing costs about as much as one lookup per this many entries.
 const ENTRIES_PER_MISS: u64 = 16;
-/// A split directory is large or has many clients, most of which use few of its names. Listing it
-/// at their first miss would cost clients times entries (journal/scale.md).
-const MIN_SPLIT_MISS_COUNT: u64 = 64;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
 
 /// The part of a directory in one shard.
@@ -168,8 +165,8 @@ impl ShardCache {
     }
 
     /// For the first page of a listing that is short enough to be cached.
-    pub fn record_page_miss(&mut self, partition: Partition) {
-        self.record_misses(partition, MIN_SPLIT_MISS_COUNT + 1);
+    pub fn record_page_miss(&mut self, partition: Partition, entry_count: u64) {
+        self.record_misses(partition, entry_count / ENTRIES_PER_MISS + 1);
     }
 
     fn record_misses(&mut self, partition: Partition, new_count: u64) {
@@ -186,14 +183,18 @@ impl ShardCache {
         let Some((unit, unchanged_since)) = self.find_leased_unit(key) else { return };
         let names = &mut unit.names;
         let Some((partition, miss_count)) = names.misses else { return };
-        let required_miss_count = match names.last_entry_count {
-            count @ ..=MAX_LISTING_LENGTH => count / ENTRIES_PER_MISS,
-            count => count,
-        };
-        let min_miss_count = if partition.is_split { MIN_SPLIT_MISS_COUNT } else { 0 };
+        // A split directory is large or has many clients, most of which use few of its names.
+        // Listing it at their first miss would cost clients times entries (journal/scale.md).
+        let granted_count = unit.grant.map_or(0, |grant| grant.entry_count);
+        let is_prepaid = partition.is_split || granted_count > MAX_LISTING_LENGTH;
+        let required_miss_count =
+            match names.last_entry_count.max(if is_prepaid { granted_count } else { 0 }) {
+                count @ ..=MAX_LISTING_LENGTH => count / ENTRIES_PER_MISS,
+                count => count,
+            };
         if names.is_complete(partition, unchanged_since) {
             names.misses = None;
-        } else if !names.is_fetching && miss_count > required_miss_count.max(min_miss_count) {
+        } else if !names.is_fetching && miss_count > required_miss_count {
             names.is_fetching = true;
             self.requests.push(CacheRequest::FetchListing(partition));
         }

@@ -32,7 +32,11 @@ fn run_test(test: impl FnOnce(&mut ShardCache, &Name)) {
 }
 
 fn install_grant(cache: &mut ShardCache, index: u64, unchanged_since: u64) {
-    cache.install_grant(KEY, Some(Grant { index, unchanged_since }), cache.get_generation(SESSION));
+    cache.install_grant(
+        KEY,
+        Some(Grant { index, unchanged_since, ..Grant::default() }),
+        cache.get_generation(SESSION),
+    );
 }
 
 fn apply_own_create(cache: &mut ShardCache, name: &Name, index: u64) {
@@ -165,7 +169,7 @@ fn grant_in_flight_is_void_after_all_leases_were_dropped() {
     run_test(|cache, name| {
         let generation = cache.get_generation(SESSION);
         cache.abandon_all_leases();
-        cache.install_grant(KEY, Some(Grant { index: 10, unchanged_since: 0 }), generation);
+        cache.install_grant(KEY, Some(Grant { index: 10, ..Grant::default() }), generation);
         cache.insert_name(DIRECTORY, name, None, 10);
         assert_eq!(cache.find_name(PARTITION, name), None);
     });

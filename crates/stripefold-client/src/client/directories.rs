@@ -3,7 +3,7 @@
 //! A position is a name hash, and entries keep their hash when they move in a split. So a listing
 //! returns each entry that exists throughout exactly once, and holds only one page.
 
-use stripefold_protocol::metadata::DirectoryPosition;
+use stripefold_protocol::metadata::{DirectoryPosition, LeaseKey};
 use stripefold_protocol::{InodeId, Result, get_partition_index, get_partition_start};
 
 use super::Client;
@@ -119,6 +119,10 @@ impl Client {
             .read_partition(partition, position.clone(), *position == get_start(index))
             .await?;
         if page.is_leased {
+            if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {
+                let key = LeaseKey::Contents(directory);
+                metadata.access_cache(shard, |cache| cache.request_urgent_lease(key));
+            }
             metadata
                 .prefetch_inodes(page.entries.iter().map(|(_, entry)| entry.inode).collect())
                 .await;

@@ -284,8 +284,15 @@ impl Metadata {
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
         self.flush_inode_creates(shard, &[partition.directory]).await;
+        let may_be_refused = self.access_cache(shard, |cache| {
+            cache.request_urgent_lease(key);
+            cache.is_backing_off(key)
+        });
+        // A page is fetched with its inodes only if a lease is likely to cover them.
+        if may_be_refused {
+            self.wait_for_lease(shard, key).await;
+        }
         let (listing, may_be_leased) = self.access_cache(shard, |cache| {
-            cache.request_lease(key);
             (cache.find_listing(partition), cache.has_lease(key) || cache.is_lease_requested(key))
         });
         if let Some(mut entries) = listing {
@@ -305,17 +312,11 @@ impl Metadata {
             self.access_cache(shard, |cache| match page.is_last {
                 true => cache.insert_listing(partition, &entries, index),
                 false if page.entry_count <= MAX_LISTING_LENGTH => {
-                    cache.record_page_miss(partition)
+                    cache.record_page_miss(partition, page.entry_count)
                 }
                 false => {}
             });
         }
-        // Each entry of a listing is likely to be followed by a `stat`.
-        self.access_cache(shard, |cache| {
-            if !cache.has_lease(key) && cache.record_unleased_reads(key, entries.len() as u32) {
-                cache.request_lease(key);
-            }
-        });
         let is_leased = self.wait_for_lease(shard, key).await;
         Ok(PartitionPage { entries, is_last: page.is_last, is_leased })
     }

@@ -14,6 +14,10 @@ use crate::state::Contention;
 const REFUSAL_PERIOD: Duration = Duration::from_millis(100);
 const MAX_DOUBLING_COUNT: u32 = 4;
 const RETENTION: Duration = Duration::from_secs(4);
+/// An urgent request needs only this time without a change, unless the key was revoked within
+/// `MIN_REVOCATION_INTERVAL`. That interval bounds the cost to a storm that has merely paused.
+const SHORT_REFUSAL_PERIOD: Duration = Duration::from_millis(10);
+const MIN_REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct History {
@@ -22,6 +26,7 @@ struct History {
     /// The last change by any other cache than `last_cache`.
     other_change: Option<Instant>,
     revocation_count: u32,
+    last_revocation: Option<Instant>,
 }
 
 impl History {
@@ -45,8 +50,10 @@ impl ContentionTracker {
                 history.other_change = Some(history.last_change);
             }
             (history.last_cache, history.last_change) = (change.cache, now);
-            history.revocation_count =
-                history.revocation_count.saturating_add(change.has_revoked.into());
+            if change.has_revoked {
+                history.revocation_count = history.revocation_count.saturating_add(1);
+                history.last_revocation = Some(now);
+            }
         }
     }
 
@@ -64,9 +71,14 @@ impl ContentionTracker {
         change.is_some_and(|change| now - change < period)
     }
 
-    /// True if `key` has not changed for the shortest refusal period.
+    /// True if `key` has been unchanged for long enough for an urgent request.
     pub fn is_idle(&self, now: Instant, key: LeaseKey) -> bool {
-        self.0.get(&key).is_none_or(|history| now - history.last_change >= REFUSAL_PERIOD)
+        self.0.get(&key).is_none_or(|history| {
+            let was_revoked =
+                history.last_revocation.is_some_and(|time| now - time < MIN_REVOCATION_INTERVAL);
+            now - history.last_change
+                >= if was_revoked { REFUSAL_PERIOD } else { SHORT_REFUSAL_PERIOD }
+        })
     }
 
     pub fn remove_idle_keys(&mut self, now: Instant) {

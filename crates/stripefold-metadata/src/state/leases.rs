@@ -1,15 +1,16 @@
 //! Lease holders and pending revocations (I7).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION, Revocation};
-use stripefold_protocol::{CacheId, InodeId, Result, SessionId};
+use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp};
 use stripefold_raft::GroupStore;
 
 use super::keys::Prefix;
-use super::{Applier, Contention, Table};
+use super::{Applier, Contention, Reader, Table};
 
 const MAX_RECENT_CHANGES: usize = 8192;
 const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Contents(InodeId(0)) };
@@ -139,6 +140,22 @@ impl Leases {
     }
 }
 
+impl Reader<'_> {
+    /// Returns [`Grant::entry_count`] and [`Grant::unchanged_duration`] at the time `now`.
+    fn describe_contents(&self, key: LeaseKey, now: Timestamp) -> Result<(u64, Duration)> {
+        let LeaseKey::Contents(directory) = key else { return Ok(Default::default()) };
+        let Some(partition) = self.find_partition(directory)? else {
+            return Ok(Default::default());
+        };
+        let record = if partition.shards.is_empty() { self.find_inode(directory)? } else { None };
+        let nanoseconds = record.map_or(0, |record| now.0 - record.inode.ctime.0);
+        Ok((
+            partition.entry_count,
+            Duration::from_nanos(nanoseconds.try_into().unwrap_or_default()),
+        ))
+    }
+}
+
 impl Applier<'_> {
     pub(super) fn grant_leases(
         &mut self,
@@ -156,6 +173,7 @@ impl Applier<'_> {
             {
                 return Ok(None);
             }
+            let (entry_count, unchanged_duration) = reader.describe_contents(key, self.time)?;
             let leases = &mut self.state.leases;
             let session_keys = leases.keys_by_session.entry(session).or_default();
             if session_keys.len() + revocation_count >= MAX_LEASES_PER_SESSION {
@@ -174,7 +192,7 @@ impl Applier<'_> {
             );
             let last_change = leases.recent_changes.get(&key).copied();
             let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
-            Ok(Some(Grant { index: self.index, unchanged_since }))
+            Ok(Some(Grant { index: self.index, unchanged_since, entry_count, unchanged_duration }))
         };
         keys.into_iter().map(grant_lease).collect()
     }

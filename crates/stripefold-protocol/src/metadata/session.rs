@@ -155,12 +155,16 @@ impl Inode {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// The log index of the grant.
     pub index: u64,
     /// The grant validates the replies whose `index` is at least this.
     pub unchanged_since: u64,
+    /// For a `Contents` lease, the entries of the partition.
+    pub entry_count: u64,
+    /// For a `Contents` lease on a directory that is not split, the time since its last change.
+    pub unchanged_duration: Duration,
 }
 
 /// Ends the grants of `key` that have a smaller index. It can overtake the grant's reply.

@@ -30,6 +30,9 @@ pub trait KernelCache: Send + Sync + 'static {
     /// Completes once the kernel no longer resolves `names`, present or absent, from its cache.
     fn invalidate_entries(&self, directory: InodeId, names: Vec<Name>) -> BoxFuture<'static, ()>;
 
+    /// An own change has replaced the times of `directory` in the replies that were requested so far.
+    fn refresh_times(&self, directory: InodeId);
+
     /// The call in progress is about to change a name in `directory` whose previous state the
     /// kernel has cached until `deadline`. A path walk that starts from now on must not resolve it
     /// before the kernel has applied the call's result. A cache that drops a name when its change

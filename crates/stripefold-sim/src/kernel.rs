@@ -93,6 +93,10 @@ impl SimulatedKernel {
 }
 
 impl KernelCache for SimulatedKernel {
+    fn refresh_times(&self, directory: InodeId) {
+        self.slots.lock().entry(CacheKey::Attributes(directory)).or_default().value = None;
+    }
+
     fn invalidate_attributes(&self, inodes: Vec<InodeId>) -> BoxFuture<'static, ()> {
         self.invalidate_keys(inodes.into_iter().map(CacheKey::Attributes).collect())
     }

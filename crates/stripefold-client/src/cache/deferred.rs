@@ -47,6 +47,8 @@ pub(super) struct DeferredCreates {
     /// The directories whose exclusive lease is requested or has to be released.
     leased_directories: BTreeSet<InodeId>,
     is_maintained: bool,
+    /// The directories whose estimated times the kernel can have cached.
+    estimated_directories: BTreeSet<InodeId>,
     inode_numbers: VecDeque<Range<u64>>,
     is_reserving: bool,
 }
@@ -129,8 +131,9 @@ impl ShardCache {
         Some(create)
     }
 
-    /// Call it after the effects of a successful create are applied.
-    pub fn remove_deferred_create(&mut self, file: &ReservedFile) {
+    /// Call it after the effects of a successful create are applied. Returns true if the kernel has
+    /// to drop the attributes of the file's directory.
+    pub fn remove_deferred_create(&mut self, file: &ReservedFile) -> bool {
         self.deferred.by_inode.remove(&file.id);
         if let Some(creates) = self.deferred.by_directory.get_mut(&file.directory) {
             creates.remove(&file.name);
@@ -138,6 +141,14 @@ impl ShardCache {
                 self.deferred.by_directory.remove(&file.directory);
             }
         }
+        self.deferred.estimated_directories.remove(&file.directory)
+    }
+
+    /// Returns true if a reply has to estimate the times of `directory`.
+    pub fn begin_time_estimate(&mut self, directory: InodeId) -> bool {
+        let is_estimated = self.has_deferred_creates(directory);
+        self.deferred.estimated_directories.extend(is_estimated.then_some(directory));
+        is_estimated
     }
 
     pub fn has_deferred_creates(&self, directory: InodeId) -> bool {

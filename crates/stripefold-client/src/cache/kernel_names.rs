@@ -6,19 +6,30 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::{Entry, InodeId, Name};
 
-use super::{Partition, ShardCache};
+use super::{Partition, ShardCache, Unit};
 use crate::Validity;
 use crate::kernel::{KERNEL_TIMEOUT_SLACK, KernelRecords, RECORD_RETENTION};
 
 /// How long a directory keeps its names out of the kernel after a rename to an unleased name.
 const KERNEL_EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 
-/// The kernel timeout of a name is at most this, or the time since its directory last changed. An
-/// entry invalidation can be blocked, and the revocation then waits for that timeout.
+/// An entry invalidation can be blocked, and the revocation then waits for the names' timeouts. So a
+/// timeout is the time since the directory last changed, but at least this.
 const MIN_NAME_TIMEOUT: Duration = Duration::from_millis(200);
+/// The minimum grows to this with the age of a lease that no other client has revoked.
+const MAX_OWN_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after a grant, the kernel caches no absent name. Mounts that start to create files
 /// in a directory together all get the lease, and each would have to repeat its first call.
 const NEW_LEASE_DURATION: Duration = Duration::from_millis(100);
+
+impl Unit {
+    fn compute_name_timeout(&self, now: Instant) -> Duration {
+        let (change_time, grant_time) = (self.names.change_time, self.names.grant_time);
+        let grant = self.grant.filter(|_| change_time == grant_time).unwrap_or_default();
+        let min_timeout = (now - grant_time).clamp(MIN_NAME_TIMEOUT, MAX_OWN_DIRECTORY_TIMEOUT);
+        (now - change_time).saturating_add(grant.unchanged_duration).max(min_timeout)
+    }
+}
 
 impl ShardCache {
     /// Lets the kernel cache that `name` has the target `entry`, if the cache agrees.
@@ -41,7 +52,7 @@ impl ShardCache {
             unit.kernel.record_uncacheable_name(name);
             return Validity::default();
         }
-        let timeout = (self.now - unit.names.change_time).max(MIN_NAME_TIMEOUT);
+        let timeout = unit.compute_name_timeout(self.now);
         if self.find_name(partition, name) != Some(entry) {
             return Validity::default();
         }

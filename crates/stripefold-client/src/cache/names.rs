@@ -52,7 +52,6 @@ pub(super) struct Names {
     /// The time of the grant or of the last own change.
     pub change_time: Instant,
     pub grant_time: Instant,
-    pub own_change_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
     /// The time of the last own create of a file that was not deferred.
@@ -242,7 +241,6 @@ impl ShardCache {
         unit.is_first_holder |= unit.grant.is_some_and(|grant| grant.index < change.index);
         let names = &mut unit.names;
         (names.change_time, names.unleased_read_count) = (now, 0);
-        names.own_change_time = now;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 

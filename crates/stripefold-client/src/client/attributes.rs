@@ -102,23 +102,25 @@ impl Client {
     pub(super) fn create_attribute_reply(&self, inode: Arc<Inode>) -> AttributeReply {
         let (inode, is_dirty) = match inode.kind {
             FileKind::Regular => self.0.files.overlay(inode),
-            FileKind::Directory => self.overlay_directory(inode),
+            FileKind::Directory => return self.create_directory_reply(inode),
             _ => (inode, false),
         };
         self.complete_attribute_reply(inode, is_dirty)
     }
 
     /// A deferred create advances the times by the smallest step that the shard's clock can take.
-    fn overlay_directory(&self, mut inode: Arc<Inode>) -> (Arc<Inode>, bool) {
+    /// The reply keeps its timeout, because each path walk through the directory needs the mode.
+    fn create_directory_reply(&self, inode: Arc<Inode>) -> AttributeReply {
         let (metadata, id) = (&self.0.metadata, inode.id);
-        let is_dirty = inode.partitions.is_empty()
-            && metadata.access_cache(id.get_shard(), |cache| cache.has_deferred_creates(id));
-        if is_dirty {
-            let inode = Arc::make_mut(&mut inode);
+        let is_estimated = inode.partitions.is_empty()
+            && metadata.access_cache(id.get_shard(), |cache| cache.begin_time_estimate(id));
+        let mut reply = self.complete_attribute_reply(inode, false);
+        if is_estimated {
+            let inode = Arc::make_mut(&mut reply.inode);
             inode.ctime.0 += 1;
             inode.mtime = inode.ctime;
         }
-        (inode, is_dirty)
+        reply
     }
 
     fn complete_attribute_reply(&self, inode: Arc<Inode>, is_dirty: bool) -> AttributeReply {

@@ -107,14 +107,18 @@ impl Metadata {
                 _ => Error::Unavailable(format!("the create of inode {} failed: {error}", file.id)),
             }
         });
-        self.access_cache(file.id.get_shard(), |cache| {
-            cache.remove_deferred_create(file);
+        let has_estimated_times = self.access_cache(file.id.get_shard(), |cache| {
+            let has_estimated_times = cache.remove_deferred_create(file);
             if result.is_err() {
                 // The kernel has cached the name.
                 cache.abandon_lease(LeaseKey::Contents(file.directory));
                 cache.abandon_lease(LeaseKey::Exclusive(file.directory));
             }
+            has_estimated_times
         });
+        if let Some(kernel) = self.get_kernel_cache().filter(|_| has_estimated_times) {
+            kernel.refresh_times(file.directory);
+        }
         drop(create.outcome.set(result.as_ref().map(drop).map_err(Error::clone)));
         result
     }

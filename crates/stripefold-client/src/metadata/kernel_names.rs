@@ -139,6 +139,11 @@ impl Metadata {
         let names = match (operation, list_changed_names(shard, operation)) {
             // The commit of another client revokes this client's lease on the file's directory.
             (Operation::Create { inode, .. }, _) if inode.kind == FileKind::Regular => return,
+            (Operation::Link { directory, target, .. }, _)
+                if self.is_file_within_lease(shard, *directory, target.inode) =>
+            {
+                return;
+            }
             (Operation::Rename(rename), _) if self.is_rename_within_lease(shard, rename) => return,
             (Operation::Rename(Rename { mode: RenameMode::Exchange, .. }), names) => names,
             (_, [_, target]) => [None, target],
@@ -157,12 +162,18 @@ impl Metadata {
             (shard, directory) == (rename.target_shard, rename.target_directory);
         is_within_partition
             && rename.mode != RenameMode::Exchange
-            && self.access_cache(shard, |cache| {
-                let entry = cache.guess_entry(directory, &rename.source_name);
-                let inode = entry.and_then(|entry| cache.find_inode(entry.inode));
-                inode.is_some_and(|inode| {
-                    inode.kind == FileKind::Regular && inode.parent == directory
-                })
-            })
+            && (self.access_cache(shard, |cache| cache.guess_entry(directory, &rename.source_name)))
+                .is_some_and(|entry| self.is_file_within_lease(shard, directory, entry.inode))
+    }
+
+    /// True if `id` is a regular file under the lease of the partition of `directory` in `shard`.
+    fn is_file_within_lease(
+        self: &Arc<Self>,
+        shard: ShardId,
+        directory: InodeId,
+        id: InodeId,
+    ) -> bool {
+        let inode = self.access_cache(shard, |cache| cache.find_inode(id));
+        inode.is_some_and(|inode| inode.kind == FileKind::Regular && inode.parent == directory)
     }
 }

@@ -139,6 +139,12 @@ impl KernelCache for Invalidator {
         self.close_gate(directory, deadline);
     }
 
+    fn refresh_times(&self, directory: InodeId) {
+        if let Err(error) = self.drop_attributes(directory) {
+            tracing::debug!(%directory, %error, "cannot invalidate the times of a directory");
+        }
+    }
+
     fn read_suspended_duration(&self) -> Duration {
         suspend::read_suspended_duration().saturating_sub(self.0.initial_suspended_duration)
     }

@@ -17,6 +17,7 @@ use crate::*;
 #[derive(Default)]
 struct RecordingKernel {
     invalidated_names: Mutex<Vec<Location>>,
+    refreshed_directories: Mutex<Vec<InodeId>>,
     blocked_directories: Mutex<BTreeSet<InodeId>>,
     /// Stands for the lock of every directory.
     directory_lock: Arc<tokio::sync::Mutex<()>>,
@@ -24,6 +25,10 @@ struct RecordingKernel {
 }
 
 impl KernelCache for RecordingKernel {
+    fn refresh_times(&self, directory: InodeId) {
+        self.refreshed_directories.lock().push(directory);
+    }
+
     fn read_suspended_duration(&self) -> Duration {
         *self.suspended_duration.lock()
     }

@@ -14,7 +14,7 @@ const NONFATAL_SIGNALS: [i32; 8] = [
 
 /// The kernel functions in which a thread sleeps for a directory lock, which depend on its version. None of
 /// them runs between a reply and its application.
-const DIRECTORY_LOCK_FUNCTIONS: [&str; 16] = [
+const DIRECTORY_LOCK_FUNCTIONS: [&str; 17] = [
     "do_renameat2",
     "do_rmdir",
     "do_unlinkat",
@@ -24,6 +24,7 @@ const DIRECTORY_LOCK_FUNCTIONS: [&str; 16] = [
     "iterate_dir",
     "lock_rename",
     "lock_two_directories",
+    "lookup_open",
     "lookup_slow",
     "open_last_lookups",
     "path_openat",

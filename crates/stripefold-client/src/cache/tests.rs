@@ -214,3 +214,24 @@ fn redirect_to_a_partition_survives_eviction() {
         assert_eq!(cache.get_partitions(DIRECTORY).as_deref(), Some(&partitions[..]));
     });
 }
+
+#[test]
+fn renamed_name_cannot_outlast_the_term_of_its_target() {
+    struct IdleKernel;
+    impl KernelCache for IdleKernel {
+        fn invalidate_attributes(&self, _: Vec<InodeId>) -> BoxFuture<'static, ()> {
+            Box::pin(async {})
+        }
+        fn invalidate_entries(&self, _: InodeId, _: Vec<Name>) -> BoxFuture<'static, ()> {
+            Box::pin(async {})
+        }
+        fn refresh_times(&self, _: InodeId) {}
+    }
+    run_test(|cache, name| {
+        cache.context.kernel.get_or_init(|| Arc::new(IdleKernel));
+        install_grant(cache, 10, 0);
+        assert!(!cache.reserve_kernel_name(DIRECTORY, name, at_second(6)));
+        assert!(cache.reserve_kernel_name(DIRECTORY, name, at_second(4)));
+        assert_eq!(cache.get_kernel_name_deadline(DIRECTORY, name), Some(at_second(4)));
+    });
+}

@@ -129,10 +129,16 @@ fn directory_times_follow_a_deferred_create() {
         let client = &scenario.a.client;
         let (_, (directory, _), file) = defer_create(scenario, "directory").await;
         let saved = scenario.b.client.get_attributes(directory).await.unwrap().inode;
-        let reply = client.get_attributes(directory).await.unwrap();
-        assert!(reply.inode.mtime > saved.mtime);
-        assert_eq!(reply.validity.get_timeout(client.get_runtime().now()), Duration::ZERO);
+        assert!(scenario.a.get_attributes(directory).await.unwrap().mtime > saved.mtime);
+        // The kernel has cached that estimate, and must drop it at the commit.
+        file.close().await.unwrap();
+        let committed = scenario.b.client.get_attributes(directory).await.unwrap().inode;
+        assert!(committed.mtime.0 > saved.mtime.0 + 1);
+        assert_eq!(scenario.a.get_attributes(directory).await.unwrap().mtime, committed.mtime);
 
+        let (_, (directory, _), file) = defer_create(scenario, "other").await;
+        let validity = client.get_attributes(directory).await.unwrap().validity;
+        assert!(validity.get_timeout(client.get_runtime().now()) > Duration::ZERO);
         let mtime = Some(TimeChange::At(Timestamp(7)));
         let changes = AttributeChanges { mtime, ..AttributeChanges::default() };
         client.set_attributes(directory, None, changes).await.unwrap();

@@ -17,7 +17,6 @@ use crate::*;
 #[derive(Default)]
 struct RecordingKernel {
     invalidated_names: Mutex<Vec<Location>>,
-    refreshed_directories: Mutex<Vec<InodeId>>,
     blocked_directories: Mutex<BTreeSet<InodeId>>,
     /// Stands for the lock of every directory.
     directory_lock: Arc<tokio::sync::Mutex<()>>,
@@ -25,9 +24,7 @@ struct RecordingKernel {
 }
 
 impl KernelCache for RecordingKernel {
-    fn refresh_times(&self, directory: InodeId) {
-        self.refreshed_directories.lock().push(directory);
-    }
+    fn refresh_times(&self, _: InodeId) {}
 
     fn read_suspended_duration(&self) -> Duration {
         *self.suspended_duration.lock()
@@ -387,5 +384,17 @@ fn revocation_during_a_rename_invalidates_its_target_before_the_acknowledgement(
         };
         let (_, delay) = scenario.measure_duration(futures::future::join(create, rename)).await;
         assert!(delay < UNBLOCKED_DELAY, "{delay:?}");
+    });
+}
+
+#[test]
+fn names_of_a_stable_directory_get_long_timeouts_from_the_first_lease() {
+    run_default_scenario(async |scenario| {
+        let location = create_files(&scenario.a, ROOT, "file", 1).await.remove(0);
+        scenario.sleep(LEASE_TERM).await;
+        let (client, _) = connect_client(scenario).await;
+        scenario.warm_name(&client, &location).await;
+        let validity = get_name_validity(&client, &location).await;
+        assert!(validity.get_timeout(client.get_runtime().now()) > LEASE_TERM / 2);
     });
 }

@@ -302,3 +302,18 @@ fn hot_directory_keeps_path_walks_local_and_times_recent() {
         });
     }
 }
+
+#[test]
+fn listing_right_after_a_storm_is_leased() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "output").await.unwrap();
+        let mut files = create_files(a, directory, "early", 200).await;
+        scenario.sleep(2 * PROPAGATION_DELAY).await;
+        files.extend(create_files(a, directory, "late", 200).await);
+        scenario.sleep(Duration::from_millis(15)).await;
+        assert_eq!(b.list_directory(directory).await.unwrap().len(), files.len());
+        assert!(files.iter().all(|file| lookup_locally(&b.client, file).is_some()));
+    });
+}

@@ -12,7 +12,7 @@ use stripefold_protocol::{CacheId, Error, Result, ShardId};
 use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
-    Command, Outcome, Progress, Reply, Step, StepId, StepOutput, Transaction, is_rename_decided,
+    Command, Outcome, Progress, Reply, Step, StepId, StepOutput, Transaction, is_outcome_decided,
     merge_effects,
 };
 
@@ -123,7 +123,7 @@ impl Leader {
         let early_effects =
             match (transaction.predicted_effects.clone(), &transaction.outbox[..], &results[..]) {
                 (Some(predicted), [(shard, step)], [Ok(output)])
-                    if is_rename_decided(*shard, step, &output.value) =>
+                    if is_outcome_decided(*shard, step, &output.value) =>
                 {
                     Some(merge_effects([predicted, output.effects.clone()]))
                 }

@@ -48,7 +48,7 @@ pub use self::splits::PartitionSummary;
 pub use self::steps::{Step, StepId, StepOutput, StepValue};
 use self::store::{RecordStore, Table};
 pub use self::transactions::{Transaction, merge_effects};
-pub use self::workflows::is_rename_decided;
+pub use self::workflows::is_outcome_decided;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Header {

@@ -14,9 +14,9 @@ use super::keys::{Prefix, build_entry_key, build_key};
 use super::workflows::Workflow;
 use super::{Applier, Reader, ShardState};
 
-/// A directory is hot if, within one window, this many new entries came from another client than
-/// the one before. One client alone gains nothing from a split: its kernel serializes its creates.
-const HOT_CLIENT_SWITCH_COUNT: u32 = 256;
+/// A directory is hot if, within one window, half of `directory_split_entries` new entries came from
+/// another client than the one before. One client alone gains nothing from a split, since its kernel
+/// serializes its creates, and nor do several that one shard can serve (journal/directory-lock.md).
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -86,7 +86,8 @@ impl Applier<'_> {
             }
             activity.client_switch_count += u32::from(activity.last_cache != self.cache);
             activity.last_cache = self.cache;
-            let is_hot = activity.client_switch_count >= HOT_CLIENT_SWITCH_COUNT;
+            let is_hot =
+                u64::from(activity.client_switch_count) > configuration.directory_split_entries / 2;
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
                 && self.check_no_exclusive_lease(directory, None).is_ok()

@@ -30,7 +30,7 @@ pub struct Transaction {
     /// The local leases that the steps have changed.
     pub lease_keys: Vec<LeaseKey>,
     /// If set, a single outbox step that succeeds and leaves no link to drop decides the outcome.
-    /// These are the effects of the remaining local steps.
+    /// These are the effects of the earlier steps and of the remaining local ones.
     pub predicted_effects: Option<Effects>,
 }
 
@@ -119,8 +119,10 @@ impl Execution<'_, '_> {
     /// Sets [`Transaction::predicted_effects`] for the next round.
     pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64, Timestamp) -> Effects) {
         if self.next_round == self.transaction.rounds.len() {
-            self.transaction.predicted_effects =
-                Some(build_effects(self.applier.index, self.applier.time));
+            let outputs = self.transaction.rounds.iter().flatten().flatten();
+            let remaining_effects = build_effects(self.applier.index, self.applier.time);
+            let effects = outputs.map(|output| output.effects.clone()).chain([remaining_effects]);
+            self.transaction.predicted_effects = Some(merge_effects(effects));
         }
     }
 

@@ -92,7 +92,11 @@ impl Workflow {
                 let step =
                     Step::ReplaceEntry { directory, name, entry: None, must_exist: Some(true) };
                 let previous = execution.run_step(shard, step)?.to_entry();
-                execution.finish(build_remote_drop_step(previous, shard).into_iter().collect())
+                let drop_step = build_remote_drop_step(previous, shard);
+                if drop_step.is_some() {
+                    execution.predict_effects(|_, _| Effects::default());
+                }
+                execution.finish(drop_step.into_iter().collect())
             }
             Self::RemoveDirectory { directory, name } => {
                 let location = locate(directory, name);
@@ -312,10 +316,15 @@ fn build_remote_drop_step(
     (inode.get_shard() != entry_shard).then(|| (inode.get_shard(), Step::DropLink(inode)))
 }
 
-/// True if `value`, the result of the `step` of a rename in `shard`, leaves only the removal of the
-/// source entry to do.
-pub fn is_rename_decided(shard: ShardId, step: &Step, value: &StepValue) -> bool {
+/// True if `value`, the result of `step` in `shard`, leaves only the predicted effects to do:
+/// nothing for an unlink, and the removal of the source entry for a rename.
+pub fn is_outcome_decided(shard: ShardId, step: &Step, value: &StepValue) -> bool {
     let previous = value.to_entry();
-    matches!(step, Step::ReplaceEntry { entry, .. } if *entry != previous)
-        && build_remote_drop_step(previous, shard).is_none()
+    match step {
+        Step::DropLink(_) => true,
+        Step::ReplaceEntry { entry, .. } => {
+            *entry != previous && build_remote_drop_step(previous, shard).is_none()
+        }
+        _ => false,
+    }
 }

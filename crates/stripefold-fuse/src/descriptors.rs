@@ -24,7 +24,7 @@ struct FileIdentity {
 }
 
 pub struct ReadOnlyDescriptors {
-    pid: u32,
+    pub pid: u32,
     file: FileIdentity,
     numbers: Vec<u64>,
 }

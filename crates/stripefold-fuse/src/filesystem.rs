@@ -430,7 +430,10 @@ impl Filesystem for RequestHandler {
     ) {
         if name == SUSPEND_XATTR_NAME && request.uid() == Some(0) {
             return respond!(self.begin(request, inode), reply, |adapter| {
-                adapter.prepare_suspend().map(|()| Ok(XattrData { bytes: Bytes::new(), buffer_length })).await
+                if buffer_length > 0 {
+                    adapter.prepare_suspend().await;
+                }
+                Ok(XattrData { bytes: Bytes::new(), buffer_length })
             });
         }
         if !is_xattr_supported(name) {

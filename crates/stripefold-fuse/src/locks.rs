@@ -88,8 +88,13 @@ impl Adapter {
         handle: FileHandle,
         lock: FileLock,
     ) -> Result<()> {
-        // Held until the owner is recorded, so that no earlier `close` releases the new lock.
-        let checked_owners = self.release_closed_locks(inode).await;
+        // A poll must not release the new lock for a `close` that precedes it.
+        let poll_guard = self.release_closed_locks(inode).await.and_then(|mut owners| {
+            // The kernel reuses the owner id of a process that has ended.
+            owners.descriptors.retain(|owner, list| *owner != lock.owner || list.pid == lock.pid);
+            let descriptors = owners.descriptors.get(&lock.owner)?;
+            (!descriptors.is_empty()).then_some(owners)
+        });
         self.client.set_lock(handle, lock, false).await?;
         let owners = {
             let mut inodes = self.locking_handles.inodes.lock();
@@ -97,22 +102,19 @@ impl Adapter {
             locked_inode.handles.insert(handle);
             locked_inode.owners.clone()
         };
-        if lock.class != LockClass::Range || !self.client.has_read_only_handles(inode) {
+        if poll_guard.is_some()
+            || lock.class != LockClass::Range
+            || !self.client.has_read_only_handles(inode)
+        {
             return Ok(());
         }
-        let is_current =
-            |guard: &OwnedMutexGuard<_>| Arc::ptr_eq(OwnedMutexGuard::mutex(guard), &owners);
-        let mut guard = match checked_owners.filter(is_current) {
-            Some(guard) => guard,
-            None => owners.clone().lock_owned().await,
-        };
+        let mut guard = owners.lock().await;
         if guard.descriptors.contains_key(&lock.owner) {
             return Ok(());
         }
         let runtime = self.client.get_runtime();
         let list = move || ReadOnlyDescriptors::list(lock.pid, caller.thread_id, inode);
         match runtime.run_blocking(list).await {
-            Ok(descriptors) if descriptors.is_empty() => {}
             Ok(descriptors) => {
                 guard.descriptors.insert(lock.owner, descriptors);
                 let poll = || runtime.spawn_scoped(poll_descriptors(Arc::downgrade(self), inode));
@@ -168,7 +170,10 @@ impl Adapter {
 
 async fn poll_descriptors(adapter: Weak<Adapter>, inode: InodeId) {
     while let Some(adapter) = adapter.upgrade() {
-        adapter.release_closed_locks(inode).await;
+        if let Some(mut owners) = adapter.release_closed_locks(inode).await {
+            // An empty list only saves the next locks a search.
+            owners.descriptors.retain(|_, descriptors| !descriptors.is_empty());
+        }
         let timer = adapter.client.get_runtime().sleep(DESCRIPTOR_POLL_INTERVAL);
         drop(adapter);
         timer.await;

@@ -311,14 +311,15 @@ impl Invalidator {
             Some(true) => {}
         }
         match procfs::read_thread_state(caller.thread_id) {
-            ThreadState::Runnable => {
-                procfs::read_cpu_nanoseconds(caller.thread_id).is_some_and(|cpu_time| {
+            ThreadState::Runnable => procfs::read_cpu_nanoseconds(caller.thread_id).map_or(
+                age >= UNOBSERVED_APPLY_DELAY,
+                |cpu_time| {
                     self.update_record(caller, |record| {
                         *record.initial_cpu_time.get_or_insert(cpu_time)
                     })
                     .is_none_or(|initial| cpu_time >= initial + APPLY_CPU_NANOSECONDS)
-                })
-            }
+                },
+            ),
             ThreadState::Blocked => age >= blocked_delay,
             ThreadState::Inactive => true,
         }

@@ -46,6 +46,8 @@ That default still left a wrong answer, so the adapter now compares descriptor t
 
 FUSE sends an open file description lock exactly like a POSIX lock, and no `close` of another descriptor may
 release it. Only `/proc/TID/syscall` tells them apart. A reopen can reuse the descriptor's number, so OPEN checks first.
+Alternated three times from Python, a warm open, read and close took 128-134 us before and 131-135 us after, and a
+warm `stat` 3.3-3.9 us and 3.5-3.8 us.
 
 ## Direct writes on older kernels
 

@@ -42,6 +42,8 @@ pub struct Shards {
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
+    /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
+    leadership_changed: Notify,
     is_disk_full: AtomicBool,
 }
 
@@ -56,6 +58,7 @@ pub async fn start_metadata_node(
             member: member.clone(),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
+            leadership_changed: Notify::new(),
             is_disk_full: AtomicBool::new(false),
         };
         add_routes(shards.insert(Arc::new(created)), router);
@@ -105,15 +108,20 @@ impl Shards {
             return Ok(leader);
         }
         let cluster = self.member.get_cluster();
-        let is_settled = |leadership: &Leadership| match leadership.leader {
+        let is_settled = |leadership: Leadership| match leadership.leader {
             Some(leader) if leader == self.member.get_node_id() => leadership.is_serving,
             leader => leader.is_some_and(|leader| !cluster.is_node_suspected(leader)),
         };
-        let mut leadership = self.member.get_shard(shard)?.watch_leadership();
-        let timeout = cluster.get_settings().election_timeout / 2;
-        let election = async { drop(leadership.wait_for(is_settled).await) };
-        drop(cluster.get_runtime().run_with_timeout(timeout, election).await);
-        self.get_leader(shard)
+        let leadership = self.member.get_shard(shard)?.watch_leadership();
+        let runtime = cluster.get_runtime();
+        let deadline = runtime.now() + cluster.get_settings().election_timeout / 2;
+        loop {
+            let changed = self.leadership_changed.notified();
+            let current = *leadership.borrow();
+            if is_settled(current) || runtime.run_until(deadline, changed).await.is_err() {
+                return self.get_leader(shard);
+            }
+        }
     }
 
     /// Returns the running leaders among `shards`.
@@ -147,6 +155,7 @@ impl Shards {
         let mut leadership = group.watch_leadership();
         loop {
             drop(self.get_leader(shard));
+            self.leadership_changed.notify_waiters();
             if leadership.changed().await.is_err() {
                 return;
             }

@@ -24,7 +24,7 @@ groups:
         annotations: {summary: "{{ $value }} nodes are down"}
       - alert: StripefoldRebuildStalled
         expr: >
-          max(stripefold_controller_rebuild_remaining_bytes) > 0
+          max(stripefold_controller_incomplete_slots) > 0
           and sum(rate(stripefold_storage_rebuilt_bytes_total[5m])) == 0
         for: 10m
         labels: {severity: critical}

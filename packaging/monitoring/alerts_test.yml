@@ -6,8 +6,8 @@ tests:
     input_series:
       - {series: 'stripefold_controller_is_leader{instance="a"}', values: 1x5 0x40}
       - {series: 'stripefold_controller_is_leader{instance="b"}', values: 0x5 1x30 0x10}
-      - {series: 'stripefold_controller_rebuild_remaining_bytes{instance="a"}', values: 0x45}
-      - {series: 'stripefold_controller_rebuild_remaining_bytes{instance="b"}', values: 0x5 900x30 0x10}
+      - {series: 'stripefold_controller_incomplete_slots{instance="a"}', values: 0x45}
+      - {series: 'stripefold_controller_incomplete_slots{instance="b"}', values: 0x5 4x30 0x10}
       - {series: 'stripefold_storage_rebuilt_bytes_total{instance="c"}', values: 0+10x15 150x30}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: []}

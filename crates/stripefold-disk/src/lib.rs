@@ -6,6 +6,7 @@
 mod log;
 mod record_file;
 mod store;
+mod store_view;
 mod system_disk;
 
 pub use log::*;

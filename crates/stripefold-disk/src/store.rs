@@ -2,17 +2,18 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
-use fjall::{
-    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
-};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 use stripefold_platform::{KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch};
+
+use crate::store_view::StoreView;
 
 const CACHE_BYTES: u64 = 256 << 20;
 const MEMTABLE_BYTES: u64 = 32 << 20;
@@ -20,20 +21,17 @@ const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 const WORKER_THREAD_COUNT: usize = 2;
 const OPEN_TABLE_LIMIT: usize = 256;
+const RETIRED_VIEW_LIMIT: usize = 4;
+/// How long the release of a view waits for the reads that use it.
+const RELEASE_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) struct FjallStore {
     database: Database,
     keyspace: Keyspace,
-    /// The memtables that fjall still uses. fjall does not export their type.
-    memtables: Mutex<Vec<Arc<dyn Send + Sync>>>,
-    /// Shared by writes and exclusive in `create_snapshot`. The end of a flush or a compaction makes
-    /// fjall publish the sequence number of a batch that it is still inserting.
-    snapshot_lock: RwLock<()>,
-}
-
-struct FjallSnapshot {
-    snapshot: Snapshot,
-    keyspace: Keyspace,
+    /// The state after the last write.
+    view: RwLock<Arc<StoreView>>,
+    /// Serializes writes. Sends replaced views to the thread that drops them.
+    retired_views: Mutex<mpsc::SyncSender<Arc<StoreView>>>,
 }
 
 impl FjallStore {
@@ -55,47 +53,40 @@ impl FjallStore {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
-        Ok(Self {
-            database,
-            keyspace,
-            memtables: Mutex::default(),
-            snapshot_lock: RwLock::default(),
-        })
+        let view = RwLock::new(Arc::new(StoreView::capture(&database, &keyspace, None)));
+        let (sender, receiver) = mpsc::sync_channel(RETIRED_VIEW_LIMIT);
+        std::thread::Builder::new()
+            .name("store-release".to_owned())
+            .spawn(|| release_views(receiver))?;
+        Ok(Self { database, keyspace, view, retired_views: Mutex::new(sender) })
     }
 
-    /// fjall drops a flushed memtable under a lock that every read needs, which stalls reads for
-    /// 100 ms or more. Holding the last reference moves that work to another thread.
-    fn retain_active_memtable(&self) {
-        let active: Arc<dyn Send + Sync> = self.keyspace.tree.active_memtable();
-        let mut memtables = self.memtables.lock();
-        if memtables.last().is_some_and(|last| Arc::ptr_eq(last, &active)) {
-            return;
+    fn get_view(&self) -> Arc<StoreView> {
+        self.view.read().clone()
+    }
+}
+
+/// The last reference to a view frees memtables and removes tables, which takes up to 100 ms each.
+fn release_views(views: mpsc::Receiver<Arc<StoreView>>) {
+    for view in views {
+        if Arc::strong_count(&view) > 1 {
+            std::thread::sleep(RELEASE_DELAY);
         }
-        memtables.push(active);
-        let unused: Vec<_> =
-            memtables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
-        // If the thread cannot start, the memtables are dropped here.
-        drop(std::thread::Builder::new().spawn(move || drop(unused)));
-    }
-
-    fn open_snapshot(&self) -> FjallSnapshot {
-        FjallSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() }
     }
 }
 
 impl KeyValueReader for FjallStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.keyspace.get(key).map_err(convert_error)?.map(Bytes::from_owner))
+        self.get_view().get(key)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
-        self.open_snapshot().scan(start, end, visitor)
+        self.get_view().scan(start, end, visitor)
     }
 }
 
 impl KeyValueStore for FjallStore {
     fn write(&self, batch: WriteBatch) -> io::Result<()> {
-        self.retain_active_memtable();
         let mut transaction = self.database.batch();
         for (key, value) in batch {
             match value {
@@ -103,42 +94,27 @@ impl KeyValueStore for FjallStore {
                 None => transaction.remove(&self.keyspace, &*key),
             }
         }
-        let _guard = self.snapshot_lock.read();
-        transaction.commit().map_err(convert_error)
+        let retired_views = self.retired_views.lock();
+        transaction.commit().map_err(convert_error)?;
+        let view = StoreView::capture(&self.database, &self.keyspace, Some(&self.get_view()));
+        let retired_view = std::mem::replace(&mut *self.view.write(), Arc::new(view));
+        // If the queue is full, the view is dropped here.
+        drop(retired_views.try_send(retired_view));
+        Ok(())
     }
 
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async { self.database.persist(PersistMode::SyncData).map_err(convert_error) })
     }
 
-    fn create_snapshot(&self) -> Box<dyn KeyValueReader> {
-        let _guard = self.snapshot_lock.write();
-        Box::new(self.open_snapshot())
-    }
-}
-
-impl KeyValueReader for FjallSnapshot {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.snapshot.get(&self.keyspace, key).map_err(convert_error)?.map(Bytes::from_owner))
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
-        if start >= end {
-            return Ok(());
-        }
-        for item in self.snapshot.range(&self.keyspace, start..end) {
-            let (key, value) = item.into_inner().map_err(convert_error)?;
-            if visitor(&key, &value).is_break() {
-                break;
-            }
-        }
-        Ok(())
+    fn create_snapshot(&self) -> Arc<dyn KeyValueReader> {
+        self.get_view()
     }
 }
 
 /// Damaged content has the kind `InvalidData`. fjall reports some damage with unrelated codes, such
 /// as `EINVAL` for a seek to a corrupt offset, so only the errors of the environment are listed.
-fn convert_error(error: fjall::Error) -> io::Error {
+pub(crate) fn convert_error(error: impl Into<fjall::Error>) -> io::Error {
     const ENVIRONMENT_ERRORS: [Errno; 11] = [
         Errno::IO,
         Errno::NOSPC,
@@ -152,21 +128,69 @@ fn convert_error(error: fjall::Error) -> io::Error {
         Errno::AGAIN,
         Errno::FBIG,
     ];
-    match error {
+    match error.into() {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
             if Errno::from_io_error(&error)
                 .is_some_and(|code| ENVIRONMENT_ERRORS.contains(&code)) =>
         {
             error
         }
-        fjall::Error::Locked | fjall::Error::Poisoned => io::Error::other(error),
-        _ => io::Error::new(io::ErrorKind::InvalidData, error),
+        error @ (fjall::Error::Locked | fjall::Error::Poisoned) => io::Error::other(error),
+        error => io::Error::new(io::ErrorKind::InvalidData, error),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::ControlFlow;
+
+    use fjall::AbstractTree;
+
     use super::*;
+
+    #[test]
+    fn reads_do_not_wait_for_a_flush() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(FjallStore::open(directory.path()).unwrap());
+        store.write(vec![("key".into(), Some("value".into()))]).unwrap();
+        let _version_lock = store.keyspace.tree.get_version_history_lock();
+        let (reader, (sender, receiver)) = (store.clone(), mpsc::channel());
+        std::thread::spawn(move || {
+            reader.scan(b"a", b"z", &mut |_, _| ControlFlow::Continue(())).unwrap();
+            sender.send(reader.get(b"key").unwrap())
+        });
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(20)).unwrap().unwrap(), "value");
+    }
+
+    #[test]
+    fn views_see_sealed_and_flushed_memtables() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path()).unwrap();
+        let (tree, mut expected, mut views) =
+            (&store.keyspace.tree, [const { None }; 7], Vec::new());
+        for step in 0..60_u8 {
+            let (key, value) = (step % 7, (step % 3 > 0).then(|| Bytes::from(vec![step])));
+            if step % 11 == 0 {
+                // No view has this memtable as its active one, as after a very large batch.
+                tree.rotate_memtable();
+                store.keyspace.insert([6], [step]).unwrap();
+                expected[6] = Some(vec![step].into());
+                tree.rotate_memtable();
+            }
+            expected[usize::from(key)] = value.clone();
+            store.write(vec![(vec![key].into(), value)]).unwrap();
+            views.push((store.create_snapshot(), expected.clone()));
+            match step % 8 {
+                1 | 2 => drop(tree.rotate_memtable()),
+                5 => store.keyspace.rotate_memtable_and_wait().unwrap(),
+                7 => store.keyspace.major_compact().unwrap(),
+                _ => {}
+            }
+        }
+        for (view, expected) in views {
+            assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|key| view.get(&[key]).unwrap()), expected);
+        }
+    }
 
     #[test]
     fn resource_limits_are_not_damage() {

@@ -65,10 +65,8 @@ pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
 
 /// An ordered store. A crash keeps a prefix of the batches that includes all synced ones.
 pub trait KeyValueStore: KeyValueReader + 'static {
-    /// Atomic in a crash and in snapshots, and visible on return. A concurrent `get` or `scan` of the
-    /// store itself can see a part of the batch.
+    /// Atomic, also in a crash, and visible on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
-    /// Waits for running writes.
-    fn create_snapshot(&self) -> Box<dyn KeyValueReader>;
+    fn create_snapshot(&self) -> Arc<dyn KeyValueReader>;
 }

@@ -30,7 +30,7 @@ pub(crate) struct IncomingSnapshot {
 }
 
 struct SnapshotSource {
-    reader: Box<dyn KeyValueReader>,
+    reader: Arc<dyn KeyValueReader>,
     checkpoint: Checkpoint,
     /// `None` after the last chunk.
     next_key: Option<Vec<u8>>,

@@ -257,10 +257,10 @@ impl KeyValueStore for StoreHandle {
         })
     }
 
-    fn create_snapshot(&self) -> Box<dyn KeyValueReader> {
+    fn create_snapshot(&self) -> Arc<dyn KeyValueReader> {
         match self.lock_store() {
-            Ok(store) => Box::new(store.entries.clone()),
-            Err(_) => Box::new(UnreadableSnapshot),
+            Ok(store) => Arc::new(store.entries.clone()),
+            Err(_) => Arc::new(UnreadableSnapshot),
         }
     }
 }

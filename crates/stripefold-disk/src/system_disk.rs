@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,6 +19,9 @@ use crate::store::FjallStore;
 
 /// An empty file with this prefix and the version as its name marks the directory's format.
 const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
+
+/// A longer write starts the write-back of each part while it copies the next (journal/streams.md).
+const WRITE_BEHIND_LENGTH: usize = 512 << 10;
 
 pub struct SystemDisk {
     path: PathBuf,
@@ -137,6 +141,28 @@ fn remove_directory(path: &Path) -> io::Result<()> {
     if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
 }
 
+impl SystemFile {
+    fn write_slices(&self, mut offset: u64, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+        while !slices.is_empty() {
+            // rustix passes at most IOV_MAX slices.
+            let length = retry_on_intr(|| rustix::io::pwritev(&self.0, slices, offset))?;
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            offset += length as u64;
+            IoSlice::advance_slices(&mut slices, length);
+        }
+        Ok(())
+    }
+
+    /// Does not wait, so the next sync still reports a failed write.
+    fn start_write_back(&self, offset: u64, length: usize) {
+        let (descriptor, flags) = (self.0.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+        // SAFETY: the call takes no pointers, and `self.0` keeps the descriptor open.
+        unsafe { libc::sync_file_range(descriptor, offset as _, length as _, flags) };
+    }
+}
+
 impl DiskFile for SystemFile {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         // Reading into spare capacity avoids a pass that fills the buffer with zeros.
@@ -160,19 +186,18 @@ impl DiskFile for SystemFile {
     }
 
     fn write_at(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
-        let buffers = buffers.iter().filter(|buffer| !buffer.is_empty());
-        let mut slices: Vec<_> = buffers.map(|buffer| IoSlice::new(buffer)).collect();
-        let mut remaining = &mut slices[..];
-        while !remaining.is_empty() {
-            // rustix passes at most IOV_MAX slices.
-            let length = retry_on_intr(|| rustix::io::pwritev(&self.0, remaining, offset))?;
-            if length == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
+        let (mut slices, mut length) = (Vec::with_capacity(buffers.len()), 0);
+        for buffer in buffers.iter().filter(|buffer| !buffer.is_empty()) {
+            if length >= WRITE_BEHIND_LENGTH {
+                self.write_slices(offset, &mut slices)?;
+                self.start_write_back(offset, length);
+                offset += std::mem::take(&mut length) as u64;
+                slices.clear();
             }
-            offset += length as u64;
-            IoSlice::advance_slices(&mut remaining, length);
+            length += buffer.len();
+            slices.push(IoSlice::new(buffer));
         }
-        Ok(())
+        self.write_slices(offset, &mut slices)
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {

@@ -37,7 +37,7 @@ fn file_accepts_more_buffers_than_one_system_call() {
     let directory = tempfile::tempdir().unwrap();
     let file = SystemDisk::open(directory.path()).unwrap().open_file("file").unwrap();
     let buffers: Vec<_> =
-        (0..3000).map(|index| Bytes::from(vec![index as u8; index % 5])).collect();
+        (0..3000).map(|index| Bytes::from(vec![index as u8; index % 5 * 200])).collect();
     let expected = buffers.concat();
     file.write_at(7, &buffers).unwrap();
     assert_eq!(file.read_at(7, expected.len()).unwrap(), expected);

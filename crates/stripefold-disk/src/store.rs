@@ -180,10 +180,11 @@ mod tests {
             expected[usize::from(key)] = value.clone();
             store.write(vec![(vec![key].into(), value)]).unwrap();
             views.push((store.create_snapshot(), expected.clone()));
-            match step % 8 {
-                1 | 2 => drop(tree.rotate_memtable()),
-                5 => store.keyspace.rotate_memtable_and_wait().unwrap(),
-                7 => store.keyspace.major_compact().unwrap(),
+            // Four sealed memtables would halt the writes.
+            match step % 3 {
+                0 => drop(tree.rotate_memtable()),
+                1 => tree.flush_active_memtable(0).unwrap(),
+                _ if step % 2 == 0 => store.keyspace.major_compact().unwrap(),
                 _ => {}
             }
         }

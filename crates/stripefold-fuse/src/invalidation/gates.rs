@@ -94,6 +94,7 @@ impl Invalidator {
     /// While this is true, no reply may give the attributes of `inode` a timeout.
     pub fn is_gate_closed(&self, inode: InodeId) -> bool {
         self.find_gate(inode).is_some_and(|gate| self.0.runtime.now() < gate.deadline)
+            || self.has_slow_expiry(inode)
             || !self.list_overdue_replies(inode).is_empty()
     }
 
@@ -103,6 +104,7 @@ impl Invalidator {
 
     /// Returns when the change of `inode` that is in progress, if any, has been applied.
     pub async fn pass_gate(&self, inode: InodeId) {
+        self.wait_for_slow_expiries(inode).await;
         let Some(Gate { closing_time, .. }) = self.find_gate(inode) else { return };
         let (runtime, gates) = (&self.0.runtime, &self.0.gates);
         let is_same = |gate: &Gate| gate.closing_time == closing_time;

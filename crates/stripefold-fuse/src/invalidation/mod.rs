@@ -1,11 +1,10 @@
 //! Invalidation of the kernel's caches.
 
+mod expiry;
 mod gates;
 mod replies;
 
-use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 use tokio::sync::SetOnce;
 
+use self::expiry::SlowExpiries;
 use self::gates::Gates;
 use self::replies::Replies;
 pub use self::replies::{Cached, ReplyContent};
@@ -35,6 +35,7 @@ struct State {
     use_epoch: bool,
     replies: Replies,
     gates: Gates,
+    slow_expiries: SlowExpiries,
     initial_suspended_duration: Duration,
 }
 
@@ -47,6 +48,7 @@ impl Invalidator {
             use_epoch,
             replies: Replies::default(),
             gates: Gates::default(),
+            slow_expiries: SlowExpiries::default(),
             initial_suspended_duration: suspend::read_suspended_duration(),
         }))
     }
@@ -91,24 +93,6 @@ impl Invalidator {
             notifier.inval_inode(inode, old_size as i64, 0)?;
             notifier.store(inode, new_size - 1, &[last_byte])?;
             notifier.inval_inode(inode, new_size as i64 - 1, 1)
-        };
-        self.0.runtime.run_blocking(job).await
-    }
-
-    /// Waits for the directory lock, which the kernel holds during a request that changes the
-    /// directory. Expiry, unlike removal, keeps working directories and submounts attached.
-    pub async fn expire_entries(&self, directory: InodeId, names: Vec<Name>) -> io::Result<()> {
-        let state = self.0.clone();
-        let names = Arc::new(names);
-        // The job ends early if this future is dropped.
-        let remaining_names = Arc::downgrade(&names);
-        let job = move || {
-            (0..).map_while(|index| remaining_names.upgrade()?.get(index).cloned()).try_for_each(
-                |name| {
-                    let name = OsStr::from_bytes(name.as_bytes());
-                    state.notifier.wait().expire_entry(INodeNo(directory.0), name)
-                },
-            )
         };
         self.0.runtime.run_blocking(job).await
     }

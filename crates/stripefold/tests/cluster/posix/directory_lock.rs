@@ -132,3 +132,28 @@ fn racing_creates_of_two_users_in_a_stable_directory_check_the_mode() {
     check_concurrent_actions(&cluster, &[("first", append), ("second", append), ("third", append)]);
     assert_eq!(run_script(&cluster.get_mountpoint(0), "cat */log | sort | xargs"), "a a a b b b");
 }
+
+#[test]
+fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("include"));
+    run_script(&cluster.get_mountpoint(0), "mkdir include");
+    warm_caches(|| assert!(!b.join("header").exists()));
+    thread::sleep(ENTRY_TIMEOUT);
+    assert!((0..10_000).all(|index| !b.join(index.to_string()).exists()));
+    let count_lookups = || {
+        cluster.read_metric("mount-1", "stripefold_rpc_client_requests_total{method=\"Lookup\"}")
+    };
+    let look_up = |thread_index, index| {
+        assert!(!b.join(format!("{thread_index}-{index}")).exists());
+        thread::sleep(Duration::from_micros(100));
+    };
+    repeat_during(4, look_up, || {
+        let initial_count = count_lookups();
+        save_file(a.join("header"), "text").unwrap();
+        // Otherwise each expired name lets one lookup of each thread pass.
+        let lookup_count = count_lookups() - initial_count;
+        assert!(lookup_count < 10_000.0, "{lookup_count} lookups ran during the expiry");
+        assert!(b.join("header").exists());
+    });
+}

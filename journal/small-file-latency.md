@@ -67,10 +67,19 @@ The last two together, with longer delays and 4 FUSE threads, gave 5,041 per sec
 
 Also without a gain:
 
-- One or two Raft requests in flight instead of four: 4,047 and 3,950 against 4,200 per second, one run each.
+- Raft requests in flight, in interleaved slices: 2, 4 and 16 gave 4,263, 4,332 and 4,234 per second. The limit is
+  now 2, which takes 2.45 instead of 2.73 ms of CPU time per create.
+- Smaller code. Fat LTO with one code generation unit, also with `opt-level = "s"` (11 MB of code instead of 19),
+  gave 0.99 to 1.02 times the rate in seven interleaved slices. Huge pages for the code or the heap gave no gain either.
 - `O_DIRECT`, in a loop of 16 KiB writes and syncs on written blocks: 222 against 212 us alone, and 534 against
   589 us among 11 writers. Appending takes 356 and 1,148 us.
 - Huge pages do not shorten the cold reads above (10.6 and 12.9 against 9.7 and 10.6 us).
+
+No single part is large. Callgrind counts about 1.2 million instructions per create in all processes, which would take
+a twentieth of the measured CPU time if they ran from warm caches. With 64 threads on 32 cores, moving only the storage
+nodes to tmpfs gains 14%, and only the metadata nodes 19%. Of 3.1 ms under the lock, the LOOKUP takes 0.5 ms, the follower's
+log 1.3 ms (the rest of one sync and a whole one), and the other hops 1.3 ms. Three nodes that sync at once on this disk need
+0.45 to 0.55 ms, with or without `O_DIRECT`, since `fdatasync` writes the data and the inode and then flushes.
 
 Not built: the lookup before a create is a round trip under the directory lock, but a LOOKUP does not say that a
 CREATE follows. Answering CREATE before its entry is committed would break `O_EXCL` across a failover.

@@ -57,13 +57,15 @@ by default and 12.9% with polling. Streams do not suffer: in two alternating run
 Run where woken. It saves a third of the switches and 4 to 26% of the CPU time. Its risk is that the
 first slow poll of a task delays the thread that it borrowed, which `--always-hand-off` avoids. Polling
 takes the cores that a compiler needs, so it is off. It was not measured on nodes with machines of their
-own, where it should do best, and FUSE threads do not poll.
+own, where it should do best. FUSE threads have [their own design](fuse-readers.md), which does poll.
 
 ## Wrong guesses
 
 - **That the switches were the latency.** Removing 43 of 114 barely changed one thread's rate on the idle
   VM. Many of them were not on the critical path, and the rest of a hop is slow for another reason: see
   [small-file-latency.md](small-file-latency.md).
+- **That polling keeps the caches warm.** With one worker per process and 5 ms of polling, handlers took as long as
+  after a sleep. One thread gained 12% for 8 times the CPU time, and 64 threads 27% for 1.4 times, on 32 cores.
 - **Fewer threads.** One Tokio worker per process (4,073 per s) and one or two FUSE threads per mount (4,023
   and 4,139, with 19 and 23 switches) were no faster and used no less CPU time.
 - **Timers.** A timeout that is earlier than all others wakes Tokio's reactor, as `strace` shows. An 8 ms

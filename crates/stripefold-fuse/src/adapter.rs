@@ -38,6 +38,8 @@ pub struct Adapter {
     pub retries: Retries,
     /// See [`crate::MountOptions::use_strict_locks`].
     use_strict_locks: bool,
+    /// See [`MountOptions::defer_exclusive_creates`].
+    defer_exclusive_creates: bool,
     /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
@@ -85,6 +87,7 @@ impl Adapter {
             retries: Retries::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             use_strict_locks: options.use_strict_locks,
+            defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
             uncached_until_seconds: AtomicU64::new(0),
@@ -279,7 +282,7 @@ impl Adapter {
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
             let is_exclusive = flags.0 & libc::O_EXCL != 0;
-            let result = if is_exclusive {
+            let result = if is_exclusive && !self.defer_exclusive_creates {
                 self.client.create_exclusively(directory, name, inode.clone()).await
             } else {
                 self.client.create(directory, name, inode.clone()).await

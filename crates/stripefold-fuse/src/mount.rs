@@ -38,6 +38,11 @@ pub struct MountOptions {
     /// and without `/proc`. Off because each read-only `close` then waits for a request. Turn it on
     /// for a mount that may not inspect the locking processes. See journal/fuse-requests.md.
     pub use_strict_locks: bool,
+    /// Lets a create with `O_EXCL` return before its log write under an exclusive lease, which makes
+    /// `tar` faster. Off because a mount that is cut off then loses the file, so that a second such
+    /// `open` can succeed. Turn it on where no program uses an open file as a lock. See
+    /// journal/exclusive-leases.md.
+    pub defer_exclusive_creates: bool,
     /// The most threads that read requests from the kernel.
     pub thread_count: usize,
     /// How long a thread polls for the next request after a reply, while such polls succeed.
@@ -56,6 +61,7 @@ impl Default for MountOptions {
             allow_exec: true,
             use_epoch_invalidation: false,
             use_strict_locks: false,
+            defer_exclusive_creates: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),
         }

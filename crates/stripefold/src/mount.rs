@@ -46,6 +46,9 @@ pub struct MountArguments {
     /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
     #[arg(long = "new-session", hide = true)]
     should_start_session: bool,
+    /// Let O_EXCL creates return before they are durable; unsafe for lock files that stay open
+    #[arg(long = "defer-exclusive-creates", env = "STRIPEFOLD_DEFER_EXCLUSIVE_CREATES")]
+    defer_exclusive_creates: bool,
     /// The most threads that read requests from the kernel
     #[arg(long = "fuse-threads", value_name = "COUNT")]
     fuse_thread_count: Option<NonZeroUsize>,
@@ -78,6 +81,7 @@ impl MountArguments {
             allow_devices: self.allow_devices,
             use_epoch_invalidation: self.use_epoch_invalidation,
             use_strict_locks: self.use_strict_locks,
+            defer_exclusive_creates: self.defer_exclusive_creates,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
             poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),
         };

@@ -66,6 +66,10 @@ own, where it should do best. FUSE threads have [their own design](fuse-readers.
   [small-file-latency.md](small-file-latency.md).
 - **That polling keeps the caches warm.** With one worker per process and 5 ms of polling, handlers took as long as
   after a sleep. One thread gained 12% for 8 times the CPU time, and 64 threads 27% for 1.4 times, on 32 cores.
+- **That what helped the FUSE readers helps the sockets.** One thread for all sockets and timers, with the pool only for
+  long polls, made 1.03 times the creates with 64 threads. Polling on that thread for 200 us, while such polls succeed,
+  made 1.03 times too, and 1.06 with the log threads polling, for a fifth more CPU time (five interleaved slices). It was
+  not kept. `--busy-poll 200us` with several workers is worse than none (0.83), because each yield wakes another worker.
 - **Fewer threads.** One Tokio worker per process (4,073 per s) and one or two FUSE threads per mount (4,023
   and 4,139, with 19 and 23 switches) were no faster and used no less CPU time.
 - **Timers.** A timeout that is earlier than all others wakes Tokio's reactor, as `strace` shows. An 8 ms

@@ -32,8 +32,7 @@ pub struct ThreadingOptions {
     pub always_hands_off: bool,
     /// How long a thread polls for more work before it sleeps, which saves a wake-up if that work
     /// arrives in time. Zero by default, because it costs up to twice the CPU time and gained at most
-    /// 20% for one caller on shared cores. Try it on nodes with spare cores. See
-    /// journal/threading.md.
+    /// 27%. Try it with one worker thread on nodes with spare cores. See journal/threading.md.
     pub busy_poll_duration: Duration,
 }
 

@@ -43,9 +43,9 @@ of 4 KiB files on two mounts; each p99 comes from its timeline and covers at lea
 The rates follow the floor, so the floor and not the rate control decides the latency here. One disk carries the
 rebuild traffic of six nodes. Earlier ratios of 1.3 to 1.8 at 40 MiB came from 750 requests on a loaded machine.
 
-The default stays at 40 MiB. With a machine per node it kept the ratio below 2, while the mean rate at 8+3 was
-only 15% above the promised one ([figures and extrapolation](../docs/scale.md#rebuild)). A lower floor has not been
-measured there. `stripefold local` always puts its nodes on one disk, so it sets 20 MiB.
+The default was 40 MiB for as long as a slow source held every rebuild below it. Once rebuilds hedged, a machine per
+node gave a ratio of 3 too: the machines saturated at 21 MB/s, so the floor never throttled. Of 40, 16 and 12 MiB, the
+default is now 16 MiB, the highest with a ratio below 2 ([figures and extrapolation](../docs/scale.md#rebuild)).
 
 58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
 are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.

@@ -230,10 +230,7 @@ impl LocalCluster {
         if is_new {
             let founders = layout.iterate_processes(ProcessRole::Metadata);
             let addresses = founders.map(|entry| entry.address.to_string()).collect();
-            // One disk carries the rebuild traffic of all nodes. See journal/rebuild.md.
-            let mut overrides = vec!["min_rebuild_rate=20MiB".parse().map_err(anyhow::Error::msg)?];
-            overrides.extend_from_slice(&options.overrides);
-            create_cluster(&config_directory, addresses, &overrides)?;
+            create_cluster(&config_directory, addresses, &options.overrides)?;
         } else {
             let path = config_directory.join(CLUSTER_FILE_NAME);
             let mut file = ClusterFile::read(&path)?;

@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,8 +27,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(25);
 /// Silence is counted in timer expirations, so that a stall of this process counts only once.
 const SILENT_CHECK_COUNT: u32 = 4;
-/// Silence behind bulk requests in more failure domains than this is attributed to the network.
-const MAX_SILENT_DOMAIN_COUNT: usize = 3;
+/// Bulk requests that are overdue in more failure domains than this point to overload, not to a fault.
+const MAX_FAULTY_DOMAIN_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a response overrides the node's down state in the cluster map.
@@ -60,8 +60,8 @@ struct NodeState {
     busy_until: Instant,
     impaired_until: Instant,
     full_until: Instant,
-    /// Has one more reference per running bulk request.
-    bulk_requests: Arc<()>,
+    /// The start times of bulk requests, oldest first. Each running request owns its entry.
+    bulk_starts: Vec<Weak<Instant>>,
     /// Smoothed, with the time of its last sample.
     bulk_latency: (Duration, Instant),
     last_bulk_class: Option<RequestClass>,
@@ -81,7 +81,7 @@ struct Silence {
 
 impl NodeState {
     fn count_bulk_requests(&self) -> usize {
-        Arc::strong_count(&self.bulk_requests) - 1
+        self.bulk_starts.iter().filter(|start| start.strong_count() > 0).count()
     }
 
     fn start_silence(&mut self, start: Instant) {
@@ -165,13 +165,14 @@ impl StorageNodes {
         report_late: impl FnOnce(),
     ) -> Result<Bytes> {
         let start = self.runtime.now();
-        let (mut probe_time, mut _bulk_request) = (start, None);
+        let (mut probe_time, mut _bulk_start) = (start, None);
         let hedge_delay = {
             let State { nodes, policy } = &mut *self.state.lock();
             let node = nodes.entry(call.node.id).or_default();
             if call.class.is_bulk() {
                 node.last_bulk_class = Some(call.class);
-                _bulk_request = Some(node.bulk_requests.clone());
+                node.bulk_starts.retain(|start| start.strong_count() > 0);
+                node.bulk_starts.push(Arc::downgrade(_bulk_start.insert(Arc::new(start))));
             } else {
                 // Under load, an earlier probe would accompany most requests.
                 probe_time = start + policy.get_expected_latency(call.class);
@@ -320,15 +321,14 @@ impl StorageNodes {
             return false;
         }
         let Some(class) = silence.bulk_class else { return true };
-        // Many silent nodes reveal a saturated link before any gap has been measured.
-        let duration = now - silence.start;
-        let silent_nodes = nodes.iter().filter(|(_, node)| {
-            let is_comparable = |other: Silence| now - other.start >= duration / 2;
-            node.suspicion.is_none() && node.silence.is_some_and(is_comparable)
+        // This reveals a saturated link before the estimates do.
+        let overdue_nodes = nodes.iter().filter(|(_, node)| {
+            let oldest_start = node.bulk_starts.iter().find_map(Weak::upgrade);
+            node.suspicion.is_none() && oldest_start.is_some_and(|start| *start <= silence.start)
         });
-        let domains = silent_nodes.filter_map(|(id, _)| Some(&map.nodes.get(id)?.failure_domain));
-        duration >= policy.get_gap_limit(class, now)
-            && domains.collect::<FxHashSet<_>>().len() <= MAX_SILENT_DOMAIN_COUNT
+        let domains = overdue_nodes.filter_map(|(id, _)| Some(&map.nodes.get(id)?.failure_domain));
+        now - silence.start >= policy.get_gap_limit(class, now)
+            && domains.collect::<FxHashSet<_>>().len() <= MAX_FAULTY_DOMAIN_COUNT
     }
 
     /// Bytes have arrived from `node` during a probe.

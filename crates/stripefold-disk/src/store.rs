@@ -21,6 +21,8 @@ const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 const WORKER_THREAD_COUNT: usize = 2;
 const OPEN_TABLE_LIMIT: usize = 256;
+const RECOVERY_POLL_COUNT: usize = 200;
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETIRED_VIEW_LIMIT: usize = 4;
 /// How long the release of a view waits for the reads that use it.
 const RELEASE_DELAY: Duration = Duration::from_millis(20);
@@ -53,6 +55,12 @@ impl FjallStore {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
+        // Reads are slower while the view lacks a recovered memtable.
+        for _ in 0..RECOVERY_POLL_COUNT {
+            if keyspace.sealed_memtable_count() > 0 {
+                std::thread::sleep(RECOVERY_POLL_INTERVAL);
+            }
+        }
         let view = RwLock::new(Arc::new(StoreView::capture(&database, &keyspace, None)));
         let (sender, receiver) = mpsc::sync_channel(RETIRED_VIEW_LIMIT);
         std::thread::Builder::new()

@@ -36,9 +36,15 @@ impl StoreView {
     /// No write may run during the call.
     pub fn capture(database: &Database, keyspace: &Keyspace, previous: Option<&Self>) -> Self {
         let (tree, sequence_number) = (&keyspace.tree, database.seqno());
-        let full_version = tree.get_version_history_lock().latest_version();
         // In this order, each older memtable is either counted or part of `table_version`.
-        let sealed_count = tree.sealed_memtable_count();
+        let (full_version, sealed_count) = loop {
+            let version = tree.get_version_history_lock().latest_version();
+            let sealed_count = tree.sealed_memtable_count();
+            // A write can cause one rotation, after which the count would include the active memtable.
+            if tree.active_memtable().id() == version.active_memtable.id() {
+                break (version, sealed_count);
+            }
+        };
         let table_version = tree.current_version();
 
         let mut memtables = vec![full_version.active_memtable.clone()];

@@ -46,3 +46,39 @@ A hedge avoids the late node, so in a small cluster it can have a smaller k, and
 overhead. On a machine with twice as many runnable threads as cores, 1 to 16 of the 256 stripes of a
 1 GiB file were rewritten. Stored bytes, orphans included, were at most 3.5% above the code's 1.5 GiB.
 Large writes have since stopped being hedged for mere slowness ([streams.md](streams.md)).
+
+## Saturated links
+
+Streams on 400 nodes sent 1.3 times the bytes that the code needs. The simulator got links with a rate, and
+reproduced it: 4 clients write 256 MiB each to 24 nodes at 8+3. The table has the bytes sent per required byte
+for two seeds. A stall holds one connection for up to 600 ms, like a retransmission timeout.
+
+| Step, each added to the previous | Client links full | Every 8th node at 1/4 of the rate | Client links full, stalls | Node links full, stalls |
+|---|---|---|---|---|
+| Before | 1.92, 1.82 | 1.93, 1.80 | 1.93, 2.03 | The write timed out |
+| Limit from the longest recent probe delay* | 1.27, 1.16 | 1.45, 1.55 | 1.15, 1.13 | 1.19, 1.01 |
+| Progress acknowledgements instead of latency* | 1.01, 1.01 | 1.14, 1.13 | 1.44, 1.53 | 1.54, 1.51 |
+| And at least the usual latency | 1.01, 1.01 | 1.06, 1.05 | 1.09, 1.05 | 1.12, 1.12 |
+| And 1 s before the first response, with placement by load | 1.01, 1.01 | 1.01, 1.01 | 1.01, 1.01 | 1.02, 1.03 |
+
+\* With 96 MiB per client, at which the old code sent 2.4 to 3.7 times.
+
+The cause: only a complete response counted as a sign of life, and a probe waits behind seconds of fragments.
+Each false alarm rewrote every running stripe of that node. Most came at the start of a stream, before any
+latency was known. On separate machines the ratio is now 1.01. Two paused nodes add 72 to 86 ms to a simulated
+stream on a fast link.
+
+- Statistics alone (second row) cannot tell one slow node from a paused one.
+- Progress acknowledgements alone (third row) were expected to be enough, and were worse with stalls. Nothing
+  distinguishes a retransmission timeout from a pause within 100 ms. A rewrite takes the usual latency itself,
+  so waiting that long at most doubles the cost of a real pause.
+- The first guard for the start of a stream counted the nodes that were silent together. 4 of 20 seeds of the
+  regression test still had one false alarm just after the first response. Counting the nodes with an
+  older running request gave none in 60.
+- Short requests are probed only after their usual latency. A create storm on separate machines went from 1.3
+  to 0.2 probes per create.
+
+**Placement by load** is a separate gain. With a random group, all uploads of a stream end up waiting for the
+slowest node. Choosing among 8 groups by the number of running requests cut the second column's time from 39
+and 35 s to 25 s. One stream alone gained little (5.8 s, where an equal share takes 6.3 s), because its requests
+end together and the counts return to zero. Weighting the counts with each node's recent latency gave 2.7 and 2.9 s.

@@ -50,6 +50,28 @@ default is now 16 MiB, the highest with a ratio below 2 ([figures and extrapolat
 58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
 are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.
 
+## Slow sources
+
+A batch used k random sources and waited for the slowest. Now it takes the k with the lowest product of recent
+latency and running pulls, and asks the spare ones for what is late. The limit of batches is per node (8)
+instead of per slot (3), and the next page of the listing is fetched in advance.
+
+Simulated, with links of 10 MB/s and 2.5 GiB of files; restored MB/s per survivor for two seeds. The slots that the
+slow node itself receives are left out. The changes were measured only together.
+
+| Slow source's link | 4+2 on 10 nodes, before | After | 8+3 on 20 nodes, before | After |
+|---|---|---|---|---|
+| None | 1.52, 1.47 | 1.50, 1.36 | 0.60, 0.58 | 0.59, 0.51 |
+| 1/3 | 0.97, 0.85 | 1.09, 1.24 | 0.38, 0.28 | 0.56, 0.52 |
+| 1/10 | Over 120 s | 0.83, 0.87 | Over 120 s | 0.53, 0.54 |
+
+- Without a slow source the rate is up to 12% lower, probably because hedges use the receiver's full link.
+- The first hedge delay was three times the mean latency of all pulls, and gained nothing at 1/3. That mean
+  consists of the receiver's own queue. Twice the median within the batch needs no history; 1.5 times was
+  slightly worse in the first row.
+- A listing still waits for the slow source, behind abandoned pulls. With many short slots per node that limits
+  the gain: 8 nodes with 3 MiB per slot reached 0.36 MB/s at 1/10.
+
 ## Mistakes
 
 - The first scheduler ran retried slots last, so that a failing slot could not interrupt others. But

@@ -34,7 +34,7 @@ does not, and hedges for silence have no budget.
 A longer fixed delay would break the 100 ms limit for a paused node. So false alarms now raise a margin
 that decays. Stored bytes fell to 1.3 times (measured on 400 nodes), and 100 nodes read 3,150 instead of
 2,430 MiB/s. Writes did not get faster (1,630 against 1,810 MiB/s, with shorter streams). A run
-of 54 s still sent 1.3 times its bytes, so the rest is not a start-up effect. Its cause is open.
+of 54 s still sent 1.3 times its bytes, so the rest is not a start-up effect. [hedging.md](hedging.md#saturated-links) has the cause.
 
 ## Listings of split directories
 

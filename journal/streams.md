@@ -38,6 +38,35 @@ Three alternating runs, in MiB/s.
 - `ring` already uses VAES. Encryption and decryption together are 10 to 12% of a profile of the cluster, which bounds
   the gain of `aws-lc-rs`. It needs a C build and was not tried.
 
+## Write-behind on storage nodes
+
+On 32 cores and 6 storage nodes, 80% of the log writer's CPU time went to new page cache pages, which this VM
+first has to get from its host. The disk was idle meanwhile, because a batch was copied whole and then synced.
+Now `sync_file_range` starts the write-back of each fragment while the next is copied.
+
+| 8 write streams, MiB/s, in the order ABBAAB | Without | With |
+|---|---|---|
+| After a pause of 1 s | 574, 582, 563 | 1,105, 1,213, 1,145 |
+| After 6 GiB were touched and freed | 587, 633, 585 | 1,235, 1,212, 1,198 |
+
+Six threads that only append and sync gained nothing from it (last row below), probably because they reuse warm pages.
+So the gain can be smaller on other machines. The limits, in one run of three rounds without link-time optimization:
+
+| MiB/s | Write, 1 | Write, 8 | Read, 1 | Read, 8 |
+|---|---|---|---|---|
+| Stripefold | 1144, 1148, 1273 | 951, 656, 957 | 1366, 1453, 1507 | 5198, 6034, 5056 |
+| With one FUSE reader for writes (not kept) | 1143, 1086, 1219 | 1343, 1338, 1350 | 1322, 1384, 1480 | 5967, 5858, 7104 |
+| FUSE that discards writes and reads from memory | 2334, 2185, 2351 | 12085, 11819, 12330 | 1723, 1804, 1832 | 10264, 10979, 11243 |
+| Disk divided by 1.5: appends; write-behind; `O_DIRECT` | | 1222 to 1410; 881 to 1425; 997 to 1094 | | |
+
+- The two Stripefold rows probably differ because of their order: the second cluster of each round ran while the
+  first deleted its files. Running first, the unchanged code wrote 1424, 1323 and 1272 with 8 streams.
+- `O_DIRECT` is slower than buffered writes here, and would send the first read to the disk.
+- One write stream spends about 1 ms per MiB: 0.26 in the kernel's copy, 0.2 in pinning the FUSE buffer's pages, 0.13
+  in the copy to the batch and 0.15 in the benchmark. Zeroing the parity is 0.4% of the cluster's CPU time. Why
+  commit `7573d55` was 9% faster was not found.
+- Reads have no dominant cost: copies in the kernel and in TLS are about a quarter of their CPU time.
+
 ## Hedges cost space: large writes are no longer hedged for slowness
 
 With 6 storage nodes, a hedge that avoids one node has k = 3, and the first attempt stays as an orphan until it is

@@ -18,6 +18,8 @@ use crate::store::convert_error;
 type Found = lsm_tree::Result<Option<InternalValue>>;
 type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 type Items = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>>;
+type PointReader = dyn Fn(&[u8]) -> Found + Send + Sync;
+type RangeReader = dyn Fn(KeyRange<'_>) -> Items + Send + Sync;
 
 /// The store between two writes. It keeps its memtables and tables, whatever fjall does with them.
 pub(crate) struct StoreView {
@@ -28,8 +30,8 @@ pub(crate) struct StoreView {
     /// False if an older memtable was not flushed yet. fjall exposes only the active memtable.
     has_all_memtables: bool,
     // Closures hold the two kinds of version, whose types fjall does not export.
-    find_in_tables: Box<dyn Fn(&[u8]) -> Found + Send + Sync>,
-    iterate_range: Box<dyn Fn(KeyRange<'_>) -> Items + Send + Sync>,
+    find_in_tables: Box<PointReader>,
+    iterate_range: Box<RangeReader>,
 }
 
 impl StoreView {

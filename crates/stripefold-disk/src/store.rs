@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,17 @@ pub(crate) struct FjallStore {
     view: RwLock<Arc<StoreView>>,
     /// Serializes writes. Sends replaced views to the thread that drops them.
     retired_views: Mutex<mpsc::SyncSender<Arc<StoreView>>>,
+    /// Dropped after `retired_views`, which ends the thread.
+    _release_thread: ReleaseThread,
+}
+
+/// A late release could remove a table of a new store with the same path.
+struct ReleaseThread(Option<JoinHandle<()>>);
+
+impl Drop for ReleaseThread {
+    fn drop(&mut self) {
+        drop(self.0.take().map(JoinHandle::join));
+    }
 }
 
 impl FjallStore {
@@ -63,10 +75,9 @@ impl FjallStore {
         }
         let view = RwLock::new(Arc::new(StoreView::capture(&database, &keyspace, None)));
         let (sender, receiver) = mpsc::sync_channel(RETIRED_VIEW_LIMIT);
-        std::thread::Builder::new()
-            .name("store-release".to_owned())
-            .spawn(|| release_views(receiver))?;
-        Ok(Self { database, keyspace, view, retired_views: Mutex::new(sender) })
+        let builder = std::thread::Builder::new().name("store-release".to_owned());
+        let _release_thread = ReleaseThread(Some(builder.spawn(|| release_views(receiver))?));
+        Ok(Self { database, keyspace, view, retired_views: Mutex::new(sender), _release_thread })
     }
 
     fn get_view(&self) -> Arc<StoreView> {

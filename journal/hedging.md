@@ -66,7 +66,7 @@ for two seeds. A stall holds one connection for up to 600 ms, like a retransmiss
 The cause: only a complete response counted as a sign of life, and a probe waits behind seconds of fragments.
 Each false alarm rewrote every running stripe of that node. Most came at the start of a stream, before any
 latency was known. On separate machines the ratio is now 1.01. Two paused nodes add 72 to 86 ms to a simulated
-stream on a fast link.
+stream on a fast link. On a local cluster, a paused node raised a stream's longest write from 13 to 18 ms to 87 to 95 ms.
 
 - Statistics alone (second row) cannot tell one slow node from a paused one.
 - Progress acknowledgements alone (third row) were expected to be enough, and were worse with stalls. Nothing

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stripefold_platform::Instant;
+use stripefold_platform::{Instant, apply_decay};
 use stripefold_protocol::NodeId;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -166,14 +166,6 @@ impl HedgePolicy {
     pub fn try_spend_hedge(&mut self) -> bool {
         self.budget.checked_sub(RESPONSES_PER_HEDGE).map(|rest| self.budget = rest).is_some()
     }
-}
-
-pub(super) fn apply_decay(
-    (value, time): (Duration, Instant),
-    half_life: Duration,
-    now: Instant,
-) -> Duration {
-    value.mul_f64((-(now - time).div_duration_f64(half_life)).exp2())
 }
 
 #[cfg(test)]

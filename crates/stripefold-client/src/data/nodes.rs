@@ -14,13 +14,13 @@ use futures::future::{Either, select};
 use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_platform::{Instant, Runtime};
+use stripefold_platform::{Instant, Runtime, apply_decay};
 use stripefold_protocol::storage::{ProbeStorage, RepairFragment};
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
-use super::hedge::{HedgePolicy, RequestClass, apply_decay};
+use super::hedge::{HedgePolicy, RequestClass};
 use super::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Instant, Runtime};
+use stripefold_platform::{Instant, Runtime, apply_decay};
 use stripefold_protocol::NodeId;
 
 /// An unused source's latency halves within this time plus four latencies, so that the source is
@@ -34,8 +34,7 @@ pub struct RunningPull<'a> {
 
 impl Load {
     fn get_latency(&self, now: Instant) -> Duration {
-        let half_life = MIN_HALF_LIFE + 4 * self.latency;
-        self.latency.mul_f64((-(now - self.sample_time).div_duration_f64(half_life)).exp2())
+        apply_decay((self.latency, self.sample_time), MIN_HALF_LIFE + 4 * self.latency, now)
     }
 }
 

@@ -146,9 +146,10 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
     };
     let look_up = |thread_index, index| {
         assert!(!b.join(format!("{thread_index}-{index}")).exists());
-        thread::sleep(Duration::from_micros(100));
+        thread::sleep(Duration::from_micros(500));
     };
-    repeat_during(4, look_up, || {
+    repeat_during(16, look_up, || {
+        thread::sleep(Duration::from_millis(100));
         let initial_count = count_lookups();
         save_file(a.join("header"), "text").unwrap();
         // Otherwise each expired name lets one lookup of each thread pass.

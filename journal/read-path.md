@@ -85,3 +85,48 @@ How the other 2.2 s divide among these was not measured. In one run on a loaded 
   wait for a FLUSH instead, and the open is where close-to-open is enforced.
 - **Answering the GETATTR after an unleased LOOKUP from that reply**, not built. It would halve an unleased `stat`,
   but the mount cannot tell whether both requests belong to one system call, so the answer can be stale.
+
+## Leases for the first listing: adopted
+
+A listing of 5,000 entries has to end within 80 ms to reach 62,000 per second, but its lease was refused for 100 ms after the
+last change, and a mount that had just written the directory gave its names no timeout for another 100 ms. Now a listing's
+request is urgent at once, the shard grants it after 10 ms without a change unless it revoked that lease in the last
+500 ms, and the next partition's lease is requested ahead. Reads are urgent after 32 instead of 64, and a partition of a split
+directory is prefetched after one miss per 16 entries instead of 64 misses. These were measured only together.
+
+| 32 cores, alternating runs after a storm of 1 s, per s | Before | After |
+|---|---|---|
+| First listing with `stat`, split directories | 12.0k, 12.5k, 9.7k | 72.6k, 57.7k, 76.1k |
+| Cold reads | 25.1k, 20.0k, 19.6k | 31.6k, 24.6k, 23.7k |
+
+With the later split ([directory-lock.md](directory-lock.md)) and storms of 1.5 s, the listing rose from 26k, 22k and 22k to
+134k, 150k and 145k, and cold reads from 23.6k, 19.3k and 22.3k to 23.7k, 30.6k and 39.5k. One thread gained nothing:
+1,179, 1,274 and 1,351 against 944, 1,263 and 1,254, on about 230 files.
+
+## Where a build's time goes
+
+One `make -j16` of git took 14.3 s against 11.4 s on the local disk, with `perf` recording FUSE requests and processes.
+
+| Phase, s | Local | Mount | Cause |
+|---|---|---|---|
+| Until the first compiler | 0.06 | 0.34 | `find` lists the cold tree, and sessions open |
+| Compilation | 9.16 | 10.38 | 55,000 awaited requests and 1,000 commits, on 16 jobs |
+| `ar` of `libgit.a` | 0.12 | 0.56 | 1,814 WRITE, 749 OPEN, 702 READ. The page cache splits each unaligned write |
+| Link of `git` | 0.17 | 0.64 | 2,974 WRITE of mostly under 1 KiB |
+| 137 hard links | under 0.1 | 0.40 | One log write each under the directory lock, and a held GETATTR |
+| `make` in `templates` | 0.22 | 0.43 | Sequential `mkdir`, `cp` and `chmod` |
+| Last archive and links | 0.27 | 0.57 | As above |
+
+A request cost its caller about twice the 50 to 70 us that the trace shows, because the trace ends before the wake-up.
+
+| Change | Its own effect |
+|---|---|
+| A directory keeps its attribute timeout during deferred creates | GETATTR of the compilers: 13,576 to 1,710 |
+| Names get the age of the directory as their timeout, and up to 1 s in one that this mount changes | LOOKUP of the compilers: 6,465 to 3,365; of `make`: 2,988 to 2,257; of `ar`: 220 to under 55 |
+| A link within one lease holds no path walks | The 137 links: 0.53 to 0.30 s |
+
+Together they took a build from 114,400 to 93,400 requests. In alternating runs, the first of them traced, it took 16.0, 13.0
+and 13.9 s without them and 15.0, 12.6 and 13.1 s with them. The local disk took 11.4 and 11.8 s after the last two.
+
+Not built: prefetching the listings of subdirectories would save about 30 ms, since most of `find`'s time is in 18 large or
+first listings. The writes of `ld` and `ar` need `WRITEBACK_CACHE`, under which the kernel ignores other mounts' sizes.

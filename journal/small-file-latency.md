@@ -100,7 +100,7 @@ names that are probably being changed. The longest operation in ms, in alternati
 | Unlink after other mounts have read | 80, 78, 141 | 170, 422, 87 |
 
 It is a partial fix. Write-then-rename still had a stall of 375 to 490 ms in the first second of three of four
-longer runs, whose cause was not found, and unlink gained nothing.
+longer runs, and unlink gained nothing. [directory-lock.md](directory-lock.md#the-remaining-stalls-traced) has the causes.
 
 ## A storage node fails
 

@@ -148,13 +148,14 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
         assert!(!b.join(format!("{thread_index}-{index}")).exists());
         thread::sleep(Duration::from_micros(500));
     };
+    let initial_count = count_lookups();
     repeat_during(16, look_up, || {
         thread::sleep(Duration::from_millis(100));
-        let initial_count = count_lookups();
         save_file(a.join("header"), "text").unwrap();
-        // Otherwise each expired name lets one lookup of each thread pass.
-        let lookup_count = count_lookups() - initial_count;
-        assert!(lookup_count < 10_000.0, "{lookup_count} lookups ran during the expiry");
-        assert!(b.join("header").exists());
     });
+    // About 100 reach the shard, and 1,000 or more if they can take the lock between the names.
+    let lookup_count = count_lookups() - initial_count;
+    eprintln!("{lookup_count} lookups");
+    assert!(lookup_count < 600.0, "{lookup_count} lookups ran during the expiry");
+    assert!(b.join("header").exists());
 }

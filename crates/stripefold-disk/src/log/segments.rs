@@ -11,7 +11,7 @@ use stripefold_protocol::{Error, Result};
 
 use super::format::{RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
 use super::spare::Spare;
-use super::{LogOptions, LogPosition, SegmentScanner};
+use super::{LogOptions, LogPosition};
 
 const OPEN_FILE_LIMIT: usize = 256;
 
@@ -95,12 +95,6 @@ impl Segments {
             u64::from(position.offset) + u64::from(RECORD_HEADER_LENGTH) + u64::from(offset);
         let bytes = find_file()?.read_cached_at(offset, length)?;
         find_file().map(|_| bytes)
-    }
-
-    /// Scans from `start` to the end of its segment, which must not be the last one.
-    pub fn scan_segment(&self, start: LogPosition) -> Result<SegmentScanner> {
-        let (identity, file) = self.open_segment(start.segment)?;
-        SegmentScanner::new(file, identity, start.offset, false)
     }
 
     /// Durable on return. An absent segment is ignored, and the last one is refused.

@@ -21,6 +21,7 @@ use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
+use crate::moved_directories::DirectoryLocations;
 use crate::procfs;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
@@ -34,6 +35,7 @@ pub struct Adapter {
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
     pub locking_handles: LockingHandles,
+    pub directory_locations: DirectoryLocations,
     pub readers: Arc<Readers>,
     pub retries: Retries,
     /// See [`crate::MountOptions::use_strict_locks`].
@@ -85,6 +87,7 @@ impl Adapter {
             interrupts: Interrupts::default(),
             locking_handles: LockingHandles::default(),
             retries: Retries::default(),
+            directory_locations: DirectoryLocations::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             use_strict_locks: options.use_strict_locks,
             defer_exclusive_creates: options.defer_exclusive_creates,
@@ -222,7 +225,17 @@ impl Adapter {
     }
 
     pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
-        let reply = self.client.lookup(directory, name).await?;
+        let mut reply = self.client.lookup(directory, name).await?;
+        if let LookupReply::Found(EntryReply { attributes: AttributeReply { inode, .. }, .. }) =
+            &reply
+            && let Some(location) = self.directory_locations.find_old_location(directory, inode)
+        {
+            let inode = inode.id;
+            // An invalidation waits for the replies with a validity, and must not wait for this lock.
+            drop(reply);
+            Box::pin(self.drop_old_dentry(inode, location)).await;
+            reply = self.client.lookup(directory, name).await?;
+        }
         if let LookupReply::Found(entry) = &reply {
             self.announce_growth(entry.attributes.inode.id).await;
         }
@@ -375,7 +388,11 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            (entry, reply.filter(|reply| !self.client.has_grown(reply.attributes.inode.id)))
+            let needs_lookup = |inode: &Inode| {
+                self.client.has_grown(inode.id)
+                    || self.directory_locations.find_old_location(directory, inode).is_some()
+            };
+            (entry, reply.filter(|reply| !needs_lookup(&reply.attributes.inode)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
     }

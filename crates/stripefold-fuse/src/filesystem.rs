@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
-use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
+use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, RenameMode, XattrCondition};
 use stripefold_protocol::{FileKind, InodeId, Name};
 
 use crate::adapter::Adapter;
@@ -178,6 +178,10 @@ impl Filesystem for RequestHandler {
         });
     }
 
+    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
+        self.0.directory_locations.forget_inode(to_id(inode), lookup_count);
+    }
+
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let call = self.begin(request, inode);
         let caller = call.caller;
@@ -267,7 +271,10 @@ impl Filesystem for RequestHandler {
         call.entries.push((to_id(new_parent), new_name.clone()));
         call.rename_mode = Some(mode);
         respond_to_change!(call, reply, |adapter, _| {
-            adapter.client.rename(to_id(parent), &name, to_id(new_parent), &new_name, mode).await
+            let (source, target) = ((to_id(parent), name), (to_id(new_parent), new_name));
+            adapter.client.rename(source.0, &source.1, target.0, &target.1, mode).await?;
+            adapter.directory_locations.record_rename(source, target, mode == RenameMode::Exchange);
+            Ok(())
         });
     }
 

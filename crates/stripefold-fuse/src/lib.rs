@@ -9,6 +9,7 @@ mod filesystem;
 mod invalidation;
 mod locks;
 mod mount;
+mod moved_directories;
 mod procfs;
 mod readers;
 mod response;

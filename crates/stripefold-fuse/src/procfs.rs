@@ -73,8 +73,9 @@ pub enum ThreadState {
 }
 
 pub fn read_thread_state(thread_id: u32) -> ThreadState {
-    let stat = read_thread_file(thread_id, "stat").unwrap_or_default();
-    match stat.rsplit_once(") ").and_then(|(_, fields)| fields.chars().next()) {
+    // Not `stat`: reading it waits for an `execve`, which can be waiting for a FLUSH.
+    let status = read_thread_file(thread_id, "status").unwrap_or_default();
+    match status.lines().find_map(|line| line.strip_prefix("State:")?.trim_start().chars().next()) {
         Some('R') => ThreadState::Runnable,
         Some('D') if !is_waiting_for_directory_lock(thread_id) => ThreadState::Blocked,
         _ => ThreadState::Inactive,

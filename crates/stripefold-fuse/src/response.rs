@@ -92,7 +92,10 @@ impl Call {
     fn send_entry(&self, entry: &EntryReply, send_reply: impl FnOnce([Duration; 2])) {
         let (mut content, timeouts) = (self.create_content(), self.get_timeouts(entry));
         let inode = &entry.attributes.inode;
-        self.name.iter().for_each(|name| content.add_entry(name, Some(inode), timeouts));
+        if let Some(name) = &self.name {
+            content.add_entry(name, Some(inode), timeouts);
+            self.adapter.directory_locations.record_entry(self.inode, name, inode);
+        }
         let cached = Cached::Entry { directory: self.inode, inode: inode.id };
         self.send_cacheable(cached, content, || send_reply(timeouts));
     }
@@ -256,6 +259,10 @@ impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply
             };
             if is_full {
                 break;
+            }
+            if let Some(found) = found {
+                let locations = &call.adapter.directory_locations;
+                locations.record_entry(call.inode, entry_name, &found.attributes.inode);
             }
         }
         call.send_cacheable(Cached::Listing(call.inode), content, || reply.ok());

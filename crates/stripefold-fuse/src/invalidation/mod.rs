@@ -4,7 +4,9 @@ mod expiry;
 mod gates;
 mod replies;
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -74,6 +76,15 @@ impl Invalidator {
     pub async fn drop_pages_from(&self, inode: InodeId, offset: u64) -> io::Result<()> {
         let state = self.0.clone();
         let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset as i64, 0);
+        self.0.runtime.run_blocking(job).await
+    }
+
+    /// Waits for the lock of `parent`. Unlike an expiry, it frees the dentry and the unused ones below it.
+    pub async fn drop_entry(&self, parent: InodeId, name: Name) -> io::Result<()> {
+        let state = self.0.clone();
+        let job = move || {
+            state.notifier.wait().inval_entry(INodeNo(parent.0), OsStr::from_bytes(name.as_bytes()))
+        };
         self.0.runtime.run_blocking(job).await
     }
 

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use raft::eraftpb::Entry;
 use stripefold_protocol::{RaftGroupId, Result};
@@ -15,7 +16,8 @@ use crate::node::Node;
 use crate::replica::CommittedEntries;
 use crate::state_store::{Checkpoint, StateStore};
 
-const APPLY_THREAD_COUNT: usize = 8;
+/// By default a node has up to 11 groups: 5 replicas of 2 shards per node, and the controller.
+const APPLY_THREAD_COUNT: usize = 12;
 
 pub trait StateMachine: Send + Sync + Sized + 'static {
     type Output: Send + 'static;
@@ -90,18 +92,26 @@ impl AppliedState {
 type ApplyReceiver = mpsc::UnboundedReceiver<Arc<GroupCore>>;
 
 /// A group is in its queue at most once, which bounds the queues.
-pub(crate) struct ApplyQueues(Vec<mpsc::UnboundedSender<Arc<GroupCore>>>);
+pub(crate) struct ApplyQueues {
+    senders: Vec<mpsc::UnboundedSender<Arc<GroupCore>>>,
+    assigned_count: AtomicUsize,
+}
 
 impl ApplyQueues {
     pub fn new() -> (Self, Vec<ApplyReceiver>) {
         let (senders, receivers) =
             (0..APPLY_THREAD_COUNT).map(|_| mpsc::unbounded_channel()).unzip();
-        (Self(senders), receivers)
+        (Self { senders, assigned_count: AtomicUsize::new(0) }, receivers)
+    }
+
+    /// Round-robin, because the ids of one node's groups are often congruent (journal/scale.md).
+    pub fn assign_applier(&self) -> usize {
+        self.assigned_count.fetch_add(1, Ordering::Relaxed) % APPLY_THREAD_COUNT
     }
 
     pub fn schedule_group(&self, group: &Arc<GroupCore>) {
         // Fails only after the host has stopped.
-        let _ = self.0[group.id.0 as usize % APPLY_THREAD_COUNT].send(group.clone());
+        let _ = self.senders[group.applier_index].send(group.clone());
     }
 }
 

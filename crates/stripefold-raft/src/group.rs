@@ -50,6 +50,7 @@ pub struct FollowerStatus {
 /// The locks are taken in the order of the fields.
 pub(crate) struct GroupCore {
     pub id: RaftGroupId,
+    pub applier_index: usize,
     /// Held while a chunk is written, and while the group is removed.
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     /// Held while the group's checkpoint is written, so that checkpoints stay in order.
@@ -59,9 +60,10 @@ pub(crate) struct GroupCore {
 }
 
 impl GroupCore {
-    pub fn new(id: RaftGroupId, applied: AppliedState, replica: Replica) -> Arc<Self> {
+    pub fn new(node: &Node, id: RaftGroupId, applied: AppliedState, replica: Replica) -> Arc<Self> {
         Arc::new(Self {
             id,
+            applier_index: node.apply_queues.assign_applier(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             checkpoint_lock: Mutex::default(),
             applied: RwLock::new(applied),

@@ -254,7 +254,7 @@ fn insert_core(
     replayed: ReplayedGroup,
 ) -> Result<Arc<GroupCore>> {
     let replica = Replica::new(node, id, &checkpoint, replayed)?;
-    let core = GroupCore::new(id, AppliedState::new(&node.store, checkpoint), replica);
+    let core = GroupCore::new(node, id, AppliedState::new(&node.store, checkpoint), replica);
     node.insert_group(core.clone());
     Ok(core)
 }

@@ -101,17 +101,21 @@ fn slow_disks_and_returning_followers_do_not_depose_the_leader() {
 
 #[test]
 fn a_leader_with_a_stalled_disk_keeps_committing_and_then_hands_over() {
-    Simulation::new(3).run(|world| async move {
-        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
-        let leader = cluster.wait_for_leader(GROUP).await;
-        cluster.machines[leader].get_disk().stall_syncs(Duration::from_secs(20));
-        let start = world.now();
-        cluster.write_many(GROUP, 10, 8).await;
-        assert!(world.now() - start < Duration::from_millis(100));
-        world.sleep(Duration::from_secs(6)).await;
-        assert_ne!(cluster.wait_for_leader(GROUP).await, leader);
-        cluster.check_convergence(GROUP).await;
-    });
+    for seed in 0..20 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+            // A founder that opens its replica after the first append joins at the next heartbeat.
+            cluster.check_convergence(GROUP).await;
+            let leader = cluster.wait_for_leader(GROUP).await;
+            cluster.machines[leader].get_disk().stall_syncs(Duration::from_secs(20));
+            let start = world.now();
+            cluster.write_many(GROUP, 10, 8).await;
+            assert!(world.now() - start < Duration::from_millis(100));
+            world.sleep(Duration::from_secs(6)).await;
+            assert_ne!(cluster.wait_for_leader(GROUP).await, leader);
+            cluster.check_convergence(GROUP).await;
+        });
+    }
 }
 
 #[test]

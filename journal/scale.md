@@ -53,6 +53,60 @@ Taking the locks once per walk leaves the walk itself; we did not repeat the res
 With one cursor per lease key, shared by all requests, the same test had no election and no error. The
 second run was on a new cluster, and the first on one that had just lost and regained a metadata node.
 
+## Where a create's CPU time goes
+
+Per create at full size, in microseconds of machine time; the rest of each total is mostly the tunnel and stolen time. The profiles are from small clusters.
+
+| Role | Total | Stripefold's processes | Packets sent | Largest items in a profile |
+|---|---|---|---|---|
+| Metadata | 1,110 | 620 | 3.9 | Applying entries, 35 to 50%: store misses, the overlay, allocation |
+| Storage | 2,230 | 980 | 4.6 | First touch of page cache memory in a VM, 30% |
+| Client | 1,890 | 830 | 11.8 | Socket writes, 27% |
+
+We expected a hot spot in user code. The profiles are flat, so we went for messages and wake-ups. The rise from 86,100 to 101,100
+creates/s came with 16% more cores, so the rate per core is unchanged; before the slow node below appeared it was 112,100/s.
+
+| Change | Measured by itself |
+|---|---|
+| No probe of a storage node before the expected latency | Probes per create fell from 1.3 to 0.2 (on a larger cluster), beside 4 fragment writes |
+| `--threads 1` for storage nodes and clients and 2 for metadata nodes, on machines with 2 to 4 cores | 9,100 to 10,500 creates/s |
+| The shards of one leader have the same followers; 12 nodes | 0.39 to 0.31 Raft requests per mutation; 7% more mutations before a fault |
+| 2 Raft requests in flight per peer instead of 4; not kept | 43% fewer requests, but no more mutations; it would add latency below saturation |
+
+Renewals are 0.37 requests per create and most of the idle traffic. A session without leases would not need them so often; that was not tried.
+
+## Failover with many clients
+
+We expected the 10 ms probes of waiting clients to delay the election. With 700 clients it still took only 260 ms. Followers now hold a request
+until the election ends, which cut a waiting call's bytes in the simulator from 4,176 to 1,171, and refused requests on VMs by about 30%.
+The stalls did not measurably shrink. The first version waited on a `watch` channel, whose random wake order broke the replay of seeds.
+
+The longest stalls, of 2 s, came seconds later, when the restarted node took its shards back. It did so once its log was complete, probably with much
+of it unapplied. Heartbeat answers now carry the apply backlog. The longest operation around the return was then 387 ms, but on larger machines.
+
+## A slow leader
+
+One of 24 metadata machines lost 45% of its CPU time to its host, and all workers queued at its two shards. To reproduce that, busy loops ran on
+one of 8 nodes with 8 cores, under 500 clients that created inline files.
+
+| Version | Creates/s and p99 with the slow node | Without it |
+|---|---|---|
+| 8 busy loops; applier = group id modulo 8 | 42,700, 705 ms; 46,500, 692 ms | |
+| 12 appliers, assigned in turn | 48,600, 512 ms; 51,400, 522 ms | |
+| The same, with 16 busy loops and twice the workers | 47,700, 1,854 ms; 53,300, 1,242 ms | 82,000, 279 ms; 84,100, 245 ms |
+| And the leader hands over at 512 committed, unapplied entries | 54,100, 1,468 ms | 82,100, 208 ms |
+| Or at 512 proposed, unapplied entries | 70,300, 734 ms | 79,000, 405 ms |
+
+The shared applier was our own doing: with equal followers, a leader's shards are 24 apart, a multiple of 8. Neither handover was kept. The first
+fired only after 13 and 26 s, because the queue is before the commit. The second also fired on a uniformly saturated tier, dozens of times in 30 s,
+and cost 11% of the unlinks. A leader cannot tell from its own queue that it is slower than others. The controller could, by comparing the leaders'
+latencies and changing the preferred leader; that is open.
+
+## The start of a storm
+
+Splitting a hot directory at 4,096 creates per second instead of 256 helps a few mounts. In the first run after that change the slow start of 500 clients
+lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node. `directory_split_entries = 512` gives the earlier threshold.
+
 ## Changed without a separate measurement
 
 - Garbage collection deletes up to 8,192 stripes per batch instead of 256. A batch costs a request and a
@@ -67,3 +121,9 @@ second run was on a new cluster, and the first on one that had just lost and reg
   holds its data fragment, which measured that link and not the revocation.
 - At 50,000 open-loop creates per second the slowest client machines fall behind, and their backlog is
   the p99. Fault latencies need a rate that every generator sustains.
+- Stalls over a whole phase showed only its start. `bench merge --split-at` now separates them. The restart of all clients seemed to take 7 s
+  because the generators' set-up waited for the dead clients' leases; without it they are connected after 2.8 s.
+- Each worker had its own arrivals, so an open loop queued behind one busy worker while others were free.
+- Wiping and restarting all nodes in one step let the first empty nodes copy the old map from the last old ones, and wait for a quorum that
+  no longer existed.
+- The fault phases ran without a check for slow machines, and there was no second run. Stolen time should be read before each phase.

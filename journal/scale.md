@@ -105,7 +105,7 @@ latencies and changing the preferred leader; that is open.
 ## The start of a storm
 
 Splitting a hot directory at 4,096 creates per second instead of 256 helps a few mounts. In the first run after that change the slow start of 500 clients
-lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node. `directory_split_entries = 512` gives the earlier threshold.
+lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node, but 1,000 clients without it also took 3 s. `directory_split_entries = 512` gives the earlier threshold.
 
 ## Changed without a separate measurement
 

@@ -102,7 +102,6 @@ impl Simulation {
 /// A handle to a running simulation.
 #[derive(Clone)]
 pub struct World {
-    seed: u64,
     executor: Arc<Executor>,
     network: SimulatedNetwork,
     machines: Arc<Mutex<Vec<Machine>>>,
@@ -115,7 +114,7 @@ impl World {
         let network = SimulatedNetwork::new(executor.clone());
         let main_machine = Machine::new("main", 1, &executor, &network);
         let runtime = main_machine.start(Role::Admin).runtime;
-        Self { seed, executor, network, machines: Arc::new(vec![main_machine].into()), runtime }
+        Self { executor, network, machines: Arc::new(vec![main_machine].into()), runtime }
     }
 
     /// Adds a machine with an empty disk and no process. Its addresses are `name:port`.
@@ -124,10 +123,6 @@ impl World {
         let machine = Machine::new(name, machines.len() as u64 + 1, &self.executor, &self.network);
         machines.push(machine.clone());
         machine
-    }
-
-    pub fn get_seed(&self) -> u64 {
-        self.seed
     }
 
     pub fn get_network(&self) -> &SimulatedNetwork {

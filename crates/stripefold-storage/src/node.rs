@@ -90,10 +90,16 @@ impl Node {
         if node == self.id { Ok(()) } else { Err(Error::WrongNode) }
     }
 
-    pub fn count_storage_nodes(&self, map: &ClusterMap) {
+    /// Updates what is derived from the cluster map.
+    pub fn apply_map(&self, map: &ClusterMap) {
         let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Storage);
         let count = nodes.filter(|node| node.membership == Membership::In).count();
         self.storage_node_count.store(count, Ordering::Relaxed);
+        let slots = map.placement_groups.iter().flat_map(|group| &group.slots);
+        let holders: Vec<_> =
+            slots.filter(|slot| !slot.is_complete).map(|slot| slot.holder).collect();
+        let own_slot_count = holders.iter().filter(|holder| **holder == self.id).count();
+        self.pacer.set_restore_share(own_slot_count, holders.len(), count);
     }
 
     pub fn get_storage_node_count(&self) -> usize {

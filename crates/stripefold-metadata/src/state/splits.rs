@@ -14,16 +14,40 @@ use super::keys::{Prefix, build_entry_key, build_key};
 use super::workflows::Workflow;
 use super::{Applier, Reader, ShardState};
 
-/// A directory is hot if, within one window, half of `directory_split_entries` new entries came from
-/// another client than the one before. One client alone gains nothing from a split, since its kernel
-/// serializes its creates, and nor do several that one shard can serve (journal/directory-lock.md).
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
+/// So many clients can overload one shard, so their directory splits while there is little to move.
+/// It takes about 44 clients to set this many bits of [`Activity::client_bits`].
+const MANY_CLIENT_BIT_COUNT: u32 = 32;
+const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Activity {
     window_end: Timestamp,
     last_cache: CacheId,
+    /// The new entries that came from another client than the one before.
     client_switch_count: u32,
+    /// One bit per client, selected by its random cache id.
+    client_bits: u64,
+}
+
+impl Activity {
+    fn record_entry(&mut self, cache: CacheId, time: Timestamp) {
+        if time > self.window_end {
+            let window_end = time.saturating_add(ACTIVITY_WINDOW);
+            *self = Self { window_end, last_cache: self.last_cache, ..Self::default() };
+        }
+        self.client_switch_count += u32::from(self.last_cache != cache);
+        self.client_bits |= 1 << (cache.0 % 64);
+        self.last_cache = cache;
+    }
+
+    /// One client alone gains nothing from a split, since its kernel serializes its creates, and nor
+    /// do a few that one shard can serve (journal/directory-lock.md).
+    fn is_hot(&self, split_entry_count: u64) -> bool {
+        u64::from(self.client_switch_count) > split_entry_count / 2
+            || (self.client_switch_count >= MANY_CLIENT_SWITCH_COUNT
+                && self.client_bits.count_ones() >= MANY_CLIENT_BIT_COUNT)
+    }
 }
 
 /// What the home shard needs to know about a partition.
@@ -79,15 +103,8 @@ impl Applier<'_> {
         let configuration = self.state.header.configuration;
         if has_new_entry && partition.shards.is_empty() && partition.status == PartitionStatus::Open
         {
-            let activity = &mut partition.activity;
-            if self.time > activity.window_end {
-                activity.window_end = self.time.saturating_add(ACTIVITY_WINDOW);
-                activity.client_switch_count = 0;
-            }
-            activity.client_switch_count += u32::from(activity.last_cache != self.cache);
-            activity.last_cache = self.cache;
-            let is_hot =
-                u64::from(activity.client_switch_count) > configuration.directory_split_entries / 2;
+            partition.activity.record_entry(self.cache, self.time);
+            let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
                 && self.check_no_exclusive_lease(directory, None).is_ok()
@@ -239,4 +256,26 @@ pub fn list_shards(shard_count: u16) -> Vec<ShardId> {
 
 fn count_subdirectories(entries: &[(Name, Entry)]) -> u32 {
     entries.iter().filter(|(_, entry)| is_directory(Some(*entry))).count() as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_clients_make_a_directory_hot_sooner_than_a_few() {
+        let count_entries_until_hot = |client_count: u64, interval: Duration| {
+            let mut activity = Activity::default();
+            (1..10_000).find(|index| {
+                let time = Timestamp::default().saturating_add(interval * *index);
+                activity.record_entry(CacheId(u64::from(*index) % client_count), time);
+                activity.is_hot(8192)
+            })
+        };
+        let interval = Duration::from_micros(100);
+        assert_eq!(count_entries_until_hot(1, interval), None);
+        assert_eq!(count_entries_until_hot(4, interval), Some(4097));
+        assert_eq!(count_entries_until_hot(100, interval), Some(256));
+        assert_eq!(count_entries_until_hot(100, Duration::from_millis(10)), None);
+    }
 }

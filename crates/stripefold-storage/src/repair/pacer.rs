@@ -9,6 +9,8 @@ use stripefold_platform::{Instant, Runtime};
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Unused time up to this length is credited, which absorbs the timer's granularity.
 const MAX_BURST: Duration = Duration::from_millis(20);
+/// Limits the extra load on a node that restores more slots than the others.
+const MAX_RESTORE_SHARE: f64 = 2.0;
 const MAX_RATE_FACTOR: f64 = 16.0;
 /// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
 const TAIL_INCREASE: f64 = 1.05;
@@ -42,6 +44,8 @@ struct State {
     normal_tail_latency: Option<f64>,
     /// The rate as a multiple of the minimum.
     rate_factor: f64,
+    /// A further factor for [`Activity::Restoring`].
+    restore_share: f64,
     clients_active_until: Instant,
     rebuild_active_until: Instant,
     next_start: [Instant; 4],
@@ -49,8 +53,15 @@ struct State {
 
 impl Pacer {
     pub fn new(runtime: Runtime, min_bytes_per_second: u64) -> Self {
-        let state = Mutex::new(State { rate_factor: 1.0, ..State::default() });
+        let state = Mutex::new(State { rate_factor: 1.0, restore_share: 1.0, ..State::default() });
         Self { runtime, min_bytes_per_second: min_bytes_per_second as f64, state }
+    }
+
+    /// Slots do not divide evenly among the nodes. At equal rates, one node with two slots among
+    /// others with one would double the duration of a rebuild.
+    pub fn set_restore_share(&self, own_slot_count: usize, slot_count: usize, node_count: usize) {
+        let share = (own_slot_count * node_count) as f64 / slot_count.max(1) as f64;
+        self.state.lock().restore_share = share.clamp(1.0, MAX_RESTORE_SHARE);
     }
 
     pub fn record_client_request(&self, now: Instant, latency: Duration) {
@@ -80,7 +91,11 @@ impl Pacer {
         let state = &mut *self.state.lock();
         let mut start = now;
         if now < state.clients_active_until {
-            let rate = self.min_bytes_per_second * state.rate_factor;
+            let share = match activity {
+                Activity::Restoring => state.restore_share,
+                _ => 1.0,
+            };
+            let rate = self.min_bytes_per_second * state.rate_factor * share;
             let next_start = &mut state.next_start[activity as usize];
             start = Instant(now.0.saturating_sub(MAX_BURST)).max(*next_start);
             *next_start = start + Duration::from_secs_f64(length as f64 / rate);
@@ -117,6 +132,27 @@ mod tests {
             }
             (1000 << 20) as f64 / (world.now() - start).as_secs_f64() / MIN_RATE as f64
         })
+    }
+
+    #[test]
+    fn node_with_more_slots_than_the_mean_restores_faster() {
+        for (own_slot_count, slot_count, expected_share) in
+            [(0, 0, 1.0), (1, 25, 1.0), (2, 25, 1.6), (2, 2, MAX_RESTORE_SHARE)]
+        {
+            Simulation::new(0).run(async move |world| {
+                let runtime = world.get_runtime();
+                let now = runtime.now();
+                let pacer = Pacer::new(runtime.clone(), MIN_RATE);
+                pacer.set_restore_share(own_slot_count, slot_count, 20);
+                pacer.record_client_request(now, NORMAL_LATENCY);
+                let measure_share = |activity| {
+                    pacer.reserve_budget(now, activity, 1000 * MIN_RATE);
+                    1000.0 / (pacer.reserve_budget(now, activity, 0) - now).as_secs_f64()
+                };
+                assert!((measure_share(Activity::Restoring) - expected_share).abs() < 0.01);
+                assert!((measure_share(Activity::Serving) - 1.0).abs() < 0.01);
+            });
+        }
     }
 
     #[test]

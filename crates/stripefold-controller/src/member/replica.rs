@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{ClusterMap, Error, NodeId, Result};
 use stripefold_raft::{Group, GroupMembers, GroupStatus, MembershipChange, StateMachine};
 use stripefold_rpc::ClusterClient;
@@ -18,6 +18,8 @@ const LAG_TOLERANCE: Duration = Duration::from_secs(2);
 /// How long the preferred leader must be caught up before it takes over. Each recent transfer
 /// doubles it, so a node that cannot keep leadership does not disturb the group often.
 const TRANSFER_DELAY: Duration = Duration::from_secs(2);
+/// The time in which a leader logs that a session's lease term has ended.
+const LAPSE_MARGIN: Duration = Duration::from_secs(1);
 const MAX_TRANSFER_DELAY: Duration = Duration::from_secs(32);
 
 /// A replica of either state machine.
@@ -101,7 +103,7 @@ impl<M: StateMachine> Replica<M> {
                 notify();
             }
             if !leadership.borrow_and_update().is_serving {
-                balancer.ready_time = None;
+                (balancer.serving_time, balancer.ready_time) = (None, None);
                 match leadership.changed().await {
                     Ok(()) => continue,
                     Err(_) => return,
@@ -113,7 +115,8 @@ impl<M: StateMachine> Replica<M> {
                 // The controller's leader keeps the failure detector's state, so it is not balanced.
                 let preferred_leader =
                     *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
-                balancer.choose_transfer(runtime, &map, &status, preferred_leader)
+                let lease_term = cluster.get_settings().get_effective_lease_term();
+                balancer.choose_transfer(runtime.now(), lease_term, &map, &status, preferred_leader)
             });
             let delay = if step.is_some() { CHANGE_RETRY_DELAY } else { CHECK_INTERVAL };
             let result = match step {
@@ -177,6 +180,8 @@ fn choose_membership_step(
 
 #[derive(Default)]
 struct LeaderBalancer {
+    /// Since when this node has led the group.
+    serving_time: Option<Instant>,
     /// Since when the preferred leader has been able to take over.
     ready_time: Option<Instant>,
     /// The time of the last transfer, and the delay before it.
@@ -186,12 +191,16 @@ struct LeaderBalancer {
 impl LeaderBalancer {
     fn choose_transfer(
         &mut self,
-        runtime: &Runtime,
+        now: Instant,
+        lease_term: Duration,
         map: &ClusterMap,
         status: &GroupStatus,
         preferred_leader: NodeId,
     ) -> Option<Step> {
-        let now = runtime.now();
+        // Each new leader waits a whole term for a dead client, unless its predecessor has logged
+        // the lapse. An earlier transfer would make blocked mutations start that wait again.
+        let has_logged_lapses =
+            now - *self.serving_time.get_or_insert(now) >= lease_term + LAPSE_MARGIN;
         let is_up = map.nodes.get(&preferred_leader).is_some_and(|node| node.is_up);
         let Some(follower) =
             status.followers.get(&preferred_leader).filter(|follower| is_up && follower.is_active)
@@ -205,7 +214,10 @@ impl LeaderBalancer {
             }
             _ => TRANSFER_DELAY,
         };
-        if now - *self.ready_time.get_or_insert(now) < delay || !follower.is_caught_up {
+        if now - *self.ready_time.get_or_insert(now) < delay
+            || !follower.is_caught_up
+            || !has_logged_lapses
+        {
             return None;
         }
         (self.ready_time, self.last_transfer) = (None, Some((now, delay)));

@@ -41,6 +41,27 @@ fn mutations_do_not_examine_each_dead_holder_again() {
     });
 }
 
+#[test]
+fn returning_leader_does_not_restart_the_wait_for_a_dead_holder() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let location = create_location(ROOT, "file");
+        scenario.warm_name(&b.client, &location).await;
+        scenario.get_shard_statistics().await;
+        let leader = cluster.find_leader(ROOT.get_shard()).unwrap();
+        b.machine.cut_power();
+        leader.machine.kill();
+        let restart = async {
+            scenario.sleep(Duration::from_secs(1)).await;
+            leader.start();
+        };
+        let create = scenario.measure_duration(a.write_file(&location, b""));
+        let ((result, delay), ()) = futures::join!(create, restart);
+        result.unwrap();
+        assert!((LEASE_TERM..LEASE_TERM + Duration::from_secs(1)).contains(&delay), "{delay:?}");
+    });
+}
+
 type Call = BoxFuture<'static, ()>;
 
 /// Acts like other threads whose calls fail, and so clear the leader hint right after it is set.

@@ -51,6 +51,7 @@ fails within 100 ms of a create without `O_EXCL` can lose it, and a dead holder 
 - Creates with `O_EXCL` were deferred too at first, and the table above was measured that way. But a mount
   that is cut off loses its deferred creates, so two opens of one lock file could both succeed. They are
   now sent at once. `tar` uses `O_EXCL`, so it has lost its gain; compilers and shell redirections keep theirs.
+  `--defer-exclusive-creates` is the first design: on an idle VM, untar took 7.7, 9.0 and 8.4 s instead of 12.5, 11.7 and 11.7.
 - The lease was first requested after one create. A directory that gets one file, or a file per second,
   then pays for a grant and a release and gains nothing. It now takes two creates in quick succession.
 - The idle timeout was first 500 ms. Other clients get no lease meanwhile and back off after the refusal,

@@ -71,7 +71,7 @@ creates/s came with 16% more cores, so the rate per core is unchanged; before th
 | No probe of a storage node before the expected latency | Probes per create fell from 1.3 to 0.2 (on a larger cluster), beside 4 fragment writes |
 | `--threads 1` for storage nodes and clients and 2 for metadata nodes, on machines with 2 to 4 cores | 9,100 to 10,500 creates/s |
 | The shards of one leader have the same followers; 12 nodes | 0.39 to 0.31 Raft requests per mutation; 7% more mutations before a fault |
-| 2 Raft requests in flight per peer instead of 4; not kept | 43% fewer requests, but no more mutations; it would add latency below saturation |
+| 2 Raft requests in flight per peer instead of 4 | 43% fewer requests, but no more mutations. Kept for its [CPU time](small-file-latency.md#changes) |
 
 Renewals are 0.37 requests per create and most of the idle traffic. A session without leases would not need them so often; that was not tried.
 
@@ -105,7 +105,8 @@ latencies and changing the preferred leader; that is open.
 ## The start of a storm
 
 Splitting a hot directory at 4,096 creates per second instead of 256 helps a few mounts. In the first run after that change the slow start of 500 clients
-lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node, but 1,000 clients without it also took 3 s. `directory_split_entries = 512` gives the earlier threshold.
+lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node, but 1,000 clients without it also took 3 s.
+So a directory now splits at 256 again if more than about 44 clients create in it within a second. That rule has a unit test, but was not measured at this size.
 
 ## Changed without a separate measurement
 

@@ -68,7 +68,8 @@ The last two together, with longer delays and 4 FUSE threads, gave 5,041 per sec
 Also without a gain:
 
 - Raft requests in flight, in interleaved slices: 2, 4 and 16 gave 4,263, 4,332 and 4,234 per second. The limit is
-  now 2, which takes 2.45 instead of 2.73 ms of CPU time per create.
+  now 2, which takes 2.45 instead of 2.73 ms of CPU time per create. On an idle VM, six alternating runs gave medians of 3,745
+  with 2 and 3,758 with 4.
 - Smaller code. Fat LTO with one code generation unit, also with `opt-level = "s"` (11 MB of code instead of 19),
   gave 0.99 to 1.02 times the rate in seven interleaved slices. Huge pages for the code or the heap gave no gain either.
 - `O_DIRECT`, in a loop of 16 KiB writes and syncs on written blocks: 222 against 212 us alone, and 534 against

@@ -44,8 +44,20 @@ The rates follow the floor, so the floor and not the rate control decides the la
 rebuild traffic of six nodes. Earlier ratios of 1.3 to 1.8 at 40 MiB came from 750 requests on a loaded machine.
 
 The default was 40 MiB for as long as a slow source held every rebuild below it. Once rebuilds hedged, a machine per
-node gave a ratio of 3 too: the machines saturated at 21 MB/s, so the floor never throttled. Of 40, 16 and 12 MiB, the
-default is now 16 MiB, the highest with a ratio below 2 ([figures and extrapolation](../docs/scale.md#rebuild)).
+node gave a ratio of 3 too: the machines saturated at 21 MB/s, so the floor never throttled. These runs used commit `c087f1f`
+without link-time optimization, and the method of [the current figures](../docs/scale.md#rebuild):
+
+| `min_rebuild_rate` | Rate, mean | Rate, first half | p99 before, during | Ratio |
+|---|---|---|---|---|
+| 40 MiB | 13.0 MB/s | 19 MB/s | 45, 132 ms | 2.9 |
+| 40 MiB, a second node | 16.7 MB/s | 22 MB/s | 41, 127 ms | 3.1 |
+| 16 MiB | 8.1 MB/s | 13 MB/s | 55, 103 ms | 1.9 |
+| 12 MiB | 6.2 MB/s | 10 MB/s | 62, 57 ms | 0.9 |
+
+A throttled rebuild averaged only 48 and 49% of its floor, because some survivors got two of the 25 slots and finished alone.
+A node with more incomplete slots than the mean now restores up to twice as fast, and the default is 13 MiB. On other machines
+of the same size, that raised the mean to 75, 80 and 85% of the floor. It did not help a receiver that lacked CPU time (57 and 31%).
+The share counts slots, not bytes: in the slowest run that receiver had three times the mean number of bytes.
 
 58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
 are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.

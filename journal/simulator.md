@@ -45,3 +45,13 @@ A client that could not reach a leader, while the leader's followers could, at f
 - Random pauses and partitions were thought to expose stale leaders easily. With leadership confirmation removed, only 3 of 458 seeds failed, because a cut-off leader steps down before its successor is elected. The `stale-leader` fault builds the case directly.
 - A node with a flipped bit counted as repaired once its fragments verified. A flip in its identity file shows only at the next start, so the fault now ends with a restart.
 - The first "commit before all fragments" patch also ignored write errors. It lost whole stripes and so did not test the redundancy check.
+
+## Leader balancing restarted the wait for a dead client
+
+One of 10,000 seeds failed a mutation after its 15 s timeout, with all faults within the limits. A lease holder had died, and
+then the leader. Each new leader waits a whole `lease_term` for that holder, unless its predecessor has logged the lapse. The
+balancer tried to return the shard after 2.6 s and again after 4.5 s, so no leader served long enough.
+
+Now a leader serves for a term and a second before it balances. In a test with one failover and one return, the wait fell from
+8.2 s to under 6 s. Deferring the transfer only while a session is silent would balance sooner, but was not built, because the
+balancer knows nothing of sessions. Successive crashes of leaders still restart the wait.

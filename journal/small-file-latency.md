@@ -122,3 +122,6 @@ A file of git's source costs 9.3 FUSE requests, 2.3 log entries, 1.9 fragment wr
 sequential steps. The change of threading took it from 129 to 63 context switches. It took 22 s before and 28 s
 after, in single runs half an hour apart on the loaded VM, which says nothing about the change. One run on 32
 idle cores, before the change, took 12.3 s.
+
+Not built: committing files of up to 32 KiB inline and moving them to stripes later. It would save one of three sequential
+syncs, but the later commit would revoke the leases of the mounts that have just read those files.

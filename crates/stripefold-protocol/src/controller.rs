@@ -49,9 +49,13 @@ pub struct SlotAssignment {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HeartbeatVerdict {
-    /// The node needs this map version before it acts on its slots. After a rollback, that version
-    /// marks all its slots incomplete.
-    Accepted { map_version: u64 },
+    Accepted {
+        /// The node needs this version before it acts on its slots. After a rollback, it marks
+        /// all its slots incomplete.
+        map_version: u64,
+        /// The mean of `rebuild_remaining_bytes` over the live storage nodes.
+        mean_remaining_bytes: u64,
+    },
     /// The identity is retired.
     Removed,
     /// The node holds data of a metadata tier that no longer exists. It must delete nothing.

@@ -121,7 +121,7 @@ impl Default for Settings {
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
-            min_rebuild_rate: ByteSize::mib(13),
+            min_rebuild_rate: ByteSize::mib(10),
 
             inline_limit: ByteSize::kib(1),
             min_fragment_size: ByteSize::kib(16),

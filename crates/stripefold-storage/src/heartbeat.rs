@@ -69,7 +69,7 @@ pub async fn send_heartbeats(node: Arc<Node>) {
     loop {
         let next_time = node.runtime.now() + HEARTBEAT_INTERVAL;
         let fatal_reason = match send_heartbeat(&node, is_starting).await {
-            Ok(HeartbeatVerdict::Accepted { map_version }) => {
+            Ok(HeartbeatVerdict::Accepted { map_version, .. }) => {
                 is_starting = false;
                 let map = node.cluster.wait_for_map_version(map_version);
                 if node.runtime.run_until(next_time, map).await.is_ok() {
@@ -115,7 +115,11 @@ async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdi
     };
     export_usage(&heartbeat.usage);
     let deadline = node.runtime.now() + HEARTBEAT_INTERVAL;
-    node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await
+    let verdict = node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await?;
+    if let HeartbeatVerdict::Accepted { mean_remaining_bytes, .. } = verdict {
+        node.pacer.set_restore_share(heartbeat.usage.rebuild_remaining_bytes, mean_remaining_bytes);
+    }
+    Ok(verdict)
 }
 
 fn measure_usage(node: &Node) -> Result<StorageUsage> {

@@ -16,7 +16,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::heartbeat::Reports;
-use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Pacer, SourceLoads};
+use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Decoders, Pacer, SourceLoads};
 use crate::store::{SlotId, Store};
 
 /// How long a request waits for the node to join, or for a newer cluster map.
@@ -43,6 +43,7 @@ pub struct Node {
     pub repair_reads: Semaphore,
     pub rebuild_batches: Semaphore,
     pub source_loads: SourceLoads,
+    pub decoders: Decoders,
     storage_node_count: AtomicUsize,
 }
 
@@ -63,6 +64,7 @@ impl Node {
             repair_reads: Semaphore::new(REPAIR_READ_CONCURRENCY),
             rebuild_batches: Semaphore::new(BATCH_CONCURRENCY),
             source_loads: SourceLoads::default(),
+            decoders: Decoders::new(),
             storage_node_count: AtomicUsize::new(0),
         }
     }
@@ -95,11 +97,6 @@ impl Node {
         let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Storage);
         let count = nodes.filter(|node| node.membership == Membership::In).count();
         self.storage_node_count.store(count, Ordering::Relaxed);
-        let slots = map.placement_groups.iter().flat_map(|group| &group.slots);
-        let holders: Vec<_> =
-            slots.filter(|slot| !slot.is_complete).map(|slot| slot.holder).collect();
-        let own_slot_count = holders.iter().filter(|holder| **holder == self.id).count();
-        self.pacer.set_restore_share(own_slot_count, holders.len(), count);
     }
 
     pub fn get_storage_node_count(&self) -> usize {

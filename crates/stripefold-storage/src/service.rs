@@ -69,6 +69,9 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, node, |node, request, _| async move {
         repair::serve_fragments(&node, request).await
     });
+    add_route(&mut router, node, |node, request, _| async move {
+        repair::serve_decoding(&node, request).await
+    });
     router
 }
 

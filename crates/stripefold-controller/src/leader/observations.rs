@@ -97,6 +97,15 @@ impl Observations {
         observation.heartbeat = Some(heartbeat);
     }
 
+    pub fn compute_mean_remaining_bytes(&self) -> u64 {
+        let recent = self.0.values().filter(|observation| observation.silence < DOWN_TIMEOUT);
+        let heartbeats = recent.filter_map(|observation| observation.heartbeat.as_ref());
+        let (count, sum) = heartbeats.fold((0, 0u64), |(count, sum), heartbeat| {
+            (count + 1, sum.saturating_add(heartbeat.usage.rebuild_remaining_bytes))
+        });
+        sum.checked_div(count).unwrap_or(0)
+    }
+
     pub fn record_led_groups(&mut self, id: NodeId, led_groups: Vec<LeaderReport>) {
         self.record_contact(id).led_groups = led_groups;
     }

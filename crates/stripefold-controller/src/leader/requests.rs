@@ -120,7 +120,11 @@ impl Leader {
         }
         record();
         drop(guard);
-        Ok(HeartbeatVerdict::Accepted { map_version: self.get_state().map.version })
+        let mean_remaining_bytes = self.observations.lock().compute_mean_remaining_bytes();
+        Ok(HeartbeatVerdict::Accepted {
+            map_version: self.get_state().map.version,
+            mean_remaining_bytes,
+        })
     }
 
     async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {

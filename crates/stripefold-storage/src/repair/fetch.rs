@@ -7,9 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use stripefold_erasure::Decoder;
 use stripefold_protocol::{Result, StripeId};
 
+use super::decoder::decode_remotely;
 use super::listing::ListedFragment;
 use super::pacer::Activity;
 use super::source::{MAX_PULL_LENGTH, Source};
@@ -19,13 +21,16 @@ use crate::store::{Fragment, MAX_PLAN_BYTES, SlotId, measure_parts};
 /// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
 /// so that the last slot is rebuilt as fast as several.
 pub const BATCH_CONCURRENCY: usize = 8;
+/// A batch that needs more source bytes per restored byte is decoded by one of its sources.
+const MAX_LOCAL_AMPLIFICATION: u64 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 /// The fragments of one stripe that have not arrived yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
     stripe: StripeId,
     /// The sources that have not been asked.
-    sources: Vec<Source>,
+    pub sources: Vec<Source>,
     missing_count: usize,
 }
 
@@ -41,6 +46,8 @@ impl Pull {
             return Self::from_all_sources(stripe.id, vec![*copy]);
         }
         let mut sources = listed.sources.clone();
+        sources.retain(|source| stripe.find_fragment_index(source.slot.index.into()).is_some());
+        sources.sort_by_key(|source| source.slot);
         sources.dedup_by_key(|source| source.slot);
         Self { stripe: stripe.id, sources, missing_count: stripe.data_count.into() }
     }
@@ -78,27 +85,37 @@ async fn restore_batch(
     mut batch: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
     let _permit = node.rebuild_batches.acquire().await;
-    for uses_all_sources in [false, true] {
-        let plan_pull = |listed: &ListedFragment| match uses_all_sources {
-            false => Pull::from_fewest_sources(listed, slot),
-            true => Pull::from_all_sources(listed.fragment.stripe.id, listed.sources.clone()),
-        };
-        let restored = pull_and_store(node, slot, batch.iter().map(plan_pull).collect()).await?;
-        batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
+    let (mut pulls, mut restored_bytes, mut source_bytes) = (Vec::new(), 0, 0);
+    for listed in &batch {
+        let pull = Pull::from_fewest_sources(listed, slot);
+        let length = u64::from(listed.fragment.get_payload_length());
+        restored_bytes += length;
+        source_bytes += length * pull.missing_count as u64;
+        pulls.push(pull);
     }
+    node.pacer.wait_for_budget(Activity::Restoring, restored_bytes).await;
+    let responses = match source_bytes > MAX_LOCAL_AMPLIFICATION * restored_bytes {
+        true => decode_remotely(node, slot, pulls).await?,
+        false => pull_fragments(node, slot, pulls).await,
+    };
+    let restored = store_responses(node, slot, responses).await?;
+    batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
+
+    let pulls = (batch.iter())
+        .map(|listed| Pull::from_all_sources(listed.fragment.stripe.id, listed.sources.clone()));
+    let restored = pull_and_store(node, slot, pulls.collect()).await?;
+    batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
     Ok(batch)
 }
 
 /// Assigns each missing fragment to the fastest source that has not been asked for its stripe.
 fn plan_requests(node: &Node, pulls: &mut [Pull]) -> BTreeMap<Source, Vec<StripeId>> {
-    let now = node.runtime.now();
-    let mut delays = BTreeMap::new();
+    let mut delays = BTreeMap::from([(node.id, Duration::ZERO)]);
     let mut requests: BTreeMap<Source, Vec<StripeId>> = BTreeMap::new();
     for pull in pulls {
         pull.sources.sort_by_key(|source| {
-            // The jitter keeps all receivers from choosing the same sources.
-            let estimate = || node.source_loads.estimate_delay(source.node, now);
-            *delays.entry(source.node).or_insert_with(|| node.runtime.add_jitter(estimate()))
+            let estimate = || node.source_loads.estimate_delay(&node.runtime, source.node);
+            *delays.entry(source.node).or_insert_with(estimate)
         });
         for source in pull.sources.drain(..pull.missing_count.min(pull.sources.len())) {
             requests.entry(source).or_default().push(pull.stripe);
@@ -109,17 +126,19 @@ fn plan_requests(node: &Node, pulls: &mut [Pull]) -> BTreeMap<Source, Vec<Stripe
 
 /// Asks the spare sources once, for the fragments that are absent from a response or that take
 /// twice as long as the median request.
-async fn pull_fragments(node: &Node, mut pulls: Vec<Pull>) -> Vec<(Fragment, Bytes)> {
+pub async fn pull_fragments(
+    node: &Node,
+    target: SlotId,
+    mut pulls: Vec<Pull>,
+) -> Vec<(Fragment, Bytes)> {
     pulls.sort_by_key(|pull| pull.stripe);
-    let source_count: usize = pulls.iter().map(|pull| pull.missing_count).sum();
-    let amplification = (source_count / pulls.len()) as u8;
     let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
     let start = node.runtime.now();
     for has_spare_round in [true, false] {
         for (source, stripes) in plan_requests(node, &mut pulls) {
             let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
             calls.push(async move {
-                let response = source.pull_fragments(node, stripes, amplification).await;
+                let response = source.pull_fragments(node, target, stripes).await;
                 response.inspect(|_| running_pull.mark_answered()).unwrap_or_default()
             });
         }
@@ -147,16 +166,22 @@ async fn pull_fragments(node: &Node, mut pulls: Vec<Pull>) -> Vec<(Fragment, Byt
 
 /// Returns the restored stripes in ascending order. Fails only if the local store fails.
 pub async fn pull_and_store(node: &Node, slot: SlotId, pulls: Vec<Pull>) -> Result<Vec<StripeId>> {
-    if pulls.is_empty() {
+    store_responses(node, slot, pull_fragments(node, slot, pulls).await).await
+}
+
+async fn store_responses(
+    node: &Node,
+    slot: SlotId,
+    responses: Vec<(Fragment, Bytes)>,
+) -> Result<Vec<StripeId>> {
+    if responses.is_empty() {
         return Ok(Vec::new());
     }
-    let responses = pull_fragments(node, pulls).await;
     let fragments = node.runtime.run_blocking(move || decode_fragments(slot, responses)).await;
 
     let stripes: Vec<_> = fragments.iter().map(|(fragment, _)| fragment.stripe.id).collect();
     if !stripes.is_empty() {
         let length = fragments.iter().map(|(_, parts)| measure_parts(parts)).sum();
-        node.pacer.wait_for_budget(Activity::Restoring, length).await;
         node.store.restore_fragments(fragments).await?;
         node.reports.rebuilt_bytes.fetch_add(length, Ordering::Relaxed);
     }
@@ -164,7 +189,7 @@ pub async fn pull_and_store(node: &Node, slot: SlotId, pulls: Vec<Pull>) -> Resu
 }
 
 /// Returns the verified fragment in `slot` of each stripe that has enough valid sources.
-fn decode_fragments(
+pub fn decode_fragments(
     slot: SlotId,
     mut responses: Vec<(Fragment, Bytes)>,
 ) -> Vec<(Fragment, Vec<Bytes>)> {

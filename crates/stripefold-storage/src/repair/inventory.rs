@@ -41,7 +41,7 @@ pub async fn compare_inventories(node: &Node) {
 
 async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> Result<()> {
     let mut listing = GroupListing::new(node, group.clone(), slot);
-    while let Some(mut page) = listing.read_page().await? {
+    while let Some(mut page) = listing.read_page(false).await? {
         page.retain(|listed| has_disagreement(&listing, &group, listed));
         let states =
             node.query_stripe_states(page.iter().map(|item| item.fragment.stripe.id)).await;

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use stripefold_protocol::{Error, Membership, PlacementGroup, Result, StripeId};
 
-use super::source::{ListFragments, Source, list_sources};
+use super::source::{FragmentPage, ListFragments, Source, list_sources};
 use crate::node::Node;
 use crate::store::{Fragment, SlotId};
+
+const MIN_SKIP_DELAY: Duration = Duration::from_millis(200);
 
 /// A fragment that belongs in the target slot.
 #[derive(Clone, Debug)]
@@ -23,7 +27,7 @@ pub struct GroupListing<'a> {
     group: Arc<PlacementGroup>,
     /// This node and the slot for which stripes are listed.
     pub target: Source,
-    /// The sources that have answered every request so far.
+    /// The sources for which no request has failed.
     pub sources: Vec<Source>,
     /// The size of the largest listed slot.
     pub slot_bytes: u64,
@@ -38,27 +42,20 @@ impl<'a> GroupListing<'a> {
     }
 
     /// Returns `None` at the end, and `Unavailable` if the union could lack a committed stripe.
-    pub async fn read_page(&mut self) -> Result<Option<Vec<ListedFragment>>> {
+    pub async fn read_page(
+        &mut self,
+        may_skip_late_source: bool,
+    ) -> Result<Option<Vec<ListedFragment>>> {
         if self.is_finished {
             return Ok(None);
         }
-        let requests = self.sources.iter().map(|&source| {
-            let request = ListFragments {
-                node: source.node,
-                group: PlacementGroup::clone(&self.group),
-                slot: source.slot.index,
-                target_slot: self.target.slot.index,
-                after: self.after,
-            };
-            source.list_fragments(self.node, request)
-        });
-        let responses = self.sources.iter().zip(join_all(requests).await);
-        let pages: Vec<_> =
-            responses.filter_map(|(source, page)| Some((*source, page.ok()?))).collect();
-        self.sources = pages.iter().map(|(source, _)| *source).collect();
-        self.check_coverage()?;
+        let pages = self.collect_pages(may_skip_late_source).await;
+        self.check_coverage(&pages)?;
 
         let end = pages.iter().filter_map(|(_, page)| page.end).min();
+        // A skipped source probably has the fragments, so it remains a spare for the pulls.
+        let mut skipped_sources = self.sources.clone();
+        skipped_sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
         let mut fragments = BTreeMap::new();
         for (source, page) in pages {
             self.slot_bytes = self.slot_bytes.max(page.slot_bytes);
@@ -67,7 +64,7 @@ impl<'a> GroupListing<'a> {
             for fragment in
                 stripes.filter_map(|stripe| Fragment::find_in_slot(stripe, self.target.slot))
             {
-                let listed = ListedFragment { fragment, sources: Vec::new() };
+                let listed = ListedFragment { fragment, sources: skipped_sources.clone() };
                 fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
             }
         }
@@ -75,11 +72,44 @@ impl<'a> GroupListing<'a> {
         Ok(Some(fragments.into_values().collect()))
     }
 
+    /// The last source is late once it has taken twice as long as the others.
+    async fn collect_pages(&mut self, may_skip_late_source: bool) -> Vec<(Source, FragmentPage)> {
+        let (node, start) = (self.node, self.node.runtime.now());
+        let calls = self.sources.iter().map(|&source| {
+            let request = ListFragments {
+                node: source.node,
+                group: PlacementGroup::clone(&self.group),
+                slot: source.slot.index,
+                target_slot: self.target.slot.index,
+                after: self.after,
+            };
+            async move { (source, source.list_fragments(node, request).await) }
+        });
+        let (mut calls, mut pages) = (calls.collect::<FuturesUnordered<_>>(), Vec::new());
+        loop {
+            let response = if may_skip_late_source
+                && calls.len() == 1
+                && self.check_coverage(&pages).is_ok()
+            {
+                let timeout = MIN_SKIP_DELAY.max(node.runtime.now() - start);
+                node.runtime.run_with_timeout(timeout, calls.next()).await.unwrap_or_default()
+            } else {
+                calls.next().await
+            };
+            match response {
+                Some((source, Ok(page))) => pages.push((source, page)),
+                Some((source, Err(_))) => self.sources.retain(|other| *other != source),
+                None => break,
+            }
+        }
+        pages
+    }
+
     /// A committed stripe has fragments in more than m slots, so it is in every union of listings
     /// that misses at most m.
-    fn check_coverage(&self) -> Result<()> {
+    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<()> {
         let mut absent_sources = list_sources(&self.group);
-        absent_sources.retain(|source| !self.sources.contains(source));
+        absent_sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
             slot.has_lost_fragments
                 || absent_sources.iter().any(|source| source.slot.index == *index)
@@ -92,7 +122,7 @@ impl<'a> GroupListing<'a> {
         };
         let is_covered = missed_count <= self.group.code.parity_count.into()
             || absent_sources.iter().all(is_retired);
-        if is_covered && self.sources.contains(&self.target) {
+        if is_covered && !absent_sources.contains(&self.target) {
             return Ok(());
         }
         let group = self.group.id;

@@ -1,6 +1,7 @@
 //! Restoring fragments from the other members of their placement groups.
 
 mod damage;
+mod decoder;
 mod fetch;
 mod inventory;
 mod listing;
@@ -10,6 +11,7 @@ mod source;
 mod source_load;
 
 pub use damage::{DamageQueue, repair_fragments};
+pub use decoder::{Decoders, serve_decoding};
 pub use fetch::BATCH_CONCURRENCY;
 pub use inventory::compare_inventories;
 pub use pacer::{Activity, Pacer};

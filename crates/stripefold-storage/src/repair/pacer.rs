@@ -9,8 +9,11 @@ use stripefold_platform::{Instant, Runtime};
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Unused time up to this length is credited, which absorbs the timer's granularity.
 const MAX_BURST: Duration = Duration::from_millis(20);
-/// Limits the extra load on a node that restores more slots than the others.
-const MAX_RESTORE_SHARE: f64 = 2.0;
+/// The lower limit keeps a slot that cannot complete from slowing all others.
+const MIN_RESTORE_SHARE: f64 = 0.5;
+const MAX_RESTORE_SHARE: f64 = 4.0;
+/// Receivers set the rate. Some sources are in twice as many of the affected groups as the mean.
+const SERVING_SHARE: f64 = 2.0;
 const MAX_RATE_FACTOR: f64 = 16.0;
 /// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
 const TAIL_INCREASE: f64 = 1.05;
@@ -57,11 +60,14 @@ impl Pacer {
         Self { runtime, min_bytes_per_second: min_bytes_per_second as f64, state }
     }
 
-    /// Slots do not divide evenly among the nodes. At equal rates, one node with two slots among
-    /// others with one would double the duration of a rebuild.
-    pub fn set_restore_share(&self, own_slot_count: usize, slot_count: usize, node_count: usize) {
-        let share = (own_slot_count * node_count) as f64 / slot_count.max(1) as f64;
-        self.state.lock().restore_share = share.clamp(1.0, MAX_RESTORE_SHARE);
+    /// Slots do not divide evenly among the nodes. At rates in proportion to the remaining bytes
+    /// all nodes finish together, and the total rate stays constant.
+    pub fn set_restore_share(&self, remaining_bytes: u64, mean_remaining_bytes: u64) {
+        self.state.lock().restore_share = match remaining_bytes {
+            0 => 1.0,
+            _ => (remaining_bytes as f64 / mean_remaining_bytes.max(1) as f64)
+                .clamp(MIN_RESTORE_SHARE, MAX_RESTORE_SHARE),
+        };
     }
 
     pub fn record_client_request(&self, now: Instant, latency: Duration) {
@@ -93,6 +99,7 @@ impl Pacer {
         if now < state.clients_active_until {
             let share = match activity {
                 Activity::Restoring => state.restore_share,
+                Activity::Serving => SERVING_SHARE,
                 _ => 1.0,
             };
             let rate = self.min_bytes_per_second * state.rate_factor * share;
@@ -125,7 +132,7 @@ mod tests {
             world.sleep(ACTIVITY_TIMEOUT).await;
             let start = world.now();
             for _ in 0..1000 {
-                pacer.wait_for_budget(Activity::Serving, 1 << 20).await;
+                pacer.wait_for_budget(Activity::Restoring, 1 << 20).await;
                 for latency in [latency; 10].into_iter().flatten() {
                     pacer.record_client_request(runtime.now(), latency);
                 }
@@ -135,22 +142,26 @@ mod tests {
     }
 
     #[test]
-    fn node_with_more_slots_than_the_mean_restores_faster() {
-        for (own_slot_count, slot_count, expected_share) in
-            [(0, 0, 1.0), (1, 25, 1.0), (2, 25, 1.6), (2, 2, MAX_RESTORE_SHARE)]
-        {
+    fn restore_rate_is_proportional_to_the_remaining_bytes() {
+        for (remaining_bytes, mean_remaining_bytes, expected_share) in [
+            (0, 50, 1.0),
+            (1, 50, MIN_RESTORE_SHARE),
+            (80, 50, 1.6),
+            (2, 0, 2.0),
+            (900, 50, MAX_RESTORE_SHARE),
+        ] {
             Simulation::new(0).run(async move |world| {
                 let runtime = world.get_runtime();
                 let now = runtime.now();
                 let pacer = Pacer::new(runtime.clone(), MIN_RATE);
-                pacer.set_restore_share(own_slot_count, slot_count, 20);
+                pacer.set_restore_share(remaining_bytes, mean_remaining_bytes);
                 pacer.record_client_request(now, NORMAL_LATENCY);
                 let measure_share = |activity| {
                     pacer.reserve_budget(now, activity, 1000 * MIN_RATE);
                     1000.0 / (pacer.reserve_budget(now, activity, 0) - now).as_secs_f64()
                 };
                 assert!((measure_share(Activity::Restoring) - expected_share).abs() < 0.01);
-                assert!((measure_share(Activity::Serving) - 1.0).abs() < 0.01);
+                assert!((measure_share(Activity::Serving) - SERVING_SHARE).abs() < 0.01);
             });
         }
     }

@@ -181,7 +181,7 @@ async fn run_attempt(
     let node = &node;
     let pages =
         stream::try_unfold(GroupListing::new(node, group, slot), |mut listing| async move {
-            let Some(mut page) = listing.read_page().await? else { return Ok(None) };
+            let Some(mut page) = listing.read_page(true).await? else { return Ok(None) };
             let mut estimates = node.reports.expected_slot_bytes.lock();
             estimates.entry(slot).and_modify(|bytes| *bytes = Some(listing.slot_bytes));
             page.retain(|listed| !listed.sources.contains(&listing.target));

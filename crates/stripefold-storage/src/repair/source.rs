@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
-    Address, Error, NodeId, PlacementGroup, Result, Role, Stripe, StripeId, define_request,
+    Address, Error, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId, define_request,
 };
 
 use super::pacer::Activity;
@@ -51,13 +51,13 @@ pub struct PullFragments {
     pub node: NodeId,
     pub slot: SlotId,
     pub stripes: Vec<StripeId>,
-    /// The number of bytes pulled per byte restored. The rate limit counts restored bytes.
-    pub amplification: u8,
+    /// The rate limit counts restored bytes, and a decode needs k fragments to restore one.
+    pub is_copy: bool,
 }
 define_request!(211, PullFragments => Vec<Fragment>, Role::NODE);
 
 /// A node that can have fragments of a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Source {
     pub node: NodeId,
     pub slot: SlotId,
@@ -79,54 +79,72 @@ impl Source {
         if self.node == node.id {
             return serve_listing(node, request).await;
         }
-        Ok(self.call_node(node, &request).await?.0)
+        Ok(call_node(node, self.node, &request).await?.0)
     }
 
     pub async fn pull_fragments(
         self,
         node: &Node,
+        target: SlotId,
         stripes: Vec<StripeId>,
-        amplification: u8,
     ) -> Result<Vec<(Fragment, Bytes)>> {
-        let request = PullFragments { node: self.node, slot: self.slot, stripes, amplification };
+        let is_copy = self.slot == target;
+        let request = PullFragments { node: self.node, slot: self.slot, stripes, is_copy };
         if self.node == node.id {
             let (fragments, payloads) = serve_fragments(node, request).await?;
             return Ok(fragments.into_iter().zip(payloads).collect());
         }
-        let (fragments, mut payloads) = self.call_node(node, &request).await?;
-        let split_payload = |fragment: Fragment| {
-            let length = payloads.len().min(fragment.get_payload_length() as usize);
-            (fragment, payloads.split_to(length))
-        };
-        Ok(fragments.into_iter().map(split_payload).collect())
+        call_for_fragments(node, self.node, &request).await
     }
+}
 
-    async fn call_node<R: stripefold_protocol::Request>(
-        self,
-        node: &Node,
-        request: &R,
-    ) -> Result<(R::Response, Bytes)> {
-        let address = self.find_address(node)?;
-        let rpc = node.cluster.get_rpc();
-        let call = rpc.call_with_payload(&address, request, Vec::new(), PEER_TIMEOUT);
-        let mut call = std::pin::pin!(call);
-        loop {
-            if let Ok(result) = node.runtime.run_with_timeout(PEER_CHECK_INTERVAL, &mut call).await
-            {
-                return result;
-            }
-            if rpc.is_suspected(&self.find_address(node)?) {
-                return Err(Error::Timeout);
-            }
+/// Returns the fragments of the response, each with its part of the payload.
+pub async fn call_for_fragments<R: Request<Response = Vec<Fragment>>>(
+    node: &Node,
+    peer: NodeId,
+    request: &R,
+) -> Result<Vec<(Fragment, Bytes)>> {
+    let (fragments, mut payloads) = call_node(node, peer, request).await?;
+    let split_payload = |fragment: Fragment| {
+        let length = payloads.len().min(fragment.get_payload_length() as usize);
+        (fragment, payloads.split_to(length))
+    };
+    Ok(fragments.into_iter().map(split_payload).collect())
+}
+
+async fn call_node<R: Request>(
+    node: &Node,
+    peer: NodeId,
+    request: &R,
+) -> Result<(R::Response, Bytes)> {
+    let address = find_address(node, peer)?;
+    let rpc = node.cluster.get_rpc();
+    let call = rpc.call_with_payload(&address, request, Vec::new(), PEER_TIMEOUT);
+    let mut call = std::pin::pin!(call);
+    loop {
+        if let Ok(result) = node.runtime.run_with_timeout(PEER_CHECK_INTERVAL, &mut call).await {
+            return result;
+        }
+        if rpc.is_suspected(&find_address(node, peer)?) {
+            return Err(Error::Timeout);
         }
     }
+}
 
-    fn find_address(self, node: &Node) -> Result<Address> {
-        let map = node.cluster.get_map();
-        let peer = map.nodes.get(&self.node).filter(|peer| peer.is_up);
-        let describe = || Error::Unreachable(format!("node {} is down", self.node));
-        peer.map(|peer| peer.address.clone()).ok_or_else(describe)
+fn find_address(node: &Node, id: NodeId) -> Result<Address> {
+    let map = node.cluster.get_map();
+    let peer = map.nodes.get(&id).filter(|peer| peer.is_up);
+    let describe = || Error::Unreachable(format!("node {id} is down"));
+    peer.map(|peer| peer.address.clone()).ok_or_else(describe)
+}
+
+pub fn check_pull_length(count: usize) -> Result<()> {
+    if count > MAX_PULL_LENGTH {
+        return Err(Error::Invalid(format!(
+            "{count} stripes exceed the limit of {MAX_PULL_LENGTH}"
+        )));
     }
+    Ok(())
 }
 
 pub async fn serve_listing(node: &Node, request: ListFragments) -> Result<FragmentPage> {
@@ -168,19 +186,18 @@ pub async fn serve_fragments(
     request: PullFragments,
 ) -> Result<(Vec<Fragment>, Vec<Bytes>)> {
     node.require_identity(request.node)?;
-    let PullFragments { slot, stripes, amplification, .. } = request;
-    if stripes.len() > MAX_PULL_LENGTH {
-        let count = stripes.len();
-        return Err(Error::Invalid(format!(
-            "{count} stripes exceed the limit of {MAX_PULL_LENGTH}"
-        )));
-    }
+    let PullFragments { slot, stripes, is_copy, .. } = request;
+    check_pull_length(stripes.len())?;
     // The permit is held during the wait, which bounds the memory of responses that are not due.
     let _permit = node.repair_reads.acquire().await;
     let keys = stripes.into_iter().map(move |stripe| FragmentKey { slot, stripe });
     let reads = node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
     reads.suspects.into_iter().for_each(|key| node.damage.add_suspect(key));
-    let restored_bytes = reads.length / u64::from(amplification.max(1));
+    let restored_lengths = reads.fragments.iter().map(|fragment| {
+        let source_count = if is_copy { 1 } else { fragment.stripe.data_count.max(1) };
+        u64::from(fragment.get_payload_length()) / u64::from(source_count)
+    });
+    let restored_bytes = restored_lengths.sum();
     node.pacer.wait_for_budget(Activity::Serving, restored_bytes).await;
     Ok((reads.fragments, reads.payloads))
 }

@@ -39,10 +39,11 @@ impl Load {
 }
 
 impl SourceLoads {
-    /// The expected duration of one more pull from `source`.
-    pub fn estimate_delay(&self, source: NodeId, now: Instant) -> Duration {
+    /// The expected duration of one more pull from `source`. Its jitter keeps all nodes from
+    /// choosing the same sources.
+    pub fn estimate_delay(&self, runtime: &Runtime, source: NodeId) -> Duration {
         let load = self.0.lock().get(&source).copied().unwrap_or_default();
-        load.get_latency(now).max(MIN_LATENCY) * (load.pull_count + 1)
+        runtime.add_jitter(load.get_latency(runtime.now()).max(MIN_LATENCY) * (load.pull_count + 1))
     }
 
     pub fn start_pull<'a>(&'a self, runtime: &'a Runtime, source: NodeId) -> RunningPull<'a> {

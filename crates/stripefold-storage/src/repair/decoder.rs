@@ -1,0 +1,138 @@
+//! Decoding for another node's rebuild.
+//!
+//! A decode needs k times the restored bytes. If a source does it, the receiver gets each byte
+//! once, and the work goes to the nodes that have capacity (journal/rebuild.md).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Error, NodeId, Result, Role, define_request};
+use tokio::sync::Semaphore;
+
+use super::fetch::{Pull, decode_fragments, pull_fragments};
+use super::source::{call_for_fragments, check_pull_length};
+use super::source_load::SourceLoads;
+use crate::node::Node;
+use crate::store::{Fragment, SlotId};
+
+/// Bounds the data that queues on a node's link ahead of client writes.
+const DECODE_CONCURRENCY: usize = 2;
+/// After this time without a permit, the receiver asks another node.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_ATTEMPT_COUNT: u32 = 64;
+/// A decode is late after this multiple of the median latency.
+const LATE_FACTOR: u32 = 2;
+const MEDIAN_STEP: f64 = 1.25;
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Pulls the stripes and returns the fragments in `target` that could be decoded.
+/// Response payload: their payloads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecodeFragments {
+    pub node: NodeId,
+    pub target: SlotId,
+    pub pulls: Vec<Pull>,
+    /// A node that expects to take longer answers `Busy`.
+    pub max_latency: Option<Duration>,
+}
+define_request!(212, DecodeFragments => Vec<Fragment>, Role::NODE);
+
+pub struct Decoders {
+    /// Includes the decodes of this node.
+    loads: SourceLoads,
+    /// An estimate over the answers of all decoders.
+    median_latency: Mutex<Option<Duration>>,
+    permits: Semaphore,
+}
+
+impl Decoders {
+    pub fn new() -> Self {
+        let (loads, median_latency) = Default::default();
+        Self { loads, median_latency, permits: Semaphore::new(DECODE_CONCURRENCY) }
+    }
+
+    fn get_max_latency(&self) -> Option<Duration> {
+        self.median_latency.lock().map(|median| median * LATE_FACTOR)
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        let mut median = self.median_latency.lock();
+        let median = median.get_or_insert(latency);
+        *median = latency.clamp(median.div_f64(MEDIAN_STEP), median.mul_f64(MEDIAN_STEP));
+    }
+}
+
+/// Asks the source that has decoded fastest, and a second one if that is late.
+pub async fn decode_remotely(
+    node: &Node,
+    target: SlotId,
+    pulls: Vec<Pull>,
+) -> Result<Vec<(Fragment, Bytes)>> {
+    let Node { runtime, decoders, .. } = node;
+    let sources = pulls.iter().flat_map(|pull| &pull.sources);
+    let mut candidates: BTreeSet<_> =
+        sources.map(|source| source.node).filter(|id| *id != node.id).collect();
+    let mut calls = FuturesUnordered::new();
+    for attempt_count in 1..=MAX_ATTEMPT_COUNT {
+        let estimate = |id: &&NodeId| decoders.loads.estimate_delay(runtime, **id);
+        let Some(&decoder) = candidates.iter().min_by_key(estimate) else { break };
+        // The limit grows, because all nodes can have become slower.
+        let max_latency = decoders.get_max_latency().map(|latency| latency * attempt_count);
+        let request = DecodeFragments { node: decoder, target, pulls: pulls.clone(), max_latency };
+        let (start, running_pull) = (runtime.now(), decoders.loads.start_pull(runtime, decoder));
+        calls.push(async move {
+            let response = call_for_fragments(node, decoder, &request).await;
+            let fragments = response.map_err(|error| (decoder, error))?;
+            running_pull.mark_answered();
+            decoders.record_latency(runtime.now() - start);
+            Ok(fragments)
+        });
+        // While other batches wait, a late one delays nothing.
+        let should_hedge = || {
+            node.rebuild_batches.available_permits() > 0
+                && decoders.get_max_latency().is_some_and(|max| runtime.now() - start > max)
+        };
+        loop {
+            match runtime.run_with_timeout(HEDGE_CHECK_INTERVAL, calls.next()).await {
+                Ok(Some(Ok(fragments))) => return Ok(fragments),
+                Ok(Some(Err((_, Error::Busy))) | None) => break,
+                Ok(Some(Err((failed_decoder, _)))) => {
+                    candidates.remove(&failed_decoder);
+                    break;
+                }
+                Err(_) if calls.len() == 1 && candidates.len() > 1 && should_hedge() => {
+                    candidates.remove(&decoder);
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+    }
+    Err(Error::Unavailable(format!("no source decodes for {target:?}")))
+}
+
+pub async fn serve_decoding(
+    node: &Node,
+    request: DecodeFragments,
+) -> Result<(Vec<Fragment>, Vec<Bytes>)> {
+    node.require_identity(request.node)?;
+    check_pull_length(request.pulls.len())?;
+    let Node { runtime, decoders, .. } = node;
+    let permit = runtime.run_with_timeout(PERMIT_TIMEOUT, decoders.permits.acquire());
+    let _permit = permit.await.map_err(|_| Error::Busy)?;
+    if request.max_latency.is_some_and(|max| decoders.loads.estimate_delay(runtime, node.id) > max)
+    {
+        return Err(Error::Busy);
+    }
+    let running_pull = decoders.loads.start_pull(runtime, node.id);
+    let responses = pull_fragments(node, request.target, request.pulls).await;
+    let decode = move || decode_fragments(request.target, responses);
+    let (fragments, payloads): (_, Vec<_>) = runtime.run_blocking(decode).await.into_iter().unzip();
+    running_pull.mark_answered();
+    Ok((fragments, payloads.concat()))
+}

@@ -7,7 +7,7 @@ use stripefold_protocol::controller::{ClusterMapUpdate, HeartbeatVerdict};
 use stripefold_protocol::{
     Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, define_request,
 };
-use stripefold_raft::GroupMembers;
+use stripefold_raft::{GroupMembers, ProposalTotals};
 
 /// The longest time for which a map request waits for a newer version.
 pub const MAP_POLL_DURATION: Duration = Duration::from_secs(10);
@@ -66,6 +66,7 @@ pub struct MetadataHeartbeat {
     /// Set until a heartbeat of this process is accepted.
     pub is_starting: bool,
     pub led_groups: Vec<LeaderReport>,
+    pub proposal_totals: ProposalTotals,
 }
 define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
 

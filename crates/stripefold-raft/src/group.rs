@@ -4,9 +4,11 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
 
@@ -45,6 +47,13 @@ pub struct FollowerStatus {
     pub is_active: bool,
     /// Active, and near enough to the end of the log to be promoted or to take over.
     pub is_caught_up: bool,
+}
+
+/// Sums over the proposals of a host that have been applied.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProposalTotals {
+    pub count: u64,
+    pub latency_sum: Duration,
 }
 
 /// The locks are taken in the order of the fields.
@@ -112,6 +121,7 @@ impl<M: StateMachine> Group<M> {
         &self,
         command: Bytes,
     ) -> impl Future<Output = Result<M::Output>> + Send + use<M> {
+        let (node, start) = (self.node.clone(), self.node.runtime.now());
         let receiver = match command.len() {
             1..=MAX_COMMAND_LENGTH => {
                 self.core.update(&self.node, |replica| replica.propose_command(&self.node, command))
@@ -122,6 +132,10 @@ impl<M: StateMachine> Group<M> {
         };
         async move {
             let output = receive_result(receiver?).await?;
+            let latency = node.runtime.now() - start;
+            let totals = &mut *node.proposal_totals.lock();
+            totals.count += 1;
+            totals.latency_sum = totals.latency_sum.saturating_add(latency);
             Ok(*output.downcast().expect("the group holds a machine of type M"))
         }
     }

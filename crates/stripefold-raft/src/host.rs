@@ -25,7 +25,7 @@ use crate::replica::Replica;
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
 use crate::witness::WitnessTable;
-use crate::{Group, GroupMembers, StateMachine};
+use crate::{Group, GroupMembers, ProposalTotals, StateMachine};
 
 const LOG_NAME: &str = "raft-log";
 const STORE_NAME: &str = "raft-state";
@@ -118,6 +118,10 @@ impl RaftHost {
 
     /// The groups that exist on this disk and are not removed. Each must be opened or removed, or
     /// it keeps the log from being truncated.
+    pub fn get_proposal_totals(&self) -> ProposalTotals {
+        *self.0.node.proposal_totals.lock()
+    }
+
     pub fn list_groups(&self) -> Vec<RaftGroupId> {
         let groups = self.0.node.list_groups().into_iter();
         groups
@@ -217,6 +221,7 @@ async fn recover_node(
         timer_wakeup: Notify::new(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
         counters: Counters::register(),
+        proposal_totals: Mutex::default(),
         runtime,
     });
     for (group, checkpoint) in checkpoints {

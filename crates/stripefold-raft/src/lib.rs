@@ -27,7 +27,9 @@ mod transport;
 mod witness;
 
 pub use apply::StateMachine;
-pub use group::{FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH};
+pub use group::{
+    FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH, ProposalTotals,
+};
 pub use group_store::GroupStore;
 pub use host::RaftHost;
 pub use members::{GroupMembers, MembershipChange};

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::apply::ApplyQueues;
 use crate::checkpoint::CheckpointSignals;
-use crate::group::GroupCore;
+use crate::group::{GroupCore, ProposalTotals};
 use crate::lifecycle::Lifecycle;
 use crate::log_writer::LogQueue;
 use crate::state_store::StateStore;
@@ -47,6 +47,7 @@ pub(crate) struct Node {
     pub timer_wakeup: Notify,
     pub snapshot_permits: Semaphore,
     pub counters: Counters,
+    pub proposal_totals: Mutex<ProposalTotals>,
 }
 
 pub(crate) struct Counters {

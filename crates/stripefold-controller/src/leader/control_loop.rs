@@ -1,12 +1,12 @@
 //! The leader's periodic work: failure detection, planning and metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::SeedableRng;
 use stripefold_platform::Instant;
 
-use stripefold_protocol::{NodeKind, RaftGroupId, Result};
+use stripefold_protocol::{NodeId, NodeKind, RaftGroupId, Result};
 
 use super::Leader;
 use super::status::export_metrics;
@@ -57,8 +57,9 @@ struct ControlLoop<'a> {
     last_contact_time: Instant,
     /// The time and the map version of the last planning of slots.
     last_plan: (Instant, u64),
-    /// The map version at the last change of the metadata tier, and the reports, as last planned.
-    last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>),
+    /// The map version at the last change of the metadata tier, the reports and the slow nodes, as
+    /// last planned.
+    last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>),
 }
 
 impl ControlLoop<'_> {
@@ -99,10 +100,17 @@ impl ControlLoop<'_> {
         let reports = leader.observations.lock().collect_leader_reports(|id| state.is_up(id));
         let reports = reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
         let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
-        let inputs = (node_versions.fold(state.map.replica_plan.version, u64::max), reports);
+        let slow_ids = leader.slow_nodes.lock().list_excluded(leader.cluster.get_runtime().now());
+        let inputs =
+            (node_versions.fold(state.map.replica_plan.version, u64::max), reports, slow_ids);
         if inputs != self.last_replica_inputs {
             let plan = |draft: &mut ClusterState| {
-                replicas::plan_replicas(&mut draft.map, leader.cluster.get_settings(), &inputs.1);
+                replicas::plan_replicas(
+                    &mut draft.map,
+                    leader.cluster.get_settings(),
+                    &inputs.1,
+                    &inputs.2,
+                );
                 Ok(())
             };
             leader.edit_locked_state(plan).await?;

@@ -3,6 +3,7 @@
 mod control_loop;
 mod observations;
 mod requests;
+mod slow_nodes;
 mod status;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::{MutexGuard, Notify};
 
 use self::observations::Observations;
+use self::slow_nodes::SlowNodes;
 use crate::state::{ClusterState, ControllerMachine};
 
 /// Bounds the number of requests that wait to change the state.
@@ -37,6 +39,7 @@ struct Leader {
     cluster: ClusterClient,
     group: Group<ControllerMachine>,
     observations: Mutex<Observations>,
+    slow_nodes: Mutex<SlowNodes>,
     /// When a node last joined or returned, or this term began.
     last_join_time: Mutex<Instant>,
     /// Held from reading the state until its changes are applied.
@@ -120,6 +123,7 @@ impl Leader {
             cluster,
             group,
             observations: Mutex::default(),
+            slow_nodes: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),
             recent_status: Mutex::default(),

@@ -83,12 +83,17 @@ impl Leader {
         self: Arc<Self>,
         heartbeat: MetadataHeartbeat,
     ) -> Result<HeartbeatVerdict> {
-        let MetadataHeartbeat { node, founding_id, is_starting, led_groups } = heartbeat;
+        let MetadataHeartbeat { node, founding_id, is_starting, led_groups, proposal_totals } =
+            heartbeat;
         if founding_id != self.get_state().map.replica_plan.founding_id {
             return Ok(HeartbeatVerdict::Foreign);
         }
         let admit = |draft: &mut ClusterState| nodes::admit_node(draft, &node, is_starting);
-        let record = || self.observations.lock().record_led_groups(node.id, led_groups);
+        let record = || {
+            self.observations.lock().record_led_groups(node.id, led_groups);
+            let now = self.cluster.get_runtime().now();
+            self.slow_nodes.lock().record_totals(node.id, proposal_totals, now);
+        };
         self.handle_heartbeat(&node, is_starting, admit, record).await
     }
 
@@ -168,7 +173,16 @@ impl Leader {
         if nodes.any(|node| observations.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
             return Err(Error::Busy);
         }
-        Ok(build_status(&state, self.cluster.get_settings(), &observations, unanswered_ids))
+        let mut status =
+            build_status(&state, self.cluster.get_settings(), &observations, unanswered_ids);
+        let slow_ids = self.slow_nodes.lock().list_excluded(self.cluster.get_runtime().now());
+        for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
+            let name = &node.name;
+            status
+                .warnings
+                .push(format!("metadata node {name:?} leads no shards because it was slow"));
+        }
+        Ok(status)
     }
 
     /// Returns the nodes that fail a probe sent after this call. Concurrent calls share one round.

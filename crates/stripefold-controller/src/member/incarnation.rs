@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
-use stripefold_raft::{Group, RaftHost, StateMachine};
+use stripefold_raft::{Group, ProposalTotals, RaftHost, StateMachine};
 use stripefold_rpc::{Router, RpcClient, Server};
 use tokio::sync::Notify;
 
@@ -176,9 +176,11 @@ impl<S: StateMachine> Incarnation<S> {
             founding_id: cluster.get_map().replica_plan.founding_id,
             is_starting: true,
             led_groups: Vec::new(),
+            proposal_totals: ProposalTotals::default(),
         };
         loop {
             heartbeat.led_groups = self.build_reports();
+            heartbeat.proposal_totals = self.host.get_proposal_totals();
             let deadline = runtime.now() + HEARTBEAT_INTERVAL;
             let result = cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await;
             self.is_connected.store(result.is_ok(), Ordering::Relaxed);

@@ -46,11 +46,12 @@ pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize)
     Ok(())
 }
 
-/// `reports` holds the current leaders' reports.
+/// `reports` holds the current leaders' reports. `slow_ids` lead only groups that no other node can.
 pub fn plan_replicas(
     map: &mut ClusterMap,
     settings: &Settings,
     reports: &BTreeMap<RaftGroupId, LeaderReport>,
+    slow_ids: &BTreeSet<NodeId>,
 ) {
     let plan = &mut map.replica_plan;
     while reports.contains_key(&RaftGroupId(plan.founded_group_count))
@@ -62,6 +63,7 @@ pub fn plan_replicas(
     map.shard_count = map.shard_count.max(plan.founded_group_count.saturating_sub(1) as u16);
 
     let mut planner = Planner::new(map, settings);
+    planner.slow_ids.clone_from(slow_ids);
     let mut stable_groups = Vec::new();
     for group in founded_groups {
         let targets: BTreeSet<_> = planner.map.list_target_replicas(group).into_iter().collect();
@@ -93,6 +95,7 @@ struct Planner<'a> {
     nodes: BTreeMap<NodeId, Arc<Node>>,
     /// Leaving replicas are not counted.
     replica_counts: BTreeMap<NodeId, usize>,
+    slow_ids: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
@@ -103,11 +106,15 @@ impl<'a> Planner<'a> {
         for node in iterate_group_ids(map).flat_map(|group| map.list_target_replicas(group)) {
             *replica_counts.entry(node).or_default() += 1;
         }
-        Self { map, settings, nodes, replica_counts }
+        Self { map, settings, nodes, replica_counts, slow_ids: BTreeSet::new() }
     }
 
     fn can_receive(&self, id: NodeId) -> bool {
         self.nodes[&id].is_up && self.nodes[&id].membership == Membership::In
+    }
+
+    fn can_lead(&self, id: NodeId) -> bool {
+        self.can_receive(id) && !self.slow_ids.contains(&id)
     }
 
     fn is_gone(&self, id: NodeId) -> bool {
@@ -217,7 +224,7 @@ impl<'a> Planner<'a> {
     }
 
     fn list_leader_candidates(&self, group: RaftGroupId) -> impl Iterator<Item = NodeId> {
-        self.map.list_target_replicas(group).into_iter().filter(|node| self.can_receive(*node))
+        self.map.list_target_replicas(group).into_iter().filter(|node| self.can_lead(*node))
     }
 
     fn prefer_leader(&mut self, group: RaftGroupId, leader: NodeId) {
@@ -231,7 +238,7 @@ impl<'a> Planner<'a> {
             self.nodes.keys().map(|id| (*id, Vec::new())).collect();
         for group in iterate_group_ids(self.map).skip(1) {
             let mut leader = self.map.get_replicas(group)[0];
-            if self.nodes[&leader].membership != Membership::In {
+            if self.nodes[&leader].membership != Membership::In || self.slow_ids.contains(&leader) {
                 let candidates = self.list_leader_candidates(group);
                 leader = candidates.min_by_key(|node| led_groups[node].len()).unwrap_or(leader);
                 self.prefer_leader(group, leader);
@@ -259,7 +266,7 @@ impl<'a> Planner<'a> {
         led_groups: &BTreeMap<NodeId, Vec<RaftGroupId>>,
     ) -> Option<Vec<(RaftGroupId, NodeId, NodeId)>> {
         let is_receiver = |node: NodeId| {
-            self.can_receive(node) && led_groups[&node].len() + 1 < led_groups[&donor].len()
+            self.can_lead(node) && led_groups[&node].len() + 1 < led_groups[&donor].len()
         };
         if !self.nodes.keys().any(|node| is_receiver(*node)) {
             return None;

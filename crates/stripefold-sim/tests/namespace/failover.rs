@@ -63,6 +63,43 @@ fn isolated_node_stalls_creates_for_at_most_one_second() {
 }
 
 #[test]
+fn slow_node_loses_its_shards_and_regains_them_later() {
+    for node_index in 0..3 {
+        let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+        run_scenario(node_index as u64, configure, async |scenario| {
+            let Scenario { cluster, a, .. } = scenario;
+            let directory = a.make_directory(ROOT, "hot").await.unwrap();
+            create_files(a, directory, "first", 256).await;
+            let machine = &cluster.get_nodes(NodeKind::Metadata)[node_index].machine;
+            let count_led_shards = || {
+                let shards = (0..cluster.get_admin().get_map().shard_count).map(ShardId);
+                let leaders = shards.filter_map(|shard| cluster.find_leader(shard));
+                leaders.filter(|node| node.machine.get_name() == machine.get_name()).count()
+            };
+            scenario.sleep(Duration::from_secs(10)).await;
+            assert_eq!(count_led_shards(), 2);
+
+            let network = cluster.get_world().get_network();
+            network.set_link_rate(machine, 100_000);
+            let start = scenario.now();
+            for index in 0.. {
+                create_files(a, directory, &index.to_string(), 64).await;
+                scenario.sleep(Duration::from_millis(50)).await;
+                if count_led_shards() == 0 {
+                    break;
+                }
+                assert!(scenario.now() - start < Duration::from_secs(10));
+            }
+            network.set_link_rate(machine, 1 << 30);
+            let warnings = cluster.get_status().await.unwrap().warnings;
+            assert!(warnings.iter().any(|warning| warning.contains("slow")), "{warnings:?}");
+            scenario.sleep(Duration::from_secs(70)).await;
+            assert_eq!(count_led_shards(), 2);
+        });
+    }
+}
+
+#[test]
 fn idle_holder_delays_a_create_by_at_most_one_second_after_its_leader_is_paused() {
     for phase in 0..10 {
         run_default_scenario(async |scenario| {

@@ -17,6 +17,7 @@ pub struct WriteFragment {
     pub stripe: Stripe,
     pub fragment_index: u8,
     pub group_epoch: u64,
+    pub latency_sample: Option<LatencySample>,
 }
 define_request!(200, WriteFragment => (), Role::ANY);
 
@@ -27,8 +28,22 @@ pub struct ReadFragment {
     pub fragment_index: u8,
     pub first_block: u32,
     pub block_count: u32,
+    pub latency_sample: Option<LatencySample>,
 }
 define_request!(201, ReadFragment => (), Role::ANY);
+
+/// The latency of a client's last request to any storage node. It controls the rate of rebuilds,
+/// because a node cannot see the queues in the network.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LatencySample {
+    /// Identifies requests with comparable latency. Below [`Self::CLASS_COUNT`].
+    pub class: u8,
+    pub microseconds: u32,
+}
+
+impl LatencySample {
+    pub const CLASS_COUNT: usize = 4;
+}
 
 /// Asks a slot's holder to verify its fragment, and to repair it if it is corrupt or missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use metrics::{Counter, Histogram, counter, histogram};
 use stripefold_erasure::BlockLayout;
 use stripefold_platform::Instant;
 use stripefold_protocol::storage::{
-    DeleteStripes, ProbeStorage, ReadFragment, RepairFragment, WriteFragment,
+    DeleteStripes, LatencySample, ProbeStorage, ReadFragment, RepairFragment, WriteFragment,
 };
 use stripefold_protocol::{ClusterMap, Error, PlacementGroup, PlacementGroupId, Request, Result};
 use stripefold_rpc::Router;
@@ -109,7 +109,7 @@ impl Service {
             self.check_assignment(&fragment, group_epoch).await?;
             return Err(error);
         }
-        self.record_request(&self.write_metrics, start, length);
+        self.record_request(&self.write_metrics, start, length, request.latency_sample);
         Ok(((), Vec::new()))
     }
 
@@ -164,13 +164,24 @@ impl Service {
                 })?
             }
         };
-        self.record_request(&self.read_metrics, start, measure_parts(&parts));
+        self.record_request(
+            &self.read_metrics,
+            start,
+            measure_parts(&parts),
+            request.latency_sample,
+        );
         Ok(((), parts))
     }
 
-    fn record_request(&self, metrics: &RequestMetrics, start: Instant, length: u64) {
+    fn record_request(
+        &self,
+        metrics: &RequestMetrics,
+        start: Instant,
+        length: u64,
+        sample: Option<LatencySample>,
+    ) {
         let now = self.node.runtime.now();
-        self.node.pacer.record_client_request(now, now - start);
+        self.node.pacer.record_client_request(now, sample);
         metrics.bytes.increment(length);
         metrics.seconds.record(now - start);
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stripefold_platform::{Instant, apply_decay};
 use stripefold_protocol::NodeId;
+use stripefold_protocol::storage::LatencySample;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// These two apply until the first response of a class arrives.
@@ -59,6 +60,8 @@ struct LatencyEstimate {
 
 pub(super) struct HedgePolicy {
     estimates: [Option<LatencyEstimate>; 4],
+    /// The last response of each class, until a request reports it.
+    samples: [Option<LatencySample>; LatencySample::CLASS_COUNT],
     /// In units of one response.
     budget: u32,
     /// The margin at the time of the last false alarm.
@@ -73,6 +76,7 @@ impl Default for HedgePolicy {
     fn default() -> Self {
         Self {
             estimates: [None; 4],
+            samples: Default::default(),
             budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE,
             margin: Default::default(),
             peak_gap: Default::default(),
@@ -87,6 +91,8 @@ impl HedgePolicy {
         if class.is_bulk() {
             self.peak_gap.0 = self.peak_gap.0.mul_f64(PEAK_DECAY_FACTOR);
         }
+        let microseconds = (now - start).as_micros().try_into().unwrap_or(u32::MAX);
+        self.samples[class.0] = Some(LatencySample { class: class.0 as u8, microseconds });
         // The response of a node that was paused must not delay later hedges.
         let latency = (now - start).min(2 * self.get_hedge_delay(class));
         let estimate = self.estimates[class.0].get_or_insert(LatencyEstimate {
@@ -97,6 +103,10 @@ impl HedgePolicy {
         estimate.deviation = (estimate.deviation * 15 + latency.abs_diff(estimate.mean)) / 16;
         estimate.mean = (estimate.mean * 15 + latency) / 16;
         estimate.latest_answered_start = estimate.latest_answered_start.max(start);
+    }
+
+    pub fn take_sample(&mut self, class: RequestClass) -> Option<LatencySample> {
+        self.samples[class.0].take()
     }
 
     pub fn get_hedge_delay(&self, class: RequestClass) -> Duration {

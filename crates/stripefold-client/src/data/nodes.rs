@@ -15,7 +15,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime, apply_decay};
-use stripefold_protocol::storage::{ProbeStorage, RepairFragment};
+use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
@@ -154,6 +154,10 @@ impl StorageNodes {
             let latency = apply_decay(state.bulk_latency, BULK_LATENCY_HALF_LIFE, now);
             (latency + MIN_CHECK_INTERVAL) * (state.count_bulk_requests() as u32 + 1)
         })
+    }
+
+    pub fn take_latency_sample(&self, class: RequestClass) -> Option<LatencySample> {
+        self.state.lock().policy.take_sample(class)
     }
 
     /// Sends a request. Calls `report_late` and keeps waiting if the caller should hedge it.

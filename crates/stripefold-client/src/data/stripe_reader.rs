@@ -153,7 +153,8 @@ async fn read_blocks(
     report_late: impl FnOnce(),
 ) -> Result<FragmentBlocks> {
     let (first_block, block_count) = (blocks.start, blocks.len() as u32);
-    let request = ReadFragment { stripe, fragment_index, first_block, block_count };
+    let latency_sample = nodes.take_latency_sample(call.class);
+    let request = ReadFragment { stripe, fragment_index, first_block, block_count, latency_sample };
     let payload = nodes.call(call, &request, Vec::new(), report_late).await?;
     FragmentBlocks::parse(&stripe, fragment_index, blocks, payload)
 }

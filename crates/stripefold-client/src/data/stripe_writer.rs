@@ -175,7 +175,14 @@ async fn write_stripes(
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
             let group_epoch = placement.group.epoch;
-            let request = WriteFragment { node: node.id, stripe, fragment_index, group_epoch };
+            let latency_sample = nodes.take_latency_sample(class);
+            let request = WriteFragment {
+                node: node.id,
+                stripe,
+                fragment_index,
+                group_epoch,
+                latency_sample,
+            };
             let payload = encoded.get_payload(fragment_index);
             writes.push(async move {
                 let call = Call { node, class, deadline };

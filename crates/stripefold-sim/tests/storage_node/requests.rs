@@ -42,7 +42,16 @@ fn create_write(
     let data = generate_content(stripe.id.sequence, stripe.length as usize);
     let payload = EncodedStripe::encode(&stripe, data.into()).unwrap().get_payload(fragment_index);
     let node = group.slots[stripe.iterate_slots().nth(fragment_index.into()).unwrap()].holder;
-    (WriteFragment { node, stripe, fragment_index, group_epoch: group.epoch }, payload)
+    (
+        WriteFragment {
+            node,
+            stripe,
+            fragment_index,
+            group_epoch: group.epoch,
+            latency_sample: None,
+        },
+        payload,
+    )
 }
 
 async fn call_node<R: Request>(
@@ -62,7 +71,8 @@ async fn verify_first_fragment(
     blocks: std::ops::Range<u32>,
 ) -> Result<()> {
     let (first_block, block_count) = (blocks.start, blocks.len() as u32);
-    let request = ReadFragment { stripe, fragment_index: 0, first_block, block_count };
+    let request =
+        ReadFragment { stripe, fragment_index: 0, first_block, block_count, latency_sample: None };
     let payload =
         call_node(fixture, get_group(fixture).slots[0].holder, &request, Vec::new()).await?;
     FragmentBlocks::parse(&stripe, 0, blocks, payload)?.verify()

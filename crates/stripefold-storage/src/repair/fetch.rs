@@ -32,11 +32,13 @@ pub struct Pull {
     /// The sources that have not been asked.
     pub sources: Vec<Source>,
     missing_count: usize,
+    /// What one source adds to the restored bytes, or 0 if that is unknown.
+    cost_bytes: u32,
 }
 
 impl Pull {
     pub fn from_all_sources(stripe: StripeId, sources: Vec<Source>) -> Self {
-        Self { stripe, missing_count: sources.len(), sources }
+        Self { stripe, missing_count: sources.len(), sources, cost_bytes: 0 }
     }
 
     /// Needs one previous holder of `slot` if there is one, otherwise k sources of distinct slots.
@@ -49,7 +51,8 @@ impl Pull {
         sources.retain(|source| stripe.find_fragment_index(source.slot.index.into()).is_some());
         sources.sort_by_key(|source| source.slot);
         sources.dedup_by_key(|source| source.slot);
-        Self { stripe: stripe.id, sources, missing_count: stripe.data_count.into() }
+        let cost_bytes = listed.fragment.get_payload_length() / u32::from(stripe.data_count);
+        Self { stripe: stripe.id, sources, missing_count: stripe.data_count.into(), cost_bytes }
     }
 }
 
@@ -109,16 +112,18 @@ async fn restore_batch(
 }
 
 /// Assigns each missing fragment to the fastest source that has not been asked for its stripe.
-fn plan_requests(node: &Node, pulls: &mut [Pull]) -> BTreeMap<Source, Vec<StripeId>> {
+fn plan_requests(node: &Node, pulls: &mut [Pull]) -> BTreeMap<Source, (Vec<StripeId>, u64)> {
     let mut delays = BTreeMap::from([(node.id, Duration::ZERO)]);
-    let mut requests: BTreeMap<Source, Vec<StripeId>> = BTreeMap::new();
+    let mut requests: BTreeMap<Source, (Vec<StripeId>, u64)> = BTreeMap::new();
     for pull in pulls {
         pull.sources.sort_by_key(|source| {
             let estimate = || node.source_loads.estimate_delay(&node.runtime, source.node);
             *delays.entry(source.node).or_insert_with(estimate)
         });
         for source in pull.sources.drain(..pull.missing_count.min(pull.sources.len())) {
-            requests.entry(source).or_default().push(pull.stripe);
+            let (stripes, cost_bytes) = requests.entry(source).or_default();
+            stripes.push(pull.stripe);
+            *cost_bytes += u64::from(pull.cost_bytes);
         }
     }
     requests
@@ -135,9 +140,13 @@ pub async fn pull_fragments(
     let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
     let start = node.runtime.now();
     for has_spare_round in [true, false] {
-        for (source, stripes) in plan_requests(node, &mut pulls) {
-            let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
+        for (source, (stripes, cost_bytes)) in plan_requests(node, &mut pulls) {
             calls.push(async move {
+                // Simultaneous responses would queue on this node's link, ahead of client requests.
+                if source.node != node.id {
+                    node.pacer.wait_for_budget(Activity::Pulling, cost_bytes).await;
+                }
+                let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
                 let response = source.pull_fragments(node, target, stripes).await;
                 response.inspect(|_| running_pull.mark_answered()).unwrap_or_default()
             });

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::storage::LatencySample;
 
 /// Clients or background work count as active for this long after their last request.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Unused time up to this length is credited, which absorbs the timer's granularity.
-const MAX_BURST: Duration = Duration::from_millis(20);
+const MAX_BURST: Duration = Duration::from_millis(2);
 /// The lower limit keeps a slot that cannot complete from slowing all others.
 const MIN_RESTORE_SHARE: f64 = 0.5;
 const MAX_RESTORE_SHARE: f64 = 4.0;
@@ -16,8 +17,8 @@ const MAX_RESTORE_SHARE: f64 = 4.0;
 const SERVING_SHARE: f64 = 2.0;
 const MAX_RATE_FACTOR: f64 = 16.0;
 /// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
-const TAIL_INCREASE: f64 = 1.05;
-const TAIL_DECREASE: f64 = 0.9995;
+const TAIL_INCREASE: f64 = 1.1;
+const TAIL_DECREASE: f64 = 0.999;
 /// A request is slow if it takes longer than this multiple of the normal p99.
 const SLOW_FACTOR: f64 = 1.2;
 /// These steps balance when 0.7% of the requests are slow.
@@ -29,6 +30,8 @@ const RATE_DECREASE: f64 = 0.75;
 pub enum Activity {
     /// Reading for another node's rebuild.
     Serving,
+    /// Receiving the sources of a decode.
+    Pulling,
     /// Writing rebuilt fragments.
     Restoring,
     Compaction,
@@ -43,15 +46,15 @@ pub struct Pacer {
 
 #[derive(Default)]
 struct State {
-    /// The estimated p99 of client requests without rebuild traffic, in seconds.
-    normal_tail_latency: Option<f64>,
+    /// The estimated p99 of each class of client requests without rebuild traffic, in microseconds.
+    normal_tail_latencies: [f64; LatencySample::CLASS_COUNT],
     /// The rate as a multiple of the minimum.
     rate_factor: f64,
     /// A further factor for [`Activity::Restoring`].
     restore_share: f64,
     clients_active_until: Instant,
     rebuild_active_until: Instant,
-    next_start: [Instant; 4],
+    next_start: [Instant; 5],
 }
 
 impl Pacer {
@@ -70,16 +73,18 @@ impl Pacer {
         };
     }
 
-    pub fn record_client_request(&self, now: Instant, latency: Duration) {
-        let latency = latency.as_secs_f64().max(1e-6);
+    pub fn record_client_request(&self, now: Instant, sample: Option<LatencySample>) {
         let state = &mut *self.state.lock();
         state.clients_active_until = now + ACTIVITY_TIMEOUT;
+        let Some(LatencySample { class, microseconds }) = sample else { return };
+        let Some(tail) = state.normal_tail_latencies.get_mut(usize::from(class)) else { return };
+        let latency = f64::from(microseconds);
         if now >= state.rebuild_active_until {
-            let tail = state.normal_tail_latency.get_or_insert(latency);
-            *tail *= if latency > *tail { TAIL_INCREASE } else { TAIL_DECREASE };
+            // The estimate starts low, which keeps the rate at its minimum.
+            *tail = tail.max(1.0) * if latency > *tail { TAIL_INCREASE } else { TAIL_DECREASE };
             state.rate_factor = 1.0;
-        } else if let Some(tail) = state.normal_tail_latency {
-            let step = if latency > tail * SLOW_FACTOR { RATE_DECREASE } else { RATE_INCREASE };
+        } else {
+            let step = if latency > *tail * SLOW_FACTOR { RATE_DECREASE } else { RATE_INCREASE };
             state.rate_factor = (state.rate_factor * step).clamp(1.0, MAX_RATE_FACTOR);
         }
     }
@@ -99,7 +104,7 @@ impl Pacer {
         if now < state.clients_active_until {
             let share = match activity {
                 Activity::Restoring => state.restore_share,
-                Activity::Serving => SERVING_SHARE,
+                Activity::Serving | Activity::Pulling => SERVING_SHARE,
                 _ => 1.0,
             };
             let rate = self.min_bytes_per_second * state.rate_factor * share;
@@ -121,20 +126,27 @@ mod tests {
     use super::*;
 
     const MIN_RATE: u64 = 40 << 20;
-    const NORMAL_LATENCY: Duration = Duration::from_micros(500);
+    const NORMAL_LATENCY: u32 = 500;
+
+    fn create_sample(class: u8, microseconds: u32) -> Option<LatencySample> {
+        Some(LatencySample { class, microseconds })
+    }
 
     /// Returns the rate, as a multiple of the minimum, if clients see `latency` during a rebuild.
-    fn measure_rate_factor(latency: Option<Duration>) -> f64 {
+    fn measure_rate_factor(latency: Option<u32>) -> f64 {
         Simulation::new(0).run(async |world| {
             let runtime = world.get_runtime();
             let pacer = Pacer::new(runtime.clone(), MIN_RATE);
-            (0..1000).for_each(|_| pacer.record_client_request(runtime.now(), NORMAL_LATENCY));
+            for _ in 0..1000 {
+                pacer.record_client_request(runtime.now(), create_sample(0, NORMAL_LATENCY));
+                pacer.record_client_request(runtime.now(), create_sample(1, 100 * NORMAL_LATENCY));
+            }
             world.sleep(ACTIVITY_TIMEOUT).await;
             let start = world.now();
             for _ in 0..1000 {
                 pacer.wait_for_budget(Activity::Restoring, 1 << 20).await;
                 for latency in [latency; 10].into_iter().flatten() {
-                    pacer.record_client_request(runtime.now(), latency);
+                    pacer.record_client_request(runtime.now(), create_sample(0, latency));
                 }
             }
             (1000 << 20) as f64 / (world.now() - start).as_secs_f64() / MIN_RATE as f64
@@ -155,7 +167,7 @@ mod tests {
                 let now = runtime.now();
                 let pacer = Pacer::new(runtime.clone(), MIN_RATE);
                 pacer.set_restore_share(remaining_bytes, mean_remaining_bytes);
-                pacer.record_client_request(now, NORMAL_LATENCY);
+                pacer.record_client_request(now, None);
                 let measure_share = |activity| {
                     pacer.reserve_budget(now, activity, 1000 * MIN_RATE);
                     1000.0 / (pacer.reserve_budget(now, activity, 0) - now).as_secs_f64()

@@ -109,8 +109,13 @@ impl<'a> ClusterReader<'a> {
             let holders = slots.get(slot).ok_or_else(|| {
                 Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
             })?;
-            let request =
-                ReadFragment { stripe: *stripe, fragment_index, first_block: 0, block_count };
+            let request = ReadFragment {
+                stripe: *stripe,
+                fragment_index,
+                first_block: 0,
+                block_count,
+                latency_sample: None,
+            };
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {

@@ -15,9 +15,10 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// Proposals per second below which a mean latency is noise.
 const MIN_RATE: f64 = 20.0;
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(50);
-const SLOW_LATENCY_FACTOR: u32 = 5;
+const SLOW_LATENCY_FACTOR: u32 = 4;
 /// A node with more proposals has a hot shard, which would be as slow on another node.
 const MAX_RATE_FACTOR: f64 = 1.25;
+/// A node is excluded once its slow samples outnumber its normal ones by this many.
 const SLOW_SAMPLE_COUNT: u32 = 3;
 /// The other nodes lead the shards of at most one in this many.
 const NODES_PER_SLOW_NODE: usize = 8;
@@ -39,7 +40,7 @@ struct History {
     exclusion: Option<(Instant, Duration)>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Sample {
     rate: f64,
     latency: Duration,
@@ -65,12 +66,18 @@ impl SlowNodes {
             return;
         }
         history.finish_sample(totals, now);
-        let is_slow = history.sample.zip(peer_sample).is_some_and(|(own, peers)| {
-            own.latency >= MIN_SLOW_LATENCY.max(peers.latency.saturating_mul(SLOW_LATENCY_FACTOR))
-                && own.rate <= peers.rate * MAX_RATE_FACTOR
-        });
-        history.slow_sample_count = if is_slow { history.slow_sample_count + 1 } else { 0 };
-        if history.slow_sample_count >= SLOW_SAMPLE_COUNT && can_exclude {
+        tracing::debug!(node = %id, ?history.sample, ?peer_sample, "compared a commit latency");
+        // A slow node loses elections and has no samples until it regains its shards.
+        let Some((own, peers)) = history.sample.zip(peer_sample) else { return };
+        let is_slow = own.latency
+            >= MIN_SLOW_LATENCY.max(peers.latency.saturating_mul(SLOW_LATENCY_FACTOR))
+            && own.rate <= peers.rate * MAX_RATE_FACTOR;
+        history.slow_sample_count = match is_slow {
+            true => SLOW_SAMPLE_COUNT.min(history.slow_sample_count + 1),
+            false => history.slow_sample_count.saturating_sub(1),
+        };
+        if history.slow_sample_count == SLOW_SAMPLE_COUNT && can_exclude {
+            history.slow_sample_count = 0;
             let duration = match history.exclusion {
                 Some((end, duration)) if now - end < MAX_EXCLUSION_DURATION => {
                     MAX_EXCLUSION_DURATION.min(2 * duration)
@@ -152,7 +159,7 @@ mod tests {
         {
             assert_eq!(count_exclusions(20, |_| loads.to_vec()), [0; 20], "{loads:?}");
         }
-        let get_loads = |second| vec![NORMAL, NORMAL, if second % 3 == 0 { NORMAL } else { SLOW }];
+        let get_loads = |second| vec![NORMAL, NORMAL, if second % 4 < 2 { NORMAL } else { SLOW }];
         assert_eq!(count_exclusions(20, get_loads), [0; 20]);
     }
 

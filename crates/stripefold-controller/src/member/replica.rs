@@ -1,5 +1,6 @@
 //! One local Raft replica. While it leads, it moves its group towards the map.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ const TRANSFER_DELAY: Duration = Duration::from_secs(2);
 /// The time in which a leader logs that a session's lease term has ended.
 const LAPSE_MARGIN: Duration = Duration::from_secs(1);
 const MAX_TRANSFER_DELAY: Duration = Duration::from_secs(32);
+/// Nodes that stop together would otherwise pass the leadership around until their timeout.
+const MAX_HANDOVER_TERM_COUNT: u64 = 4;
 
 /// A replica of either state machine.
 pub trait AnyReplica: Send + Sync {
@@ -36,6 +39,8 @@ pub struct Replica<M> {
     group: Group<M>,
     /// When all voters had last caught up.
     last_caught_up_time: Mutex<Option<Instant>>,
+    /// The term in which this node began to stop.
+    handover_term: OnceLock<u64>,
 }
 
 impl<M: StateMachine> AnyReplica for Replica<M> {
@@ -56,6 +61,11 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
 
     fn continue_handover(&self) -> bool {
         let GroupStatus { leadership, members, mut followers, .. } = self.group.get_status();
+        if leadership.term
+            > self.handover_term.get_or_init(|| leadership.term) + MAX_HANDOVER_TERM_COUNT
+        {
+            return false;
+        }
         followers.retain(|id, follower| members.voters.contains(id) && follower.is_active);
         let ready_ids: Vec<_> = followers.keys().filter(|id| followers[id].is_caught_up).collect();
         // The group number spreads the node's groups over their followers.
@@ -87,7 +97,7 @@ enum Step {
 
 impl<M: StateMachine> Replica<M> {
     pub fn new(group: Group<M>) -> Self {
-        Self { group, last_caught_up_time: Mutex::default() }
+        Self { group, last_caught_up_time: Mutex::default(), handover_term: OnceLock::new() }
     }
 
     /// Ends when the group is removed. Calls `notify` when the replica's report changes.

@@ -58,7 +58,7 @@ impl Adapter {
         should_wait: bool,
     ) -> Result<()> {
         if lock.mode == LockMode::Unlocked {
-            return self.client.set_lock(handle, lock, false).await;
+            return self.client.set_lock(handle, lock).await;
         }
         let has_local_holder = self.locking_handles.contains_inode(inode);
         let try_lock = || self.try_lock(caller, inode, handle, lock);
@@ -95,7 +95,7 @@ impl Adapter {
             let descriptors = owners.descriptors.get(&lock.owner)?;
             (!descriptors.is_empty()).then_some(owners)
         });
-        self.client.set_lock(handle, lock, false).await?;
+        self.client.set_lock(handle, lock).await?;
         let owners = {
             let mut inodes = self.locking_handles.inodes.lock();
             let locked_inode = inodes.entry(inode).or_default();
@@ -141,7 +141,7 @@ impl Adapter {
             let handles = inodes.lock().get(&inode).map(|locked| locked.handles.clone());
             for handle in handles.unwrap_or_default() {
                 // Any handle serves that is not being released. A failed unlock continues.
-                let result = Box::pin(self.client.set_lock(handle, unlock, false)).await;
+                let result = Box::pin(self.client.set_lock(handle, unlock)).await;
                 if result != Err(Errno::BadFileHandle.into()) {
                     break;
                 }

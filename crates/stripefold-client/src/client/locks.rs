@@ -202,8 +202,8 @@ fn create_unlock(held: HeldLock, start: u64, end: u64) -> HeldLock {
 }
 
 impl Client {
-    /// With `should_wait`, waits without a timeout; drop the future to cancel.
-    pub async fn set_lock(&self, id: FileHandle, lock: FileLock, should_wait: bool) -> Result<()> {
+    /// Fails with `WouldBlock` on a conflict, whose end [`Self::wait_until_lockable`] waits for.
+    pub async fn set_lock(&self, id: FileHandle, lock: FileLock) -> Result<()> {
         if lock.start > lock.end {
             return Err(Errno::InvalidArgument.into());
         }
@@ -214,14 +214,7 @@ impl Client {
             };
             return self.unlock_range(&handle, is_affected, lock.start, lock.end).await;
         }
-        loop {
-            match self.try_lock(&handle, request).await {
-                Err(Error::Posix(Errno::WouldBlock)) if should_wait => {
-                    self.wait_until_lockable(id, lock).await?;
-                }
-                result => return result,
-            }
-        }
+        self.try_lock(&handle, request).await
     }
 
     /// Has no timeout. Another client can still take the lock first.

@@ -112,7 +112,7 @@ async fn run_workload(mount: &SimulatedMount, other_mount: &SimulatedMount) -> R
     client.list_xattrs(inode).await?;
     let (class, mode) = (LockClass::Range, LockMode::Exclusive);
     let lock = FileLock { class, mode, owner: 1, pid: 1, start: 10, end: 20 };
-    client.set_lock(file.handle, lock, false).await?;
+    client.set_lock(file.handle, lock).await?;
     client.find_lock_conflict(file.handle, lock).await?;
     client.set_attributes(inode, Some(100), AttributeChanges::default()).await?;
     file.close().await?;

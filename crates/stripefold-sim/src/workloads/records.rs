@@ -65,7 +65,7 @@ impl Records {
         let (owner, mode) = (file.handle.0, LockMode::Exclusive);
         let lock = FileLock { class, mode, owner, pid: 1, start: 0, end: i64::MAX as u64 };
         let timeout = world.generate_duration(Duration::ZERO..=Duration::from_secs(2));
-        let locking = client.set_lock(file.handle, lock, true);
+        let locking = mount.wait_for_lock(file.handle, lock);
         let Ok(result) = client.get_runtime().run_with_timeout(timeout, locking).await else {
             return Ok(());
         };
@@ -77,9 +77,7 @@ impl Records {
         client.write(file.handle, content.len() as u64, &bytes).await?;
         world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(50))).await;
         if world.generate_bool(0.5) {
-            client
-                .set_lock(file.handle, FileLock { mode: LockMode::Unlocked, ..lock }, false)
-                .await?;
+            client.set_lock(file.handle, FileLock { mode: LockMode::Unlocked, ..lock }).await?;
         }
         self.close_file(mount, file, index).await
     }

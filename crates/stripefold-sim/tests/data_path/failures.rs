@@ -127,7 +127,7 @@ fn expired_session_loses_writes_only_under_a_lock() {
         let (locked_inode, locked_handle) = fixture.create_file().await;
         let (class, mode) = (LockClass::Flock, LockMode::Exclusive);
         let lock = FileLock { class, mode, owner: 1, pid: 1, start: 0, end: u64::MAX };
-        writer.set_lock(locked_handle, lock, false).await.unwrap();
+        writer.set_lock(locked_handle, lock).await.unwrap();
         let data = fixture.generate_data(4 * MIB);
         for handle in [handle, locked_handle] {
             writer.write(handle, 0, &data).await.unwrap();

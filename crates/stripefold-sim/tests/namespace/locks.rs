@@ -20,7 +20,7 @@ async fn set_lock(
     class: LockClass,
     mode: LockMode,
 ) -> Result<()> {
-    mount.client.set_lock(file.handle, create_lock(file, class, mode), true).await
+    mount.wait_for_lock(file.handle, create_lock(file, class, mode)).await
 }
 
 async fn open_on_both(scenario: &Scenario) -> (OpenHandle, OpenHandle) {
@@ -58,10 +58,7 @@ fn wait_has_no_timeout_and_ends_when_the_holder_closes() {
             let (holder, waiter) = open_on_both(scenario).await;
             set_lock(a, &holder, class, LockMode::Shared).await.unwrap();
             let lock = create_lock(&waiter, class, LockMode::Exclusive);
-            assert_eq!(
-                b.client.set_lock(waiter.handle, lock, false).await,
-                Err(Errno::WouldBlock.into())
-            );
+            assert_eq!(b.client.set_lock(waiter.handle, lock).await, Err(Errno::WouldBlock.into()));
             let hold_time = Duration::from_secs(100);
             let close = async {
                 scenario.sleep(hold_time).await;
@@ -84,8 +81,8 @@ fn cancelled_request_restores_the_previous_locks() {
         let (file, observer) = open_on_both(scenario).await;
         let exclusive = create_lock(&file, LockClass::Range, LockMode::Exclusive);
         let shared = FileLock { mode: LockMode::Shared, start: 10, end: 19, ..exclusive };
-        a.client.set_lock(file.handle, shared, false).await.unwrap();
-        assert!(poll!(pin!(a.client.set_lock(file.handle, exclusive, true))).is_pending());
+        a.client.set_lock(file.handle, shared).await.unwrap();
+        assert!(poll!(pin!(a.client.set_lock(file.handle, exclusive))).is_pending());
         scenario.sleep(PROPAGATION_DELAY).await;
 
         let find_conflict = async |start, end| {
@@ -153,8 +150,8 @@ fn release_keeps_the_locks_taken_through_another_handle() {
         let (first, observer) = open_on_both(scenario).await;
         let second = a.open_for_writing(first.inode).await.unwrap();
         let lock = create_lock(&first, LockClass::Range, LockMode::Exclusive);
-        a.client.set_lock(first.handle, FileLock { end: 9, ..lock }, false).await.unwrap();
-        a.client.set_lock(second.handle, FileLock { start: 20, ..lock }, false).await.unwrap();
+        a.client.set_lock(first.handle, FileLock { end: 9, ..lock }).await.unwrap();
+        a.client.set_lock(second.handle, FileLock { start: 20, ..lock }).await.unwrap();
         a.client.release(first.handle).await.unwrap();
         let conflict = b.client.find_lock_conflict(observer.handle, lock).await.unwrap();
         assert_eq!(conflict.map(|lock| lock.start), Some(20));
@@ -173,12 +170,9 @@ fn lock_whose_reply_outlasts_its_session_is_taken_again() {
         a.machine.pause();
         scenario.sleep(Duration::from_secs(1)).await;
         let lock = create_lock(&other, LockClass::Flock, LockMode::Exclusive);
-        assert_eq!(
-            b.client.set_lock(other.handle, lock, false).await,
-            Err(Errno::WouldBlock.into())
-        );
+        assert_eq!(b.client.set_lock(other.handle, lock).await, Err(Errno::WouldBlock.into()));
 
-        b.client.set_lock(other.handle, lock, true).await.unwrap();
+        b.wait_for_lock(other.handle, lock).await.unwrap();
         b.client.write(other.handle, 0, &[7]).await.unwrap();
         other.close().await.unwrap();
         a.machine.resume();

@@ -83,7 +83,7 @@ Wrong guesses and failures:
 
 - The first list of kernel functions was written from memory and one trace of a rename. Linux 7.3 takes the lock for a
   create in `lookup_open`, so the create stall stayed although no invalidation timed out. Sampling `wchan` found it. An
-  unknown name costs the 200 ms again, but no wrong answer. No test covers the list.
+  unknown name costs the 200 ms again, but no wrong answer. A test in `procfs.rs` now blocks ten calls on the lock.
 - The stall of 4 to 5 s with 2,000 clients was not reproduced. With 400 library clients and 4 mounts the longest unlink
   took 151 and 338 ms on a loaded machine. Its length matches the entry timeouts of a stable directory on the mounts.
 - "An own change in the last 200 ms" was taken as proof that no other kernel holds names for long. Two mounts can both
@@ -120,14 +120,3 @@ inode in another shard, and readers need a lease per partition. A directory is n
 `directory_split_entries` per second, 4,096 by default. The price is a larger split: two runs of 7 s that reached 8,192
 entries had a longest create of 99 and 78 ms. A cheaper rename between partitions with one leader was not built: they
 are separate Raft groups, so it would save a message but neither log write.
-
-## A directory that another mount has moved
-
-After `mv staging/N final/N` on one mount, the first `stat` of `final/N` on another failed with `ESTALE` in 44 of 50
-tries while that mount was changing `staging`. The kernel must move its one dentry of `N`, and only tries the locks.
-
-| Option | Result |
-|---|---|
-| Drop the old dentry at the revocation | Not built. A busy parent has no lease, and so no revocation |
-| A new node id or generation for a moved directory | Not built. The first splits the directory's caches, and the second fails its open descriptors |
-| Record each directory's location, and drop the old dentry before the LOOKUP's reply | Chosen. A dentry that is in use survives the drop and can still fail |

@@ -17,6 +17,7 @@ use stripefold_protocol::metadata::{AttributeChanges, NewInode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use crate::MountOptions;
+use crate::change_barrier::ChangeBarrier;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
@@ -36,6 +37,7 @@ pub struct Adapter {
     pub interrupts: Interrupts,
     pub locking_handles: LockingHandles,
     pub directory_locations: DirectoryLocations,
+    pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
     pub retries: Retries,
     /// See [`crate::MountOptions::use_strict_locks`].
@@ -88,6 +90,7 @@ impl Adapter {
             locking_handles: LockingHandles::default(),
             retries: Retries::default(),
             directory_locations: DirectoryLocations::default(),
+            change_barrier: ChangeBarrier::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             use_strict_locks: options.use_strict_locks,
             defer_exclusive_creates: options.defer_exclusive_creates,
@@ -224,7 +227,12 @@ impl Adapter {
         Ok(())
     }
 
-    pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+    pub async fn lookup(
+        &self,
+        caller: Caller,
+        directory: InodeId,
+        name: &Name,
+    ) -> Result<LookupReply> {
         let mut reply = self.client.lookup(directory, name).await?;
         if let LookupReply::Found(EntryReply { attributes: AttributeReply { inode, .. }, .. }) =
             &reply
@@ -233,8 +241,16 @@ impl Adapter {
             let inode = inode.id;
             // An invalidation waits for the replies with a validity, and must not wait for this lock.
             drop(reply);
-            Box::pin(self.drop_old_dentry(inode, location)).await;
+            Box::pin(self.prepare_move(caller, inode, location)).await;
             reply = self.client.lookup(directory, name).await?;
+            if let LookupReply::Found(EntryReply { attributes, .. }) = &reply
+                && self
+                    .directory_locations
+                    .find_old_location(directory, &attributes.inode)
+                    .is_some()
+            {
+                self.record_move_attempt(caller, attributes.inode.id, (directory, name.clone()));
+            }
         }
         if let LookupReply::Found(entry) = &reply {
             self.announce_growth(entry.attributes.inode.id).await;

@@ -92,6 +92,9 @@ impl Call {
     {
         let adapter = self.adapter.clone();
         adapter.request_count.increment(1);
+        if let Some((source, target)) = self.entries.first().zip(self.entries.last()) {
+            adapter.change_barrier.begin_change(self.caller, [source.0, target.0]);
+        }
         let task = async move {
             let mut is_registered = false;
             let mut operation = pin!(operation);
@@ -105,6 +108,9 @@ impl Call {
                     Either::Right(_) => None,
                 }
             };
+            if !self.entries.is_empty() {
+                self.adapter.end_change(self.caller);
+            }
             match result {
                 Some(Ok(response)) => self.release_gates(|| response.send(reply, &self)),
                 Some(Err(error)) => self.release_gates(|| self.send_error(reply, &error)),

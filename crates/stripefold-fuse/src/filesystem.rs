@@ -174,7 +174,7 @@ impl Filesystem for RequestHandler {
         let caller = call.caller;
         respond!(call, reply, |adapter| {
             adapter.wait_before_retry(caller).await;
-            adapter.lookup(to_id(parent), &name).await
+            adapter.lookup(caller, to_id(parent), &name).await
         });
     }
 
@@ -186,6 +186,7 @@ impl Filesystem for RequestHandler {
         let call = self.begin(request, inode);
         let caller = call.caller;
         respond!(call, reply, |adapter| {
+            adapter.check_move_attempt(caller, to_id(inode)).await;
             adapter.invalidator.pass_gate(to_id(inode)).await;
             adapter.check_overdue_replies(to_id(inode)).await?;
             adapter.wait_before_retry(caller).await;

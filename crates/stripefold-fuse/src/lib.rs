@@ -2,6 +2,7 @@
 //! depends on.
 
 mod adapter;
+mod change_barrier;
 mod convert;
 mod descriptors;
 mod dispatch;

@@ -93,9 +93,100 @@ pub fn read_cpu_nanoseconds(thread_id: u32) -> Option<u64> {
     read_thread_file(thread_id, "schedstat")?.split(' ').next()?.parse().ok()
 }
 
+/// The id of the newest thread of this PID namespace. Ids increase until they wrap around.
+pub fn read_last_thread_id() -> Option<u32> {
+    std::fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().last()?.parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
+    use std::ffi::OsStr;
+    use std::fs::{self, File};
+    use std::path::Path;
+    use std::sync::mpsc::{Sender, channel};
+    use std::time::{Duration, Instant};
+    use std::{io, thread};
+
+    use fuser::*;
+    use rustix::fs::RawDir;
+
     use super::*;
+    use crate::convert::build_empty_attributes;
+
+    const TIMEOUT: Duration = Duration::from_secs(20);
+
+    /// Has the directory `child`, and hands the reply to each `mkdir` to the test.
+    struct PendingMkdirFileSystem(Sender<ReplyEntry>);
+
+    #[rustfmt::skip]
+    impl Filesystem for PendingMkdirFileSystem {
+        fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+            let attributes = FileAttr { kind: FileType::Directory, ..build_empty_attributes(INodeNo(2)) };
+            match name == "child" {
+                true => reply.entry(&TIMEOUT, &attributes, Generation(0)),
+                false => reply.error(Errno::ENOENT),
+            }
+        }
+
+        fn mkdir(
+            &self, _: &Request, _: INodeNo, _: &OsStr, _: Mode, _: Mode, _: Owner,
+            _: &[SecurityContext<'_>], reply: ReplyEntry,
+        ) {
+            drop(self.0.send(reply));
+        }
+    }
+
+    fn get_thread_id() -> u32 {
+        // SAFETY: gettid has no preconditions.
+        unsafe { libc::gettid() as u32 }
+    }
+
+    fn list_directory(path: &Path) -> io::Result<()> {
+        let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
+        Ok(RawDir::new(File::open(path)?, &mut buffer).next().transpose().map(drop)?)
+    }
+
+    #[test]
+    fn waits_for_a_directory_lock_are_recognized_on_the_running_kernel() {
+        type Operation = fn(&Path) -> io::Result<()>;
+        let operations: [(&str, Operation); 10] = [
+            ("stat", |root| fs::metadata(root.join("a")).map(drop)),
+            ("open", |root| File::open(root.join("b")).map(drop)),
+            ("create", |root| File::create(root.join("c")).map(drop)),
+            ("symlink", |root| std::os::unix::fs::symlink("target", root.join("d"))),
+            ("unlink", |root| fs::remove_file(root.join("e"))),
+            ("rmdir", |root| fs::remove_dir(root.join("f"))),
+            ("getdents", list_directory),
+            ("rename", |root| fs::rename(root.join("g"), root.join("h"))),
+            ("rename between directories", |root| fs::rename(root.join("i"), root.join("child/i"))),
+            ("rename behind the mutex", |root| fs::rename(root.join("j"), root.join("child/j"))),
+        ];
+        let mountpoint = tempfile::tempdir().unwrap();
+        let (root, (sender, replies)) = (mountpoint.path(), channel());
+        let _session =
+            spawn_mount(PendingMkdirFileSystem(sender), root, &Config::default()).unwrap();
+        fs::read_link(root.join("child")).expect_err("caches the name of a directory");
+        thread::scope(|scope| {
+            scope.spawn(|| fs::create_dir(root.join("pending")));
+            // The kernel holds the lock of `root` until this is dropped.
+            let _reply = replies.recv_timeout(TIMEOUT).unwrap();
+            for (name, operation) in operations {
+                let (sender, thread_ids) = channel();
+                scope.spawn(move || {
+                    sender.send(get_thread_id()).unwrap();
+                    operation(root)
+                });
+                let (thread_id, deadline) = (thread_ids.recv().unwrap(), Instant::now() + TIMEOUT);
+                // The thread can first block elsewhere, as in a page fault.
+                while !is_waiting_for_directory_lock(thread_id) {
+                    let symbol = read_thread_file(thread_id, "wchan");
+                    assert!(Instant::now() < deadline, "{name} waits in the unknown {symbol:?}");
+                    thread::sleep(Duration::from_millis(1));
+                }
+                assert_eq!(read_thread_state(thread_id), ThreadState::Inactive, "{name}");
+            }
+        });
+    }
 
     #[test]
     fn only_unhandled_terminating_signals_are_fatal() {
@@ -114,8 +205,7 @@ mod tests {
 
     #[test]
     fn current_thread_is_running() {
-        // SAFETY: gettid has no preconditions.
-        let thread_id = unsafe { libc::gettid() } as u32;
+        let thread_id = get_thread_id();
         assert_eq!(read_thread_state(thread_id), ThreadState::Runnable);
         assert!(!has_fatal_signal(thread_id));
         assert_eq!(read_thread_state(u32::MAX), ThreadState::Inactive);

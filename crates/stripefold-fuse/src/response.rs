@@ -69,9 +69,15 @@ impl Call {
         &self,
         AttributeReply { inode, validity }: &AttributeReply,
     ) -> Duration {
-        let is_gated =
-            inode.kind == FileKind::Directory && self.adapter.invalidator.is_gate_closed(inode.id);
-        if is_gated { Duration::ZERO } else { self.get_timeout(validity) }
+        let Adapter { client, invalidator, change_barrier, directory_locations, .. } =
+            &*self.adapter;
+        let needs_getattr = inode.kind == FileKind::Directory && {
+            let now = client.get_runtime().now();
+            invalidator.is_gate_closed(inode.id)
+                || change_barrier.needs_getattr(inode.id, now)
+                || directory_locations.needs_getattr(inode.id, now)
+        };
+        if needs_getattr { Duration::ZERO } else { self.get_timeout(validity) }
     }
 
     /// The attribute timeout and the entry timeout.

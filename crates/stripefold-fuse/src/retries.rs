@@ -63,6 +63,11 @@ impl Retries {
         });
     }
 
+    /// True if the call of `caller` can be a repetition.
+    pub fn has_retry(&self, caller: Caller) -> bool {
+        self.threads.lock().contains_key(&caller.thread_id)
+    }
+
     /// Returns a record if the kernel may not repeat the change of `entries` that `caller` requests.
     pub fn take_retry(
         &self,

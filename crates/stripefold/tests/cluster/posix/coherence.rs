@@ -315,36 +315,6 @@ fn racing_creates_of_one_name_respect_o_excl() {
 }
 
 #[test]
-fn moved_directory_is_found_while_its_old_parent_is_being_changed() {
-    let cluster = TestCluster::start();
-    let [a, b] = cluster.get_mounts();
-    ["staging", "other", "final"].iter().for_each(|name| fs::create_dir(a.join(name)).unwrap());
-    let rename_file = |index: usize| {
-        let [source, target] = ["staging", "other"].map(|name| a.join(format!("{name}/f{index}")));
-        save_file(&source, "").unwrap();
-        fs::rename(&source, &target).unwrap();
-    };
-    repeat_during(
-        1,
-        |_, index| rename_file(index),
-        || {
-            for index in 0..30 {
-                let [first, second, last] =
-                    ["staging", "other", "final"].map(|name| format!("{name}/{index}"));
-                fs::create_dir_all(b.join(&first).join("child")).unwrap();
-                save_file(b.join(&first).join("child/file"), "content").unwrap();
-                fs::metadata(a.join(&first).join("child/file")).unwrap();
-                // The first mount has either moved the dentry itself, or has not seen a move.
-                fs::rename([&a, &b][index % 2].join(&first), [&a, &b][index % 2].join(&second))
-                    .unwrap();
-                fs::rename(b.join(&second), b.join(&last)).unwrap();
-                assert_eq!(fs::read(a.join(&last).join("child/file")).unwrap(), b"content");
-            }
-        },
-    );
-}
-
-#[test]
 fn o_excl_creates_are_deferred_only_on_request() {
     let cluster =
         TestCluster::configure().with_argument("mount-0", "--defer-exclusive-creates").start();

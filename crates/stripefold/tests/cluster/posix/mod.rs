@@ -7,6 +7,7 @@ mod directory_lock;
 mod faults;
 mod features;
 mod locks;
+mod moved_directories;
 mod signals;
 pub mod support;
 mod tools;

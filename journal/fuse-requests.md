@@ -49,6 +49,25 @@ release it. Only `/proc/TID/syscall` tells them apart. A reopen can reuse the de
 Alternated three times from Python, a warm open, read and close took 128-134 us before and 131-135 us after, and a
 warm `stat` 3.3-3.9 us and 3.5-3.8 us.
 
+Three cases remained. A descriptor of another bind mount was missed because `fdinfo` has only the mount id, so the
+device is now compared. A mount that may not trace other processes now sends FLUSH for every handle by itself.
+
+The third, the `close` of a copy made after the lock, has no fix but FLUSH. `fuse_flush` returns at once for `NOFLUSH`,
+and RELEASE follows only the last copy. The descriptor table is the same before `dup` and after `close`, so a check at
+a conflict finds nothing either. Linux 7.3 no longer drops unlocks at close, but the kernel's own list stays empty.
+
+| Release build, one mount each, alternating runs | `NOFLUSH` | FLUSH for every handle |
+|---|---|---|
+| No-op `make -j16` of git, s | 0.68, 0.55, 0.64, 0.60 | 0.77, 0.62, 0.66, 0.69 |
+| `make -j16` of git, s | 12.3, 10.5, 11.4 | 12.7, 10.8, 13.2 |
+| Warm `cat` of its 852 C files, ms | 70, 54, 62, 52 | 93, 85, 111, 81 |
+| Warm reads/s, 1 thread | 25.0k, 26.0k, 24.7k | 13.4k, 15.9k, 15.4k |
+| Warm reads/s, 16 threads | 142k, 131k, 101k | 89k, 72k, 60k |
+
+That is 11% of a no-op build and 40% of the warm reads, for a case in which a lock is held until the original
+descriptor is closed. So `NOFLUSH` stays the default, and **this case is still wrong**. Making FLUSH the default would
+remove `descriptors.rs`, most of the adapter's `locks.rs` and the option.
+
 ## Direct writes on older kernels
 
 `fuse_direct_write_iter` of 6.1 drops no page before or after a write. The adapter dropped them in the

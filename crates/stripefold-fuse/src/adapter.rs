@@ -19,6 +19,7 @@ use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 use crate::MountOptions;
 use crate::change_barrier::ChangeBarrier;
 use crate::convert::to_attributes;
+use crate::descriptors::can_inspect_all_processes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
@@ -40,8 +41,8 @@ pub struct Adapter {
     pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
     pub retries: Retries,
-    /// See [`crate::MountOptions::use_strict_locks`].
-    use_strict_locks: bool,
+    /// See [`MountOptions::use_strict_locks`]. Also set if `/proc` cannot replace FLUSH.
+    pub use_strict_locks: AtomicBool,
     /// See [`MountOptions::defer_exclusive_creates`].
     defer_exclusive_creates: bool,
     /// The kernel keeps its page cache consistent with direct writes.
@@ -92,7 +93,9 @@ impl Adapter {
             directory_locations: DirectoryLocations::default(),
             change_barrier: ChangeBarrier::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
-            use_strict_locks: options.use_strict_locks,
+            use_strict_locks: AtomicBool::new(
+                options.use_strict_locks || !can_inspect_all_processes(),
+            ),
             defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
@@ -259,12 +262,7 @@ impl Adapter {
     }
 
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
-    pub async fn open(
-        &self,
-        caller: Caller,
-        inode: InodeId,
-        flags: OpenFlags,
-    ) -> Result<OpenedFile> {
+    pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let has_locks = self.release_closed_locks(inode).await.is_some();
@@ -276,7 +274,7 @@ impl Adapter {
         }
         let mut file = self.describe_open_file(reply, flags);
         // FLUSH commits, and releases the closing process's POSIX locks.
-        let needs_flush = is_writable || has_locks || self.use_strict_locks || !caller.is_visible();
+        let needs_flush = is_writable || has_locks || self.use_strict_locks.load(Relaxed);
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
         Ok(file)
     }
@@ -340,7 +338,7 @@ impl Adapter {
             // An invalidation must not wait for this reply while the open waits for another mount.
             entry.validity = Default::default();
             entry.attributes.validity = Default::default();
-            let file = self.open(caller, existing.id, flags).await?;
+            let file = self.open(existing.id, flags).await?;
             if flags.0 & libc::O_TRUNC != 0 {
                 entry.attributes.inode = Inode { size: 0, ..Inode::clone(&existing) }.into();
             }

@@ -293,9 +293,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let call = self.begin(request, inode);
-        let caller = call.caller;
-        respond!(call, reply, |adapter| adapter.open(caller, to_id(inode), flags).await);
+        respond!(self.begin(request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
     fn read(

@@ -1,6 +1,8 @@
 //! File locks.
 
 use std::collections::hash_map::Entry;
+use std::io::ErrorKind;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -119,6 +121,12 @@ impl Adapter {
                 guard.descriptors.insert(lock.owner, descriptors);
                 let poll = || runtime.spawn_scoped(poll_descriptors(Arc::downgrade(self), inode));
                 guard.poll_task.get_or_insert_with(poll);
+            }
+            // A security module can refuse what the capabilities allow.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                if !self.use_strict_locks.swap(true, Relaxed) {
+                    tracing::warn!(%error, lock.pid, "cannot read /proc: turning on strict locks");
+                }
             }
             Err(error) => {
                 tracing::debug!(%error, lock.pid, "cannot list a lock owner's descriptors")

@@ -35,8 +35,10 @@ pub struct MountOptions {
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
     /// Makes the kernel report each `close`, so that it releases the process's POSIX locks at once
-    /// and without `/proc`. Off because each read-only `close` then waits for a request. Turn it on
-    /// for a mount that may not inspect the locking processes. See journal/fuse-requests.md.
+    /// and without `/proc`. Off because each read-only `close` then waits for a request, which costs
+    /// 40% of the warm reads. A mount that may not inspect all processes turns it on by itself. Turn it
+    /// on for a program that unlocks by closing a new copy of an older read-only descriptor. See
+    /// journal/fuse-requests.md.
     pub use_strict_locks: bool,
     /// Lets a create with `O_EXCL` return before its log write under an exclusive lease, which makes
     /// `tar` faster. Off because a mount that is cut off then loses the file, so that a second such

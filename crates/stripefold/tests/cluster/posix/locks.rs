@@ -10,9 +10,11 @@ use std::thread;
 use std::time::Duration;
 
 use libc::{F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
+use rustix::mount::UnmountFlags;
+use rustix::thread::CapabilitySet;
 
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, create_directory, wait_until};
 
 /// Returns the structure as `fcntl` left it.
 fn control_lock(
@@ -118,15 +120,52 @@ fn lock_wait_has_no_timeout_and_can_be_interrupted() {
     holder.try_lock().expect("the interrupted wait left a lock behind");
 }
 
-#[test]
-fn strict_locks_are_released_by_a_descriptor_that_was_opened_before_them() {
-    let cluster = TestCluster::configure().with_argument("mount-0", "--strict-locks").start();
+/// `/proc` cannot show this `close`, so it needs FLUSH.
+fn check_close_of_a_new_copy_releases_a_lock(cluster: &TestCluster) {
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
     let (first, second) = (open_read_write(&a), open_read_write(&b));
     let reader = File::open(&a).unwrap();
     control_lock(&first, F_SETLK, F_WRLCK, 0..1).unwrap();
-    close_file(reader).unwrap();
+    close_file(reader.try_clone().unwrap()).unwrap();
     control_lock(&second, F_SETLK, F_WRLCK, 0..1).unwrap();
+}
+
+#[test]
+fn strict_locks_are_released_by_a_descriptor_that_was_opened_before_them() {
+    let builder = TestCluster::configure().with_argument("mount-0", "--strict-locks");
+    check_close_of_a_new_copy_releases_a_lock(&builder.start());
+}
+
+#[test]
+fn mount_that_may_not_trace_processes_has_strict_locks() {
+    if rustix::process::geteuid().is_root() {
+        // This affects only the calling thread and its children.
+        rustix::thread::remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE).unwrap();
+    }
+    check_close_of_a_new_copy_releases_a_lock(&TestCluster::start());
+}
+
+#[test]
+fn descriptor_of_a_bind_mount_releases_a_posix_lock_but_one_of_another_mount_does_not() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (holder, other) = (open_read_write(&a), open_read_write(&b));
+    let bind_mount = create_directory();
+    rustix::mount::mount_bind(cluster.get_mountpoint(0), bind_mount.path()).unwrap();
+    let bound_reader = File::open(bind_mount.path().join("file"));
+    rustix::mount::unmount(bind_mount.path(), UnmountFlags::DETACH).unwrap();
+    let other_reader = File::open(&b).unwrap();
+    let get_lock_type =
+        || i32::from(control_lock(&holder, F_OFD_GETLK, F_WRLCK, 0..1).unwrap().l_type);
+    control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+    close_file(other_reader).unwrap();
+    assert_eq!(get_lock_type(), F_WRLCK);
+    close_file(bound_reader.unwrap()).unwrap();
+    assert_eq!(get_lock_type(), F_UNLCK);
+    control_lock(&other, F_SETLK, F_WRLCK, 0..1).unwrap();
 }
 
 #[test]

@@ -69,9 +69,10 @@ impl FjallStore {
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
         // Reads are slower while the view lacks a recovered memtable.
         for _ in 0..RECOVERY_POLL_COUNT {
-            if keyspace.sealed_memtable_count() > 0 {
-                std::thread::sleep(RECOVERY_POLL_INTERVAL);
+            if keyspace.sealed_memtable_count() == 0 {
+                break;
             }
+            std::thread::sleep(RECOVERY_POLL_INTERVAL);
         }
         let view = RwLock::new(Arc::new(StoreView::capture(&database, &keyspace, None)));
         let (sender, receiver) = mpsc::sync_channel(RETIRED_VIEW_LIMIT);

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stripefold_bench::{
-    BuildArguments, MergeArguments, MountedDirectory, RunArguments, connect_clients, merge_reports,
-    run_build, run_workloads,
+    BuildArguments, MergeArguments, MountedDirectory, NamespaceArguments, RunArguments,
+    connect_clients, merge_reports, run_build, run_namespace_workload, run_workloads,
 };
 use stripefold_protocol::Role;
 
@@ -16,6 +16,8 @@ use crate::daemon::DaemonOptions;
 pub enum BenchCommand {
     /// Run verified workloads on mounted directories or on the client library
     Run(Box<GeneratorArguments>),
+    /// Load or use a namespace of many small files, through the client library
+    Namespace(Box<NamespaceGeneratorArguments>),
     /// Extract and build a tarball on mounted directories and on a local disk
     Build(BuildArguments),
     /// Merge the JSON results of several generators
@@ -40,10 +42,24 @@ pub struct GeneratorArguments {
     daemon: DaemonOptions,
 }
 
+#[derive(clap::Args)]
+pub struct NamespaceGeneratorArguments {
+    /// Clients, each with its own cache, sessions and connections
+    #[arg(long = "clients", value_name = "COUNT", default_value = "16", value_parser = 1..=4096)]
+    client_count: i64,
+    #[command(flatten)]
+    workload: NamespaceArguments,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    #[command(flatten)]
+    daemon: DaemonOptions,
+}
+
 impl BenchCommand {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Run(arguments) => arguments.run(),
+            Self::Namespace(arguments) => arguments.run(),
             Self::Build(arguments) => run_build(&arguments),
             Self::Merge(arguments) => merge_reports(&arguments).map(drop),
         }
@@ -63,6 +79,17 @@ impl GeneratorArguments {
             let clients =
                 connect_clients(self.cluster.load_config()?, network, client_count.into()).await?;
             run_workloads(self.workloads, clients).await.map(drop)
+        })
+    }
+}
+
+impl NamespaceGeneratorArguments {
+    fn run(self) -> Result<()> {
+        self.daemon.run_daemon("bench", async |_| {
+            let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
+            let config = self.cluster.load_config()?;
+            let clients = connect_clients(config, network, self.client_count as usize).await?;
+            run_namespace_workload(self.workload, clients).await
         })
     }
 }

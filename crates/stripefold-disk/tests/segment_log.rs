@@ -218,3 +218,22 @@ fn only_small_syncs_cause_prewritten_segments() {
         });
     }
 }
+
+/// The kernel would have to read a page that is written only in part.
+#[test]
+fn append_to_a_recycled_segment_overwrites_its_last_page() {
+    Simulation::new(1).run(|world| async move {
+        let machine = world.add_machine("node");
+        let platform = machine.start(Role::Node);
+        let (mut log, _) = open_log(platform.clone(), LogPosition::default()).await.unwrap();
+        log.append(&vec![create_record(1, 0); 200]).await.unwrap();
+        log.start_segment().await.unwrap();
+        log.get_segments().remove_segment(1).await.unwrap();
+        log.start_segment().await.unwrap();
+        log.append(&[create_record(2, 0)]).await.unwrap();
+        let file = platform.disk.open_file(&find_file_name(&machine, 3)).unwrap();
+        let (bytes, end) = (file.read_at(0, 8192).unwrap(), log.get_end().offset as usize);
+        assert!(bytes[end..4096].iter().all(|byte| *byte == 0));
+        assert!(bytes[4096..].iter().any(|byte| *byte != 0));
+    });
+}

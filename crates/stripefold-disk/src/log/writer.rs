@@ -12,6 +12,7 @@ use super::{LogEvent, LogOptions, LogPosition, SegmentScanner, Segments};
 
 /// With the limit of `segment_size`, this keeps offsets below 2 GiB.
 const MAX_APPEND_LENGTH: u64 = 512 << 20;
+static ZERO_PAGE: [u8; 4096] = [0; 4096];
 /// Above this mean length of a sync, writing zeros first costs more than it saves.
 const SMALL_SYNC_LENGTH: u64 = 48 << 10;
 /// The number of syncs over which that mean is taken.
@@ -130,13 +131,18 @@ impl SegmentLog {
         let active = &self.active;
         let mut offset = active.end_offset;
         let mut positions = Vec::with_capacity(records.len());
-        let mut buffers = Vec::with_capacity(records.len() * 3);
+        let mut buffers = Vec::with_capacity(records.len() * 3 + 1);
         for parts in records {
             let header = RecordHeader::describe_payload(parts, active.synced_offset);
             positions.push(LogPosition { segment: active.identity.number, offset });
             buffers.push(header.encode(active.identity, offset));
             buffers.extend_from_slice(parts);
             offset += RECORD_HEADER_LENGTH + header.get_payload_length();
+        }
+        // To write only the start of an evicted page, the kernel would first read it from the disk.
+        let page_end = offset.next_multiple_of(ZERO_PAGE.len() as u32);
+        if u64::from(page_end) <= active.prewritten_length {
+            buffers.push(Bytes::from_static(&ZERO_PAGE[..(page_end - offset) as usize]));
         }
         self.write_buffers(&buffers).await?;
         self.active.end_offset = offset;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, hash_map};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
@@ -13,6 +14,10 @@ use super::{CacheRequest, Charge, ShardCache};
 pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 /// A listing costs about as much as one lookup per this many entries.
 const ENTRIES_PER_MISS: u64 = 16;
+/// A directory that was unchanged for this long may have left its shard's memory.
+const OLD_DIRECTORY_AGE: Duration = Duration::from_secs(60);
+/// The misses in such a directory that fetch no listing, unless it is very short.
+const OLD_DIRECTORY_MISS_COUNT: u64 = 2;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
 
 /// The part of a directory in one shard.
@@ -191,6 +196,11 @@ impl ShardCache {
                 count @ ..=MAX_LISTING_LENGTH => count / ENTRIES_PER_MISS,
                 count => count,
             };
+        // A single lookup must not read a whole directory from the disk (journal/key-value-store.md).
+        let is_old = unit.grant.is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE);
+        let old_miss_count = if is_old { OLD_DIRECTORY_MISS_COUNT } else { 0 };
+        let required_miss_count =
+            required_miss_count.max(old_miss_count.min(granted_count / ENTRIES_PER_MISS));
         if names.is_complete(partition, unchanged_since) {
             names.misses = None;
         } else if !names.is_fetching && miss_count > required_miss_count {

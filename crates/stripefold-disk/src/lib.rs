@@ -8,6 +8,7 @@ mod record_file;
 mod store;
 mod store_view;
 mod system_disk;
+mod table_reader;
 
 pub use log::*;
 pub use record_file::{read_record_file, write_record_file};

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -98,6 +99,10 @@ fn release_views(views: mpsc::Receiver<Arc<StoreView>>) {
 impl KeyValueReader for FjallStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.get_view().get(key)
+    }
+
+    fn try_get(&self, key: &[u8], may_start_read: bool) -> io::Result<Poll<Option<Bytes>>> {
+        self.get_view().try_get(key, may_start_read)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {
@@ -210,6 +215,48 @@ mod tests {
         }
         for (view, expected) in views {
             assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|key| view.get(&[key]).unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn point_reads_match_in_every_table_layout() {
+        const KEY_COUNT: u32 = 20_000;
+        // The target directory, because /tmp can be in memory.
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
+        let directory = directory.unwrap();
+        let build_pair = |number: u32, version: u32| {
+            let value = (number % 5 != version).then(|| format!("{number} {version:099}").into());
+            (Bytes::copy_from_slice(&(2 * number).to_be_bytes()), value)
+        };
+        let store = FjallStore::open(directory.path()).unwrap();
+        // Version 0 is in a partitioned table, and version 1 in an unpartitioned one above it.
+        store.write((0..KEY_COUNT).map(|number| build_pair(number, 0)).collect()).unwrap();
+        store.keyspace.rotate_memtable_and_wait().unwrap();
+        store.keyspace.major_compact().unwrap();
+        let changes = (0..KEY_COUNT).step_by(3).map(|number| build_pair(number, 1));
+        store.write(changes.collect()).unwrap();
+        store.keyspace.rotate_memtable_and_wait().unwrap();
+        store.write(vec![("last".into(), None)]).unwrap();
+        let version = store.keyspace.tree.current_version();
+        let partitioned = version.iter_tables().map(|table| table.regions.index.is_some());
+        assert_eq!(Vec::from_iter(partitioned), [false, true]);
+        for table in version.iter_tables() {
+            let file = std::fs::File::open(&*table.path).unwrap();
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        assert_eq!(store.try_get(&build_pair(1, 0).0, false).unwrap(), Poll::Pending);
+        let get_value = |key: &[u8]| match store.try_get(key, true).unwrap() {
+            Poll::Ready(value) => value,
+            Poll::Pending => {
+                let value = store.get(key).unwrap();
+                assert_eq!(store.try_get(key, false).unwrap(), Poll::Ready(value.clone()));
+                value
+            }
+        };
+        for number in 0..KEY_COUNT {
+            let (key, expected) = build_pair(number, u32::from(number % 3 == 0));
+            assert_eq!(get_value(&key), expected, "key {number}");
+            assert_eq!(get_value(&(2 * number + 1).to_be_bytes()), None);
         }
     }
 

@@ -6,19 +6,22 @@
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use fjall::{Database, Keyspace};
 use lsm_tree::table::filter::standard_bloom::Builder as BloomFilter;
-use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Tree};
+use lsm_tree::{AbstractTree, InternalValue, Memtable, SeqNo, Table, TableId, Tree};
+use rustc_hash::FxHashMap;
 use stripefold_platform::{KeyValueReader, ScanVisitor};
 
 use crate::store::convert_error;
+use crate::table_reader::{ReadMode, TableReader};
 
 type Found = lsm_tree::Result<Option<InternalValue>>;
 type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 type Items = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>>;
-type PointReader = dyn Fn(&[u8]) -> Found + Send + Sync;
+type PointReader = dyn Fn(&[u8], ReadMode) -> Found + Send + Sync;
 type RangeReader = dyn Fn(KeyRange<'_>) -> Items + Send + Sync;
 
 /// The store between two writes. It keeps its memtables and tables, whatever fjall does with them.
@@ -29,6 +32,8 @@ pub(crate) struct StoreView {
     memtables: Vec<Arc<Memtable>>,
     /// False if an older memtable was not flushed yet. fjall exposes only the active memtable.
     has_all_memtables: bool,
+    table_version_id: u64,
+    table_readers: Arc<FxHashMap<TableId, Arc<TableReader>>>,
     // Closures hold the two kinds of version, whose types fjall does not export.
     find_in_tables: Box<PointReader>,
     iterate_range: Box<RangeReader>,
@@ -56,11 +61,24 @@ impl StoreView {
                 memtables.push(memtable.clone());
             }
         }
-        let find_in_tables = move |key: &[u8]| {
+        let table_readers = match previous {
+            Some(view) if view.table_version_id == table_version.id() => view.table_readers.clone(),
+            _ => {
+                let create_entry = |table: &Table| {
+                    let reader = previous.and_then(|view| view.table_readers.get(&table.id()));
+                    let create_reader = || Arc::new(TableReader::new(tree, table));
+                    (table.id(), reader.cloned().unwrap_or_else(create_reader))
+                };
+                Arc::new(table_version.iter_tables().map(create_entry).collect())
+            }
+        };
+        let (table_version_id, readers) = (table_version.id(), table_readers.clone());
+        let find_in_tables = move |key: &[u8], mode| {
             let key_hash = BloomFilter::get_hash(key);
             let runs = table_version.iter_levels().flat_map(|level| level.iter());
+            let find_item = |table: &Table| readers[&table.id()].find_item(key, key_hash, mode);
             let mut tables = runs.filter_map(|run| run.get_for_key(key));
-            tables.find_map(|table| table.get(key, SeqNo::MAX, key_hash).transpose()).transpose()
+            tables.find_map(|table| find_item(table).transpose()).transpose()
         };
         let iterate_range = move |range: KeyRange<'_>| -> Items {
             let version = full_version.clone();
@@ -75,27 +93,43 @@ impl StoreView {
             sequence_number,
             has_all_memtables: memtables.len() > sealed_count,
             memtables,
+            table_version_id,
+            table_readers,
             find_in_tables: Box::new(find_in_tables),
             iterate_range: Box::new(iterate_range),
         }
     }
 
-    fn find_item(&self, key: &[u8]) -> Found {
-        match self.memtables.iter().find_map(|memtable| memtable.get(key, self.sequence_number)) {
-            Some(item) => Ok(Some(item)),
-            None if self.has_all_memtables => (self.find_in_tables)(key),
+    fn find_value(&self, key: &[u8], mode: ReadMode) -> lsm_tree::Result<Option<Bytes>> {
+        let item = match self
+            .memtables
+            .iter()
+            .find_map(|memtable| memtable.get(key, self.sequence_number))
+        {
+            Some(item) => Some(item),
+            None if self.has_all_memtables => (self.find_in_tables)(key, mode)?,
             // Slower, because a range uses no filters.
             None => (self.iterate_range)((Bound::Included(key), Bound::Included(key)))
                 .next()
-                .transpose(),
-        }
+                .transpose()?,
+        };
+        Ok(item.filter(|item| !item.is_tombstone()).map(|item| Bytes::from_owner(item.value)))
     }
 }
 
 impl KeyValueReader for StoreView {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let item = self.find_item(key).map_err(convert_error)?;
-        Ok(item.filter(|item| !item.is_tombstone()).map(|item| Bytes::from_owner(item.value)))
+        self.find_value(key, ReadMode::Blocking).map_err(convert_error)
+    }
+
+    fn try_get(&self, key: &[u8], may_start_read: bool) -> io::Result<Poll<Option<Bytes>>> {
+        let mode = if may_start_read { ReadMode::NonBlocking } else { ReadMode::BlockCacheOnly };
+        match self.find_value(key, mode) {
+            Err(lsm_tree::Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
+                Ok(Poll::Pending)
+            }
+            result => result.map(Poll::Ready).map_err(convert_error),
+        }
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {

@@ -12,9 +12,9 @@ use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
-use crate::leader::Leader;
+use crate::leader::{Leader, MAX_COLD_READ_COUNT};
 use crate::routes::add_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::state::ShardState;
@@ -45,6 +45,7 @@ pub struct Shards {
     /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     leadership_changed: Notify,
     is_disk_full: AtomicBool,
+    cold_read_permits: Arc<Semaphore>,
 }
 
 pub async fn start_metadata_node(
@@ -60,6 +61,7 @@ pub async fn start_metadata_node(
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
             is_disk_full: AtomicBool::new(false),
+            cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
         };
         add_routes(shards.insert(Arc::new(created)), router);
     })
@@ -93,8 +95,9 @@ impl Shards {
         if !leadership.is_serving || receiver.has_changed().is_err() {
             return Err(Error::NotLeader { leader: leadership.leader });
         }
-        let leader =
-            Leader::start(shard, leadership.term, group, self.member.get_cluster().clone());
+        let (cluster, permits) =
+            (self.member.get_cluster().clone(), self.cold_read_permits.clone());
+        let leader = Leader::start(shard, leadership.term, group, cluster, permits);
         leaders.insert(shard, leader.clone());
         drop(leaders);
         self.leader_started.notify_waiters();

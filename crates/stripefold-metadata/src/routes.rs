@@ -10,7 +10,7 @@ use stripefold_rpc::Router;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, PushSummaries};
-use crate::state::{Command, Reply};
+use crate::state::{Command, Prefetch, Reply, collect_reads};
 
 struct Routes<'a> {
     shards: &'a Arc<Shards>,
@@ -73,6 +73,7 @@ fn add_session_routes(routes: &mut Routes<'_>) {
         |leader, peer, request| async move {
             check_length("keys", request.keys.len(), MAX_BATCH_LENGTH)?;
             leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.prefetch(|| Prefetch::list_for_grants(&request.keys)).await;
             leader.grant_leases(request).await
         },
     );
@@ -185,10 +186,11 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
         |leader, _, Lookup { directory, name, cache, .. }| async move {
-            let entry = leader.query(|reader| {
+            let query_leader = leader.clone();
+            let entry = leader.query(move |reader| {
                 let entry = reader.look_up(directory, name.clone())?;
                 if entry.value.is_none() {
-                    leader.check_no_deferred_creates(reader, directory, cache)?;
+                    query_leader.check_no_deferred_creates(reader, directory, cache)?;
                 }
                 Ok(entry)
             });
@@ -210,14 +212,16 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move {
             check_length("inodes", request.inodes.len(), MAX_PAGE_LENGTH)?;
             leader
-                .query(|reader| request.inodes.iter().map(|id| reader.read_inode(*id)).collect())
+                .query(move |reader| {
+                    collect_reads(request.inodes.iter().map(|id| reader.read_inode(*id)))
+                })
                 .await
         },
     );
     routes.add(
         |request: &GetExtents| request.inode.get_shard(),
         |leader, _, GetExtents { inode, start, end }| async move {
-            leader.query(|reader| reader.read_extents(inode, start, end)).await
+            leader.query(move |reader| reader.read_extents(inode, start, end)).await
         },
     );
     routes.add(
@@ -237,7 +241,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetXattrs| request.inode.get_shard(),
         |leader, _, request| async move {
-            leader.query(|reader| reader.get_xattrs(request.inode)).await
+            leader.query(move |reader| reader.get_xattrs(request.inode)).await
         },
     );
     routes.add(
@@ -252,7 +256,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |leader, _, GetStripeStates { stripes, .. }| async move {
             check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
             let states = leader.query_in_pool(move |reader| {
-                stripes.iter().map(|stripe| reader.get_stripe_state(*stripe)).collect()
+                collect_reads(stripes.iter().map(|stripe| reader.get_stripe_state(*stripe)))
             });
             Ok(states.await?.value)
         },
@@ -266,7 +270,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetShardStatistics| request.shard,
         |leader, _, _| async move {
-            Ok(leader.query(|reader| Ok(reader.get_statistics())).await?.value)
+            Ok(leader.query(move |reader| Ok(reader.get_statistics())).await?.value)
         },
     );
 }
@@ -277,12 +281,18 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &Mutate| request.session.shard,
         move |leader, peer, request| {
             let is_disk_full = shards.is_disk_full();
-            async move { leader.mutate(peer.certificate_id, is_disk_full, request).await }
+            async move {
+                leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
+                leader.mutate(peer.certificate_id, is_disk_full, request).await
+            }
         },
     );
     routes.add(
         |request: &ExecuteStep| request.shard,
-        |leader, _, request| async move { leader.execute_step(request).await },
+        |leader, _, request| async move {
+            leader.prefetch(|| Prefetch::list_for_step(&request.step)).await;
+            leader.execute_step(request).await
+        },
     );
     routes.add(
         |request: &PushSummaries| request.shard,

@@ -7,6 +7,7 @@
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -56,6 +57,11 @@ pub type ScanVisitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 pub trait KeyValueReader: Send + Sync {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    /// Like `get`, but `Pending` if it would wait for the disk. Nothing signals the end of a read
+    /// that it starts. Without `may_start_read` it does not use the page cache either.
+    fn try_get(&self, key: &[u8], _may_start_read: bool) -> io::Result<Poll<Option<Bytes>>> {
+        self.get(key).map(Poll::Ready)
+    }
     /// Visits the keys in `start..end`.
     fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()>;
 }

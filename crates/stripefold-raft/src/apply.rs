@@ -8,13 +8,13 @@ use raft::eraftpb::Entry;
 use stripefold_protocol::{RaftGroupId, Result};
 use tokio::sync::mpsc;
 
-use crate::GroupStore;
 use crate::entry::{EntryId, get_membership_change};
 use crate::group::GroupCore;
 use crate::log_record::read_entries;
 use crate::node::Node;
 use crate::replica::CommittedEntries;
 use crate::state_store::{Checkpoint, StateStore};
+use crate::{CacheMisses, GroupStore};
 
 /// By default a node has up to 11 groups: 5 replicas of 2 shards per node, and the controller.
 const APPLY_THREAD_COUNT: usize = 12;
@@ -28,6 +28,10 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// Deterministic. An error is fatal for the process.
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore)
     -> Result<Self::Output>;
+
+    /// Records in `misses` what applying `command` would read from the disk. Only a hint: the
+    /// entries before it in its batch are not applied yet.
+    fn prefetch(&self, _command: &[u8], _store: &GroupStore, _misses: &CacheMisses) {}
 }
 
 pub(crate) type AnyOutput = Box<dyn Any + Send>;
@@ -36,6 +40,7 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 pub(crate) trait AnyMachine: Any + Send + Sync {
     fn reload(&mut self, group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<()>;
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput>;
+    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses);
 }
 
 impl<M: StateMachine> AnyMachine for M {
@@ -46,6 +51,10 @@ impl<M: StateMachine> AnyMachine for M {
 
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput> {
         Ok(Box::new(StateMachine::apply(self, index, command, store)?))
+    }
+
+    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses) {
+        StateMachine::prefetch(self, command, store, misses);
     }
 }
 
@@ -129,6 +138,7 @@ fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
         CommittedEntries::Cached(entries) => entries,
         CommittedEntries::Stored(ranges) => read_entries(node, group, &ranges)?,
     };
+    prefetch_entries(node, group, &entries);
     let mut state = group.applied.write();
     let size_before = state.store.get_active_size();
     let outputs = state.apply_entries(&entries)?;
@@ -140,4 +150,28 @@ fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
         let _ = sender.send(Ok(output));
     }
     Ok(())
+}
+
+/// Applying would make one disk read at a time, while the group's queries wait for the lock.
+fn prefetch_entries(node: &Node, group: &GroupCore, entries: &[Entry]) {
+    if !group.applied.read().store.count_batch() {
+        return;
+    }
+    let mut misses = CacheMisses::new(true);
+    let mut commands: Vec<_> =
+        entries.iter().filter(|entry| get_membership_change(entry).is_none()).collect();
+    for _ in 0..CacheMisses::MAX_ROUND_COUNT {
+        let state = group.applied.read();
+        let Some(machine) = &state.machine else { return };
+        commands.retain(|entry| {
+            let previous_count = misses.get_count();
+            machine.prefetch(&entry.data, &state.store, &misses);
+            misses.get_count() > previous_count
+        });
+        drop(state);
+        if commands.is_empty() {
+            return;
+        }
+        misses.load(&node.store);
+    }
 }

@@ -14,7 +14,7 @@ use crate::apply::AppliedState;
 use crate::node::Node;
 use crate::replica::Replica;
 use crate::snapshot::IncomingSnapshot;
-use crate::{GroupMembers, GroupStore, MembershipChange, StateMachine};
+use crate::{CacheMisses, GroupMembers, GroupStore, MembershipChange, StateMachine};
 
 /// The longest command that [`Group::propose`] accepts.
 pub const MAX_COMMAND_LENGTH: usize = 8 << 20;
@@ -143,6 +143,11 @@ impl<M: StateMachine> Group<M> {
             state.machine.as_deref().and_then(|machine| (machine as &dyn Any).downcast_ref());
         let machine = machine.expect("the group holds a machine of type M");
         reader(machine, &state.store, state.checkpoint.applied.index)
+    }
+
+    /// Blocks until the reads in `misses` are in memory. It holds no lock.
+    pub fn load_misses(&self, misses: &mut CacheMisses) {
+        misses.load(&self.node.store);
     }
 
     /// Closed when the group is removed.

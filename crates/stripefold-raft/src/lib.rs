@@ -4,6 +4,7 @@
 //! storage are implemented here, per node instead of per group. See `docs/design/raft.md`.
 
 mod apply;
+mod cache_misses;
 mod checkpoint;
 mod entry;
 mod entry_log;
@@ -27,6 +28,7 @@ mod transport;
 mod witness;
 
 pub use apply::StateMachine;
+pub use cache_misses::CacheMisses;
 pub use group::{FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH};
 pub use group_store::GroupStore;
 pub use host::RaftHost;

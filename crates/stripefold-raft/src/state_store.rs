@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -69,8 +70,16 @@ impl StateStore {
         result.map_err(|error| self.lifecycle.report_disk_error(error))
     }
 
-    pub fn get(&self, key_space: KeySpace, key: &[u8]) -> Result<Option<Bytes>> {
-        self.convert_result(self.store.get(&key_space.add_prefix(key)))
+    pub fn get(&self, prefixed_key: &[u8]) -> Result<Option<Bytes>> {
+        self.convert_result(self.store.get(prefixed_key))
+    }
+
+    pub fn try_get(
+        &self,
+        prefixed_key: &[u8],
+        may_start_read: bool,
+    ) -> Result<Poll<Option<Bytes>>> {
+        self.convert_result(self.store.try_get(prefixed_key, may_start_read))
     }
 
     pub fn scan(

@@ -40,9 +40,12 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     for node in
         [NodeKind::Metadata, NodeKind::Storage].iter().flat_map(|kind| cluster.get_nodes(*kind))
     {
-        node.machine
-            .get_disk()
-            .set_sync_latency(Duration::from_micros(100)..=plan.max_sync_latency);
+        let disk = node.machine.get_disk();
+        disk.set_sync_latency(Duration::from_micros(100)..=plan.max_sync_latency);
+        // The seeds with slow disks also have stores that are larger than memory.
+        if plan.max_sync_latency > Duration::from_millis(1) {
+            disk.set_cache_miss_probability(0.2);
+        }
     }
     let load = prepare_load(&cluster, &plan).await;
     let clients: Vec<_> = (0..plan.mount_count)

@@ -11,7 +11,7 @@ use stripefold_protocol::{ClusterMap, NodeId, Result, Slot, Stripe};
 
 use super::Leader;
 use super::index_clock::IndexClock;
-use crate::state::{Command, GarbageItem, GarbageQueue};
+use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -112,6 +112,7 @@ impl Collector {
         let extents = leader.read_queue(&mut self.hidden_extents, applied_index).await?;
         let has_work = !inodes.is_empty() || !extents.is_empty() || !stripes.is_empty();
         for chunk in inodes.chunks(ENTRY_ITEM_COUNT) {
+            leader.prefetch(|| Prefetch::list_for_purge(chunk)).await;
             leader.propose(Command::PurgeInodes(chunk.to_vec())).await?;
         }
         for chunk in extents.chunks(ENTRY_ITEM_COUNT) {

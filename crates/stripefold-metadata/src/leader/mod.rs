@@ -1,5 +1,6 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
+mod cold_reads;
 mod contention;
 mod exclusive;
 mod garbage;
@@ -18,12 +19,14 @@ use stripefold_protocol::metadata::{FileLock, FindLockConflict, LONG_POLL_DURATI
 use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp, encode};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
+pub use self::cold_reads::MAX_COLD_READ_COUNT;
+use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
-use crate::state::{Command, LogEntry, Output, Reader, Reply, ShardState};
+use crate::state::{Command, LogEntry, Output, Reader, RecordStore, Reply, ShardState};
 
 /// How far a client's `observed_time` can move the shard's clock ahead of this node's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
@@ -43,6 +46,7 @@ pub struct Leader {
     term_ended: SetOnce<()>,
     cluster: ClusterClient,
     runtime: Runtime,
+    cold_read_permits: Arc<Semaphore>,
     timers: Mutex<SessionTimers>,
     contention: Mutex<ContentionTracker>,
     drivers: Mutex<Drivers>,
@@ -59,6 +63,7 @@ impl Leader {
         term: u64,
         group: Group<ShardState>,
         cluster: ClusterClient,
+        cold_read_permits: Arc<Semaphore>,
     ) -> Arc<Self> {
         let leader = Arc::new(Self {
             shard,
@@ -68,6 +73,7 @@ impl Leader {
             group,
             runtime: cluster.get_runtime().clone(),
             cluster,
+            cold_read_permits,
             timers: Mutex::default(),
             contention: Mutex::default(),
             drivers: Mutex::default(),
@@ -115,7 +121,9 @@ impl Leader {
 
     /// Reads local state, which can be stale unless leadership was confirmed before.
     pub fn read<T>(&self, read_state: impl FnOnce(Reader<'_>) -> T) -> T {
-        self.group.read(|state, store, index| read_state(Reader { state, store, index }))
+        self.group.read(|state, store, index| {
+            read_state(Reader { state, store: RecordStore::new(store), index })
+        })
     }
 
     /// Returns once every mutation that was acknowledged before the call is visible to `read`.
@@ -131,41 +139,31 @@ impl Leader {
     }
 
     /// A linearizable read of a few keys.
-    pub async fn query<T>(
-        &self,
-        read_state: impl Fn(Reader<'_>) -> Result<T>,
+    pub async fn query<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Versioned<T>> {
-        self.retry_query(|| std::future::ready(self.read_versioned(&read_state))).await
+        self.retry_query(Arc::new(read_state), false).await
     }
 
-    /// A linearizable read of many keys, which can wait for the disk too long for an async task.
+    /// A linearizable read of many keys, which takes too long for an async task.
     pub async fn query_in_pool<T: Send + 'static>(
         self: &Arc<Self>,
-        read_state: impl Fn(Reader<'_>) -> Result<T> + Clone + Send + Sync + 'static,
+        read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Versioned<T>> {
-        self.retry_query(|| {
-            let (leader, read_state) = (self.clone(), read_state.clone());
-            self.runtime.run_blocking(move || leader.read_versioned(read_state))
-        })
-        .await
+        self.retry_query(Arc::new(read_state), true).await
     }
 
-    fn read_versioned<T>(
-        &self,
-        read_state: impl Fn(Reader<'_>) -> Result<T>,
+    async fn retry_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: Arc<impl ReadState<T>>,
+        is_long: bool,
     ) -> Result<Versioned<T>> {
-        self.read(|reader| Ok(Versioned { index: reader.index, value: read_state(reader)? }))
-    }
-
-    async fn retry_query<T, F: Future<Output = Result<T>>>(
-        &self,
-        attempt: impl Fn() -> F,
-    ) -> Result<T> {
         self.confirm_leadership().await?;
         let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT;
         loop {
             let unlocked = self.entry_unlocked.notified();
-            match attempt().await {
+            match self.read_with_disk(read_state.clone(), is_long).await {
                 Err(Error::Conflict) => {
                     let waiting = self.runtime.run_until(deadline, unlocked);
                     self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;

@@ -9,7 +9,7 @@ use stripefold_protocol::{
 use super::inodes::validate_new_inode;
 use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
 use super::splits::Activity;
-use super::{Applier, Configuration, Contention, Reader, RecordStore};
+use super::{Applier, Configuration, Contention, Reader};
 
 /// The part of a directory that is in this shard.
 #[derive(Clone, Default, Serialize, Deserialize)]

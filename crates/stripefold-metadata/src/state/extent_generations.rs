@@ -9,7 +9,7 @@ use stripefold_protocol::{InodeId, Result, encode};
 use super::extents::{ReferenceChanges, VersionedExtent};
 use super::inodes::InodeRecord;
 use super::keys::build_extent_key;
-use super::{Applier, GarbageItem, GarbageQueue, Reader, RecordStore};
+use super::{Applier, GarbageItem, GarbageQueue, Reader};
 
 /// Limits the time for which one entry occupies the state machine.
 pub const MAX_DELETED_EXTENT_COUNT: usize = 1024;
@@ -138,7 +138,9 @@ impl Applier<'_> {
             let suffix = item.value.build_queue_suffix();
             let key = item.build_key(&suffix);
             // The command of an earlier leader can have advanced or removed the item.
-            let Some(range) = self.store.get_record::<ExtentRange>(&key)? else { continue };
+            let Some(range) = self.get_reader().store.get_record::<ExtentRange>(&key)? else {
+                continue;
+            };
             let mut extents = Vec::new();
             let is_complete = self.get_reader().scan_extent_range(range, |row| {
                 extents.push(row.extent);

@@ -7,7 +7,7 @@ use stripefold_protocol::{Extent, ExtentData, Result, Stripe, StripeId, encode};
 
 use super::inodes::InodeRecord;
 use super::keys::build_stripe_key;
-use super::{Applier, GarbageQueue, Reader, RecordStore};
+use super::{Applier, GarbageQueue, Reader};
 
 /// A short map is part of the inode record, so a small file costs one key and no scan.
 const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;

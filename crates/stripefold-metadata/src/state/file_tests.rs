@@ -280,7 +280,7 @@ fn long_ranges_vanish_in_one_entry_and_are_purged_in_bounded_steps() {
         cluster.collect_garbage();
         let (start, end) = ([Prefix::Extent as u8], build_prefix_end(Prefix::Extent));
         let store = cluster.get_reader(SHARD).store;
-        store.scan(&start, &end, &mut |key, _| panic!("extent key {key:?} remains")).unwrap();
+        store.store.scan(&start, &end, &mut |key, _| panic!("extent key {key:?} remains")).unwrap();
     }
     assert!(deferred_removal_count > 20, "{deferred_removal_count}");
 }

@@ -9,7 +9,7 @@ use super::extents::ReferenceChanges;
 use super::keys::{
     Prefix, build_inode_key, build_key, build_stripe_key, build_xattrs_key, parse_key,
 };
-use super::{Applier, Reader, RecordStore};
+use super::{Applier, Reader};
 
 /// A queue is ordered by the log index at which its items were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use stripefold_protocol::{
 
 use super::extent_generations::ExtentGenerations;
 use super::keys::{build_inode_key, build_xattrs_key};
-use super::{Applier, PartitionSummary, Reader, RecordStore};
+use super::{Applier, PartitionSummary, Reader};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InodeRecord {

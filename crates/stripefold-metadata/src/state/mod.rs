@@ -12,6 +12,7 @@ mod inodes;
 mod keys;
 mod leases;
 mod mutations;
+mod prefetch;
 mod queries;
 mod sessions;
 mod splits;
@@ -34,7 +35,7 @@ use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
 };
-use stripefold_raft::{GroupStore, StateMachine};
+use stripefold_raft::{CacheMisses, GroupStore, StateMachine};
 
 pub use self::command::*;
 pub use self::extent_generations::ExtentRange;
@@ -42,11 +43,13 @@ use self::file_locks::HeldLock;
 pub use self::garbage::{GarbageItem, GarbageQueue};
 use self::keys::Prefix;
 use self::leases::Leases;
+pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 use self::sessions::Session;
 pub use self::splits::PartitionSummary;
 pub use self::steps::{Step, StepId, StepOutput, StepValue};
-use self::store::{RecordStore, Table};
+use self::store::Table;
+pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
 pub use self::workflows::is_outcome_decided;
 
@@ -115,7 +118,9 @@ impl StateMachine for ShardState {
             .ok_or_else(|| Error::Invalid(format!("Raft group {group} is not a shard")))?;
         Ok(Self {
             id,
-            header: store.get_record(&[Prefix::Header as u8])?.unwrap_or_default(),
+            header: RecordStore::new(store)
+                .get_record(&[Prefix::Header as u8])?
+                .unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             leases: Leases::load(store, applied_index)?,
@@ -148,6 +153,14 @@ impl StateMachine for ShardState {
         let events = applier.events;
         store.put(vec![Prefix::Header as u8], encode(&self.header));
         Ok(Output { index, reply, events })
+    }
+
+    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses) {
+        if let Ok(LogEntry { command, .. }) = decode(command) {
+            let store = RecordStore { store, misses: Some(misses) };
+            let reader = Reader { state: self, store, index: 0 };
+            Prefetch::list_for_command(&command).iter().for_each(|item| reader.prefetch(item));
+        }
     }
 }
 
@@ -195,7 +208,7 @@ impl Applier<'_> {
     }
 
     fn get_reader(&self) -> Reader<'_> {
-        Reader { state: self.state, store: self.store, index: self.index }
+        Reader { state: self.state, store: RecordStore::new(self.store), index: self.index }
     }
 }
 

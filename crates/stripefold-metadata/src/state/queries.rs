@@ -1,11 +1,12 @@
 //! Reads of a shard's state.
 
+use rustc_hash::FxHashSet;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, MAX_PAGE_LENGTH, ReadDirectory,
     ShardStatistics, StripeState,
 };
 use stripefold_protocol::{Entry, Error, Extent, FileKind, Inode, InodeId, Name, Result, StripeId};
-use stripefold_raft::GroupStore;
+use stripefold_raft::CacheMisses;
 
 use super::extents::count_inline_bytes;
 use super::inodes::InodeRecord;
@@ -14,12 +15,18 @@ use super::{RecordStore, ShardState};
 
 /// A page ends once it holds this many bytes of inline data.
 const MAX_PAGE_INLINE_BYTES: u64 = 1 << 20;
+/// About this many consecutive inodes share a disk block.
+const INODES_PER_BLOCK: u64 = 16;
+/// A page whose inodes span more blocks includes only those that are in memory.
+const MAX_PAGE_BLOCK_COUNT: usize = 16;
+/// After this many misses such a page includes no further inodes.
+const MAX_PAGE_MISS_COUNT: usize = 2;
 
 /// A shard's state between two log entries. A read that meets a locked entry fails with `Conflict`.
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
     pub state: &'a ShardState,
-    pub store: &'a GroupStore,
+    pub store: RecordStore<'a>,
     pub index: u64,
 }
 
@@ -116,7 +123,14 @@ impl Reader<'_> {
         Ok(Exposure { value: page, index: index.unwrap_or(0) })
     }
 
+    /// A client lists a directory at its first lookup there, and may need none of these inodes.
     fn attach_inodes(&self, page: &mut DirectoryPage) -> Result<()> {
+        let get_block = |(_, found): &(Name, FoundEntry)| found.entry.inode.0 / INODES_PER_BLOCK;
+        let block_count = page.entries.iter().map(get_block).collect::<FxHashSet<_>>().len();
+        let (mut reader, ignored_misses) = (*self, CacheMisses::new(true));
+        if block_count > MAX_PAGE_BLOCK_COUNT {
+            reader.store.misses = Some(&ignored_misses);
+        }
         let mut inline_bytes = 0;
         for position in 0..page.entries.len() {
             if inline_bytes >= MAX_PAGE_INLINE_BYTES {
@@ -125,7 +139,11 @@ impl Reader<'_> {
                 break;
             }
             let found = &mut page.entries[position].1;
-            *found = self.attach_inode(found.entry)?;
+            match reader.attach_inode(found.entry) {
+                Err(Error::Busy) if ignored_misses.get_count() >= MAX_PAGE_MISS_COUNT => break,
+                Err(Error::Busy) => continue,
+                result => *found = result?,
+            }
             let extents = found.inode.iter().flat_map(|inode| inode.extents.iter().flatten());
             inline_bytes += count_inline_bytes(extents.map(|extent| &extent.data));
         }

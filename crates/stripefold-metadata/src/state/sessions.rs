@@ -5,7 +5,7 @@ use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
 use stripefold_protocol::{Errno, Error, Result, SessionId, encode};
 
 use super::keys::build_result_key;
-use super::{Applier, Outcome, Progress, Reader, RecordStore, ShardState};
+use super::{Applier, Outcome, Progress, Reader, ShardState};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Session {

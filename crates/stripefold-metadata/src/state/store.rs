@@ -6,40 +6,50 @@ use std::ops::{ControlFlow, Deref, Range};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefold_protocol::{Result, decode, encode};
-use stripefold_raft::GroupStore;
+use stripefold_raft::{CacheMisses, GroupStore};
 
 use super::keys::{Prefix, build_key, build_prefix_end};
 
-pub trait RecordStore {
-    fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>>;
-
-    /// Visits the records in `start..end` while `visitor` returns true.
-    fn scan_records<T: DeserializeOwned>(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        visitor: impl FnMut(&[u8], T) -> Result<bool>,
-    ) -> Result<()>;
+/// A shard's store as one reader sees it.
+#[derive(Clone, Copy)]
+pub struct RecordStore<'a> {
+    pub store: &'a GroupStore,
+    /// If present, a read that needs the disk is recorded here and fails with `Busy`.
+    pub misses: Option<&'a CacheMisses>,
 }
 
-impl RecordStore for GroupStore {
-    fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        self.get(key)?.map(|value| decode(&value)).transpose()
+impl<'a> RecordStore<'a> {
+    /// Its reads wait for the disk.
+    pub fn new(store: &'a GroupStore) -> Self {
+        Self { store, misses: None }
     }
 
-    fn scan_records<T: DeserializeOwned>(
+    pub fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.store.get_or_record(key, self.misses)?.map(|value| decode(&value)).transpose()
+    }
+
+    /// Visits the records in `start..end` while `visitor` returns true.
+    pub fn scan_records<T: DeserializeOwned>(
         &self,
         start: &[u8],
         end: &[u8],
         mut visitor: impl FnMut(&[u8], T) -> Result<bool>,
     ) -> Result<()> {
+        if let Some(misses) = self.misses {
+            self.store.record_scan(start, end, misses)?;
+        }
         let mut result = Ok(true);
-        self.scan(start, end, &mut |key, value| {
+        self.store.scan(start, end, &mut |key, value| {
             result = decode(value).and_then(|record| visitor(key, record));
             if result == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result.map(drop)
     }
+}
+
+/// Unlike `collect`, it continues after an error, so that one attempt records all cache misses.
+pub fn collect_reads<T>(reads: impl Iterator<Item = Result<T>>) -> Result<Vec<T>> {
+    Vec::from_iter(reads).into_iter().collect()
 }
 
 /// A map that is held in memory and written through to the store. For state that grows with the
@@ -56,10 +66,14 @@ where
 {
     pub fn load(prefix: Prefix, store: &GroupStore) -> Result<Self> {
         let mut rows = BTreeMap::new();
-        store.scan_records(&[prefix as u8], &build_prefix_end(prefix), |key, value| {
-            rows.insert(decode(&key[1..])?, value);
-            Ok(true)
-        })?;
+        RecordStore::new(store).scan_records(
+            &[prefix as u8],
+            &build_prefix_end(prefix),
+            |key, value| {
+                rows.insert(decode(&key[1..])?, value);
+                Ok(true)
+            },
+        )?;
         Ok(Self { prefix, rows })
     }
 

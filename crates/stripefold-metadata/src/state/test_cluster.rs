@@ -61,7 +61,7 @@ impl TestCluster {
 
     pub fn get_reader(&self, shard: ShardId) -> Reader<'_> {
         let Replica { state, store, index, .. } = &self.0[usize::from(shard.0)];
-        Reader { state, store, index: *index }
+        Reader { state, store: RecordStore::new(store), index: *index }
     }
 
     pub fn get_inode(&self, id: InodeId) -> Option<Inode> {

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -232,6 +233,14 @@ impl StoreHandle {
 impl KeyValueReader for StoreHandle {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.lock_store()?.entries.get(key)
+    }
+
+    fn try_get(&self, key: &[u8], _may_start_read: bool) -> io::Result<Poll<Option<Bytes>>> {
+        let value = self.get(key)?;
+        let probability = self.disk.lock_state()?.cache_miss_probability;
+        let is_miss =
+            probability > 0.0 && self.disk.process.executor.lock_random().random_bool(probability);
+        Ok(if is_miss { Poll::Pending } else { Poll::Ready(value) })
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: ScanVisitor<'_>) -> io::Result<()> {

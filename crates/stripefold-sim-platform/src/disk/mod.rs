@@ -45,6 +45,7 @@ struct DiskState {
     open_counts: BTreeMap<u64, usize>,
     capacity_bytes: u64,
     sync_latency: RangeInclusive<Duration>,
+    cache_miss_probability: f64,
     stall_end: Duration,
     operation_count: u64,
     sync_count: u64,
@@ -87,6 +88,7 @@ impl SimulatedDisk {
             open_counts: BTreeMap::new(),
             capacity_bytes: 1 << 40,
             sync_latency: Duration::from_micros(100)..=Duration::from_millis(1),
+            cache_miss_probability: 0.0,
             stall_end: Duration::ZERO,
             operation_count: 0,
             sync_count: 0,
@@ -122,6 +124,11 @@ impl SimulatedDisk {
     /// The default is 0.1 to 1 ms.
     pub fn set_sync_latency(&self, latency: RangeInclusive<Duration>) {
         self.state.lock().sync_latency = latency;
+    }
+
+    /// The share of a store's `try_get` calls that are pending. The default is 0.
+    pub fn set_cache_miss_probability(&self, probability: f64) {
+        self.state.lock().cache_miss_probability = probability;
     }
 
     /// Syncs that start within `duration` complete only after it.

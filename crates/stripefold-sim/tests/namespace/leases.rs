@@ -88,6 +88,47 @@ fn one_miss_makes_every_name_of_a_small_directory_local() {
 }
 
 #[test]
+fn old_directory_is_listed_at_the_third_miss() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let directory = a.make_directory(ROOT, "old").await.unwrap();
+        let files = create_files(a, directory, "file", 100).await;
+        scenario.sleep(Duration::from_secs(61)).await;
+        for file in &files[..3] {
+            let (_, duration) = scenario.measure_duration(b.lookup(file)).await;
+            assert!(!duration.is_zero(), "{file:?} was cached");
+            scenario.sleep(PROPAGATION_DELAY).await;
+        }
+        assert!(files.iter().all(|file| lookup_locally(&b.client, file).flatten().is_some()));
+    });
+}
+
+#[test]
+fn one_miss_reads_inodes_from_the_disk_only_if_they_share_a_few_blocks() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            node.machine.get_disk().set_cache_miss_probability(1.0);
+        }
+        for (file_count, expected_local_count) in [(100, 100), (1000, 0)] {
+            let directory = a.make_directory(ROOT, format!("cold-{file_count}")).await.unwrap();
+            let files = create_files(a, directory, "file", file_count).await;
+            // A checkpoint moves the records to the store.
+            scenario.sleep(LEASE_TERM).await;
+            let absent = create_location(directory, "absent");
+            assert_eq!(b.lookup(&absent).await.unwrap(), None);
+            scenario.sleep(PROPAGATION_DELAY).await;
+            assert_eq!(lookup_locally(&b.client, &create_location(directory, "other")), Some(None));
+            let local_files = files.iter().filter_map(|file| lookup_locally(&b.client, file));
+            assert_eq!(local_files.count(), expected_local_count);
+            for file in &files {
+                assert!(b.lookup(file).await.unwrap().is_some());
+            }
+        }
+    });
+}
+
+#[test]
 fn revoked_listing_is_not_refetched_for_a_single_miss() {
     run_default_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

@@ -1,0 +1,91 @@
+//! The records that a command will probably read. Loading them in advance overlaps their disk reads
+//! with those of other commands.
+
+use stripefold_protocol::metadata::{LeaseKey, Operation};
+use stripefold_protocol::{ExtentData, InodeId, Name};
+
+use super::{Command, GarbageItem, Reader, Step};
+
+pub enum Prefetch {
+    /// The directory, the entry and the entry's inode.
+    Name(InodeId, Name),
+    Directory(InodeId),
+    Inode(InodeId),
+    /// The inode and the reference counts of its stripes.
+    Stripes(InodeId),
+}
+
+impl Prefetch {
+    pub(super) fn list_for_command(command: &Command) -> Vec<Self> {
+        match command {
+            Command::Mutate { request, .. } => Self::list_for_operation(&request.operation),
+            Command::ExecuteStep(request) => Self::list_for_step(&request.step),
+            Command::GrantLeases { keys, .. } => Self::list_for_grants(keys),
+            Command::PurgeInodes(items) => Self::list_for_purge(items),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn list_for_operation(operation: &Operation) -> Vec<Self> {
+        match operation {
+            Operation::Create { directory, name, .. }
+            | Operation::Link { directory, name, .. }
+            | Operation::Unlink { directory, name }
+            | Operation::RemoveDirectory { directory, name } => {
+                vec![Self::Name(*directory, name.clone())]
+            }
+            Operation::CreateAndCommit { file, .. } => {
+                vec![Self::Name(file.directory, file.name.clone())]
+            }
+            Operation::Rename(rename) => vec![
+                Self::Name(rename.source_directory, rename.source_name.clone()),
+                Self::Name(rename.target_directory, rename.target_name.clone()),
+            ],
+            Operation::Commit { inode, .. }
+            | Operation::Compact { inode, .. }
+            | Operation::SetXattr { inode, .. }
+            | Operation::SetLock { inode, .. } => vec![Self::Inode(*inode)],
+            Operation::SetPinned { .. } | Operation::AdvanceWatermarks => Vec::new(),
+        }
+    }
+
+    pub fn list_for_step(step: &Step) -> Vec<Self> {
+        match step {
+            Step::LockEntry { directory, name, .. }
+            | Step::ReplaceEntry { directory, name, .. } => {
+                vec![Self::Name(*directory, name.clone())]
+            }
+            Step::DropLink(inode) | Step::TouchInode { inode, .. } => vec![Self::Inode(*inode)],
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn list_for_grants(keys: &[LeaseKey]) -> Vec<Self> {
+        keys.iter().map(|key| Self::Directory(key.get_directory())).collect()
+    }
+
+    pub fn list_for_purge(items: &[GarbageItem<InodeId>]) -> Vec<Self> {
+        items.iter().map(|item| Self::Stripes(item.value)).collect()
+    }
+}
+
+impl Reader<'_> {
+    /// Reads only for the side effect of recording cache misses.
+    pub fn prefetch(&self, item: &Prefetch) {
+        match item {
+            Prefetch::Name(directory, name) => {
+                drop((self.find_inode(*directory), self.look_up(*directory, name.clone())));
+            }
+            Prefetch::Directory(id) => drop((self.find_partition(*id), self.find_inode(*id))),
+            Prefetch::Inode(id) => drop(self.find_inode(*id)),
+            Prefetch::Stripes(id) => {
+                let extents = self.read_inode(*id).ok().flatten().and_then(|inode| inode.extents);
+                for extent in extents.into_iter().flatten() {
+                    if let ExtentData::Stripe { stripe, .. } = extent.data {
+                        drop(self.get_referenced_bytes(stripe.id));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Keeps disk reads out of a group's lock: a reader records what is not in memory, releases the
+//! lock, loads all of it in parallel and starts again. See journal/key-value-store.md.
+
+use std::cell::RefCell;
+use std::ops::{ControlFlow, Range};
+use std::task::Poll;
+
+use bytes::Bytes;
+use stripefold_protocol::{Error, Result};
+
+use crate::state_store::StateStore;
+
+/// Starting a read blocks once the disk's queue is full, so later keys are only recorded.
+const MAX_STARTED_READ_COUNT: usize = 16;
+/// A key needs a filter per level, an index block and a data block, one after the other.
+const MAX_LOAD_PASS_COUNT: usize = 8;
+/// One more than the longest page of a reply.
+const MAX_LOADED_RANGE_LENGTH: usize = 1025;
+
+/// The reads of one request or batch that would have waited for the disk. Keys include their prefix.
+pub struct CacheMisses {
+    keys: RefCell<Vec<Bytes>>,
+    range: RefCell<Option<Range<Bytes>>>,
+    has_loaded_range: bool,
+    may_start_reads: bool,
+}
+
+impl CacheMisses {
+    /// How often a reader starts again before it reads under the lock. An unlink has the longest
+    /// chain of dependent keys: partition, entry and inode.
+    pub const MAX_ROUND_COUNT: usize = 4;
+
+    /// Without `may_start_reads`, the disk gets no request before the misses are loaded.
+    pub fn new(may_start_reads: bool) -> Self {
+        Self {
+            keys: RefCell::default(),
+            range: RefCell::default(),
+            has_loaded_range: false,
+            may_start_reads,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.keys.borrow().len() + usize::from(self.range.borrow().is_some())
+    }
+
+    pub(crate) fn may_start_read(&self) -> bool {
+        self.may_start_reads && self.get_count() < MAX_STARTED_READ_COUNT
+    }
+
+    pub(crate) fn record_key(&self, key: Bytes) -> Error {
+        self.keys.borrow_mut().push(key);
+        Error::Busy
+    }
+
+    /// A scan cannot tell whether it will wait, so the first one always counts as a miss.
+    pub(crate) fn record_range(&self, range: Range<Bytes>) -> Result<()> {
+        if self.has_loaded_range {
+            return Ok(());
+        }
+        self.range.replace(Some(range));
+        Err(Error::Busy)
+    }
+
+    /// Blocks until the recorded reads are in memory, and forgets them. The repeated read reports
+    /// any error.
+    pub(crate) fn load(&mut self, store: &StateStore) {
+        self.may_start_reads = true;
+        let mut keys = self.keys.take();
+        for _ in 0..MAX_LOAD_PASS_COUNT {
+            if keys.len() > 1 {
+                keys.retain(|key| store.try_get(key, true) == Ok(Poll::Pending));
+            }
+            // The earlier reads end at about the same time as the last one.
+            let Some(key) = keys.pop() else { break };
+            drop(store.store.get(&key));
+        }
+        if let Some(Range { start, end }) = self.range.take() {
+            self.has_loaded_range = true;
+            let mut count = 0;
+            drop(store.store.scan(&start, &end, &mut |_, _| {
+                count += 1;
+                if count < MAX_LOADED_RANGE_LENGTH {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            }));
+        }
+    }
+}

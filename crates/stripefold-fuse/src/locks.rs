@@ -1,6 +1,8 @@
 //! File locks.
 
 use std::collections::hash_map::Entry;
+use std::io::ErrorKind;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -58,7 +60,7 @@ impl Adapter {
         should_wait: bool,
     ) -> Result<()> {
         if lock.mode == LockMode::Unlocked {
-            return self.client.set_lock(handle, lock, false).await;
+            return self.client.set_lock(handle, lock).await;
         }
         let has_local_holder = self.locking_handles.contains_inode(inode);
         let try_lock = || self.try_lock(caller, inode, handle, lock);
@@ -95,7 +97,7 @@ impl Adapter {
             let descriptors = owners.descriptors.get(&lock.owner)?;
             (!descriptors.is_empty()).then_some(owners)
         });
-        self.client.set_lock(handle, lock, false).await?;
+        self.client.set_lock(handle, lock).await?;
         let owners = {
             let mut inodes = self.locking_handles.inodes.lock();
             let locked_inode = inodes.entry(inode).or_default();
@@ -120,6 +122,12 @@ impl Adapter {
                 let poll = || runtime.spawn_scoped(poll_descriptors(Arc::downgrade(self), inode));
                 guard.poll_task.get_or_insert_with(poll);
             }
+            // A security module can refuse what the capabilities allow.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                if !self.use_strict_locks.swap(true, Relaxed) {
+                    tracing::warn!(%error, lock.pid, "cannot read /proc: turning on strict locks");
+                }
+            }
             Err(error) => {
                 tracing::debug!(%error, lock.pid, "cannot list a lock owner's descriptors")
             }
@@ -141,7 +149,7 @@ impl Adapter {
             let handles = inodes.lock().get(&inode).map(|locked| locked.handles.clone());
             for handle in handles.unwrap_or_default() {
                 // Any handle serves that is not being released. A failed unlock continues.
-                let result = Box::pin(self.client.set_lock(handle, unlock, false)).await;
+                let result = Box::pin(self.client.set_lock(handle, unlock)).await;
                 if result != Err(Errno::BadFileHandle.into()) {
                     break;
                 }

@@ -27,22 +27,22 @@ It saves one SETATTR when an existing file is rewritten. pjdfstest's `open::etxt
 for `O_RDONLY | O_TRUNC` the kernel sends OPEN before it checks that the file is not being executed, so
 the mount truncated a running program.
 
-## FLUSH for every read-only handle: `--strict-locks`
+## FLUSH for every read-only handle: adopted
 
 POSIX releases a process's locks at the `close` of any descriptor, and only FLUSH reports that `close`.
 `NOFLUSH` is fixed at the open, before a later lock is known. RELEASE is no substitute: it names no lock
 owner, can come from another process that inherited the descriptor, and can arrive after the next lock,
-so it would release locks that must stay. Without the option a lock is only held too long, which is the
+so it would release locks that must stay. At first FLUSH was an option, `--strict-locks`. Without it a lock is only held too long, which is the
 safe direction, and a warm open, read and close waits for one request instead of two.
 
-That default still left a wrong answer, so the adapter now compares descriptor tables in `/proc`
+That default still left a wrong answer, so the adapter then compared descriptor tables in `/proc`
 (`descriptors.rs`), which costs nothing until a file with a read-only handle gets a range lock.
 
 | Idea | Result |
 |---|---|
 | Release the opener's locks at RELEASE | Not built, for the three reasons above; each releases a lock too early |
 | Let `locks_remove_posix` send an unlock | Impossible: it returns early while the inode has no lock in the kernel's own list, and `fuse_setlk` drops unlocks at close (6.1) |
-| List the locker's descriptors while its `fcntl` waits | Chosen. It covers inherited descriptors, and a `close` before the lock is not in the list |
+| List the locker's descriptors while its `fcntl` waits | Built, and later removed. It covers inherited descriptors, and a `close` before the lock is not in the list |
 
 FUSE sends an open file description lock exactly like a POSIX lock, and no `close` of another descriptor may
 release it. Only `/proc/TID/syscall` tells them apart. A reopen can reuse the descriptor's number, so OPEN checks first.
@@ -50,7 +50,7 @@ Alternated three times from Python, a warm open, read and close took 128-134 us 
 warm `stat` 3.3-3.9 us and 3.5-3.8 us.
 
 Three cases remained. A descriptor of another bind mount was missed because `fdinfo` has only the mount id, so the
-device is now compared. A mount that may not trace other processes now sends FLUSH for every handle by itself.
+device was compared. A mount that may not trace other processes asked for FLUSH for every handle by itself.
 
 The third, the `close` of a copy made after the lock, has no fix but FLUSH. `fuse_flush` returns at once for `NOFLUSH`,
 and RELEASE follows only the last copy. The descriptor table is the same before `dup` and after `close`, so a check at
@@ -65,8 +65,8 @@ a conflict finds nothing either. Linux 7.3 no longer drops unlocks at close, but
 | Warm reads/s, 16 threads | 142k, 131k, 101k | 89k, 72k, 60k |
 
 That is 11% of a no-op build and 40% of the warm reads, for a case in which a lock is held until the original
-descriptor is closed. So `NOFLUSH` stays the default, and **this case is still wrong**. Making FLUSH the default would
-remove `descriptors.rs`, most of the adapter's `locks.rs` and the option.
+descriptor is closed. That is still a wrong result, so every handle now gets FLUSH, and the option and the
+`/proc` code are gone.
 
 ## Direct writes on older kernels
 

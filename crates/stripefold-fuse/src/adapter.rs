@@ -19,7 +19,6 @@ use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 use crate::MountOptions;
 use crate::change_barrier::ChangeBarrier;
 use crate::convert::to_attributes;
-use crate::descriptors::can_inspect_all_processes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
 use crate::locks::LockingHandles;
@@ -41,8 +40,6 @@ pub struct Adapter {
     pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
     pub retries: Retries,
-    /// See [`MountOptions::use_strict_locks`]. Also set if `/proc` cannot replace FLUSH.
-    pub use_strict_locks: AtomicBool,
     /// See [`MountOptions::defer_exclusive_creates`].
     defer_exclusive_creates: bool,
     /// The kernel keeps its page cache consistent with direct writes.
@@ -93,9 +90,6 @@ impl Adapter {
             directory_locations: DirectoryLocations::default(),
             change_barrier: ChangeBarrier::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
-            use_strict_locks: AtomicBool::new(
-                options.use_strict_locks || !can_inspect_all_processes(),
-            ),
             defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
@@ -265,18 +259,14 @@ impl Adapter {
     pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
-        let has_locks = self.release_closed_locks(inode).await.is_some();
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         self.announce_growth(inode).await;
         if !reply.is_size_current {
             // OPEN carries no attributes. This makes the kernel fetch the size before it reads.
             let _ = self.invalidator.drop_attributes(inode);
         }
-        let mut file = self.describe_open_file(reply, flags);
-        // FLUSH commits, and releases the closing process's POSIX locks.
-        let needs_flush = is_writable || has_locks || self.use_strict_locks.load(Relaxed);
-        file.flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
-        Ok(file)
+        // No handle gets NOFLUSH: only FLUSH reports the `close` that releases a later POSIX lock.
+        Ok(self.describe_open_file(reply, flags))
     }
 
     fn describe_open_file(&self, reply: OpenReply, open_flags: OpenFlags) -> OpenedFile {

@@ -469,7 +469,6 @@ impl Filesystem for RequestHandler {
         let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid: 0, start, end };
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.release_closed_locks(to_id(inode)).await;
             adapter.client.find_lock_conflict(to_handle(handle), lock).await
         });
     }

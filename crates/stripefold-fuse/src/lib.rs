@@ -4,7 +4,6 @@
 mod adapter;
 mod change_barrier;
 mod convert;
-mod descriptors;
 mod dispatch;
 mod filesystem;
 mod invalidation;

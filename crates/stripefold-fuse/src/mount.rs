@@ -34,12 +34,6 @@ pub struct MountOptions {
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
-    /// Makes the kernel report each `close`, so that it releases the process's POSIX locks at once
-    /// and without `/proc`. Off because each read-only `close` then waits for a request, which costs
-    /// 40% of the warm reads. A mount that may not inspect all processes turns it on by itself. Turn it
-    /// on for a program that unlocks by closing a new copy of an older read-only descriptor. See
-    /// journal/fuse-requests.md.
-    pub use_strict_locks: bool,
     /// Lets a create with `O_EXCL` return before its log write under an exclusive lease, which makes
     /// `tar` faster. Off because a mount that is cut off then loses the file, so that a second such
     /// `open` can succeed. Turn it on where no program uses an open file as a lock. See
@@ -62,7 +56,6 @@ impl Default for MountOptions {
             allow_devices: false,
             allow_exec: true,
             use_epoch_invalidation: false,
-            use_strict_locks: false,
             defer_exclusive_creates: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),

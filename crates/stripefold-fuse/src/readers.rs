@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Handlers that block for this long get a replacement. One can depend on another request, as when it
-/// reads the `fdinfo` of a process that is closing files in `execve`.
+/// reads `/proc` for a process that is closing files in `execve`.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A reader is added after this many consecutive handlers that ended with a request waiting.
 const BACKLOG_LIMIT: u32 = 16;

@@ -40,9 +40,6 @@ pub struct MountArguments {
     /// Drop all cached names at once when a single name cannot be invalidated
     #[arg(long = "epoch-invalidation")]
     use_epoch_invalidation: bool,
-    /// Report each close of a read-only descriptor to the mount, so POSIX locks need no /proc
-    #[arg(long = "strict-locks")]
-    use_strict_locks: bool,
     /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
     #[arg(long = "new-session", hide = true)]
     should_start_session: bool,
@@ -80,7 +77,6 @@ impl MountArguments {
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
             use_epoch_invalidation: self.use_epoch_invalidation,
-            use_strict_locks: self.use_strict_locks,
             defer_exclusive_creates: self.defer_exclusive_creates,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
             poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),

@@ -33,7 +33,6 @@ pub(super) struct OpenInode {
     open_time: Instant,
     pub has_xattrs: AtomicBool,
     pub padding: Padding,
-    has_read_only_handles: AtomicBool,
     pub locks: Arc<tokio::sync::Mutex<InodeLocks>>,
 }
 
@@ -59,19 +58,9 @@ impl OpenInodes {
     fn add_handle(&self, inode: &Inode, now: Instant) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
-            let (has_xattrs, has_read_only_handles, locks) = Default::default();
+            let (has_xattrs, locks) = Default::default();
             let padding = Padding::new(inode.size);
-            (
-                0,
-                Arc::new(OpenInode {
-                    id: inode.id,
-                    open_time: now,
-                    has_xattrs,
-                    padding,
-                    has_read_only_handles,
-                    locks,
-                }),
-            )
+            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, padding, locks }))
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -119,7 +108,6 @@ impl Client {
         }
         if !options.is_writable {
             open_inode.padding.record_reader();
-            open_inode.has_read_only_handles.store(true, Ordering::Relaxed);
         }
         let id = self.0.file_handles.insert(OpenHandle {
             file,
@@ -130,12 +118,6 @@ impl Client {
         // The kernel has applied its own writes and truncations to its size.
         let is_size_current = is_size_current || is_dirty || options.should_truncate;
         OpenReply { handle: FileHandle(id), is_page_cache_current, is_size_current }
-    }
-
-    /// Stays true until all handles of `inode` are released.
-    pub fn has_read_only_handles(&self, inode: InodeId) -> bool {
-        let open = self.0.open_inodes.find(inode);
-        open.is_some_and(|open| open.has_read_only_handles.load(Ordering::Relaxed))
     }
 
     /// A call on a handle proves that the kernel has completed its open.

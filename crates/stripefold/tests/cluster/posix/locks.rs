@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use libc::{F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::mount::UnmountFlags;
-use rustix::thread::CapabilitySet;
 
 use super::support::*;
 use crate::harness::{TestCluster, create_directory, wait_until};
@@ -120,29 +119,15 @@ fn lock_wait_has_no_timeout_and_can_be_interrupted() {
     holder.try_lock().expect("the interrupted wait left a lock behind");
 }
 
-/// `/proc` cannot show this `close`, so it needs FLUSH.
-fn check_close_of_a_new_copy_releases_a_lock(cluster: &TestCluster) {
+#[test]
+fn close_of_a_new_copy_of_an_older_descriptor_releases_a_posix_lock() {
+    let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
     let (first, second) = (open_read_write(&a), open_read_write(&b));
     let reader = File::open(&a).unwrap();
     control_lock(&first, F_SETLK, F_WRLCK, 0..1).unwrap();
     close_file(reader.try_clone().unwrap()).unwrap();
     control_lock(&second, F_SETLK, F_WRLCK, 0..1).unwrap();
-}
-
-#[test]
-fn strict_locks_are_released_by_a_descriptor_that_was_opened_before_them() {
-    let builder = TestCluster::configure().with_argument("mount-0", "--strict-locks");
-    check_close_of_a_new_copy_releases_a_lock(&builder.start());
-}
-
-#[test]
-fn mount_that_may_not_trace_processes_has_strict_locks() {
-    if rustix::process::geteuid().is_root() {
-        // This affects only the calling thread and its children.
-        rustix::thread::remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE).unwrap();
-    }
-    check_close_of_a_new_copy_releases_a_lock(&TestCluster::start());
 }
 
 #[test]
@@ -183,7 +168,7 @@ fn descriptor_that_was_opened_before_a_posix_lock_releases_it() {
         control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
         assert!(!is_free(&other, 0..1));
         close_file(reader).unwrap();
-        wait_until("the lock is released", || is_free(&other, 0..1));
+        assert!(is_free(&other, 0..1));
     }
 
     // The same mount sees the release at once, and the `close` does not affect the next lock.
@@ -192,7 +177,6 @@ fn descriptor_that_was_opened_before_a_posix_lock_releases_it() {
     let _reader = File::open(&a).unwrap();
     control_lock(&holder, F_SETLK, F_WRLCK, 1..2).unwrap();
     assert!(is_free(&holder, 0..1));
-    thread::sleep(Duration::from_millis(1500));
     assert!(!is_free(&other, 1..2));
     assert!(!is_free(&other, 9..10), "an open file description lock was released");
 }
@@ -211,6 +195,5 @@ fn close_in_another_process_keeps_a_posix_lock() {
     run_concurrently(lock, || ());
     child.kill().unwrap();
     child.wait().unwrap();
-    thread::sleep(Duration::from_millis(1500));
     assert_errno(control_lock(&other, F_SETLK, F_WRLCK, 0..1).map(drop), libc::EAGAIN);
 }

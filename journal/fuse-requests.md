@@ -65,8 +65,8 @@ a conflict finds nothing either. Linux 7.3 no longer drops unlocks at close, but
 | Warm reads/s, 16 threads | 142k, 131k, 101k | 89k, 72k, 60k |
 
 That is 11% of a no-op build and 40% of the warm reads, for a case in which a lock is held until the original
-descriptor is closed. That is still a wrong result, so every handle now gets FLUSH, and the option and the
-`/proc` code are gone.
+descriptor is closed. That is still a wrong result, so every handle now gets FLUSH, and the `/proc` code is gone.
+`--skip-read-only-flush` gives the speed of `NOFLUSH` to mounts whose programs do not unlock through a second descriptor.
 
 ## Direct writes on older kernels
 

@@ -40,6 +40,8 @@ pub struct Adapter {
     pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
     pub retries: Retries,
+    /// See [`MountOptions::skip_read_only_flush`].
+    skip_read_only_flush: bool,
     /// See [`MountOptions::defer_exclusive_creates`].
     defer_exclusive_creates: bool,
     /// The kernel keeps its page cache consistent with direct writes.
@@ -90,6 +92,7 @@ impl Adapter {
             directory_locations: DirectoryLocations::default(),
             change_barrier: ChangeBarrier::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
+            skip_read_only_flush: options.skip_read_only_flush,
             defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
@@ -265,8 +268,9 @@ impl Adapter {
             // OPEN carries no attributes. This makes the kernel fetch the size before it reads.
             let _ = self.invalidator.drop_attributes(inode);
         }
-        // No handle gets NOFLUSH: only FLUSH reports the `close` that releases a later POSIX lock.
-        Ok(self.describe_open_file(reply, flags))
+        let mut file = self.describe_open_file(reply, flags);
+        file.flags.set(FopenFlags::FOPEN_NOFLUSH, self.skip_read_only_flush && !is_writable);
+        Ok(file)
     }
 
     fn describe_open_file(&self, reply: OpenReply, open_flags: OpenFlags) -> OpenedFile {

@@ -34,6 +34,10 @@ pub struct MountOptions {
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
+    /// Saves the request of a read-only `close`, which is a tenth of a no-op build. Off because that
+    /// `close` then keeps the POSIX locks that the process took through other descriptors. Turn it
+    /// on where no program unlocks in that way. See journal/fuse-requests.md.
+    pub skip_read_only_flush: bool,
     /// Lets a create with `O_EXCL` return before its log write under an exclusive lease, which makes
     /// `tar` faster. Off because a mount that is cut off then loses the file, so that a second such
     /// `open` can succeed. Turn it on where no program uses an open file as a lock. See
@@ -56,6 +60,7 @@ impl Default for MountOptions {
             allow_devices: false,
             allow_exec: true,
             use_epoch_invalidation: false,
+            skip_read_only_flush: false,
             defer_exclusive_creates: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),

@@ -40,6 +40,9 @@ pub struct MountArguments {
     /// Drop all cached names at once when a single name cannot be invalidated
     #[arg(long = "epoch-invalidation")]
     use_epoch_invalidation: bool,
+    /// Save one request per read-only close; such a close then does not release all POSIX locks
+    #[arg(long, env = "STRIPEFOLD_SKIP_READ_ONLY_FLUSH")]
+    skip_read_only_flush: bool,
     /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
     #[arg(long = "new-session", hide = true)]
     should_start_session: bool,
@@ -77,6 +80,7 @@ impl MountArguments {
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
             use_epoch_invalidation: self.use_epoch_invalidation,
+            skip_read_only_flush: self.skip_read_only_flush,
             defer_exclusive_creates: self.defer_exclusive_creates,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
             poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),

@@ -14,7 +14,7 @@ const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(900);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// Proposals per second below which a mean latency is noise.
 const MIN_RATE: f64 = 20.0;
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(50);
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
 const SLOW_LATENCY_FACTOR: u32 = 4;
 /// A node with more proposals has a hot shard, which would be as slow on another node.
 const MAX_RATE_FACTOR: f64 = 1.25;
@@ -155,8 +155,7 @@ mod tests {
 
     #[test]
     fn saturation_hot_shards_and_short_stalls_exclude_no_node() {
-        for loads in [[SLOW; 3], [NORMAL, NORMAL, (2000, 400)], [(1000, 1), (1000, 1), (1000, 30)]]
-        {
+        for loads in [[SLOW; 3], [NORMAL, NORMAL, (2000, 400)], [(1000, 1), (1000, 1), (1000, 8)]] {
             assert_eq!(count_exclusions(20, |_| loads.to_vec()), [0; 20], "{loads:?}");
         }
         let get_loads = |second| vec![NORMAL, NORMAL, if second % 4 < 2 { NORMAL } else { SLOW }];

@@ -71,13 +71,15 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             let directory = a.make_directory(ROOT, "hot").await.unwrap();
             create_files(a, directory, "first", 256).await;
             let machine = &cluster.get_nodes(NodeKind::Metadata)[node_index].machine;
-            let count_led_shards = || {
+            let count_led_shards = async || {
+                // The requests update the leader hints that `find_leader` returns.
+                scenario.get_shard_statistics().await;
                 let shards = (0..cluster.get_admin().get_map().shard_count).map(ShardId);
                 let leaders = shards.filter_map(|shard| cluster.find_leader(shard));
                 leaders.filter(|node| node.machine.get_name() == machine.get_name()).count()
             };
             scenario.sleep(Duration::from_secs(10)).await;
-            assert_eq!(count_led_shards(), 2);
+            assert_eq!(count_led_shards().await, 2);
 
             let network = cluster.get_world().get_network();
             network.set_link_rate(machine, 100_000);
@@ -85,7 +87,7 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             for index in 0.. {
                 create_files(a, directory, &index.to_string(), 64).await;
                 scenario.sleep(Duration::from_millis(50)).await;
-                if count_led_shards() == 0 {
+                if count_led_shards().await == 0 {
                     break;
                 }
                 assert!(scenario.now() - start < Duration::from_secs(10));
@@ -94,7 +96,7 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             let warnings = cluster.get_status().await.unwrap().warnings;
             assert!(warnings.iter().any(|warning| warning.contains("slow")), "{warnings:?}");
             scenario.sleep(Duration::from_secs(70)).await;
-            assert_eq!(count_led_shards(), 2);
+            assert_eq!(count_led_shards().await, 2);
         });
     }
 }

@@ -90,9 +90,14 @@ fn power_loss_of_all_nodes_during_a_rebuild_loses_nothing() {
     );
 }
 
-/// Returns the restored bytes per second and survivor, while one survivor has a slow link.
-async fn measure_rebuild_rate(fixture: &mut Fixture) -> u64 {
-    for _ in 0..24 {
+/// Returns the restored bytes per second and survivor while one survivor has a slow link: until the
+/// slots of the other survivors are complete, and until all are.
+async fn measure_rebuild_rates(
+    fixture: &mut Fixture,
+    file_count: usize,
+    slow_link_rate: u64,
+) -> [u64; 2] {
+    for _ in 0..file_count {
         fixture.write_file(16 << 20).await.unwrap();
     }
     fixture.sleep_seconds(2).await;
@@ -103,20 +108,22 @@ async fn measure_rebuild_rate(fixture: &mut Fixture) -> u64 {
         statuses.iter().find(|status| status.node.id == id).unwrap().usage.stored_bytes;
     let network = world.get_network();
     fixture.nodes.iter().for_each(|node| network.set_link_rate(&node.machine, LINK_RATE));
-    network.set_link_rate(&fixture.nodes[1].machine, SLOW_LINK_RATE);
+    network.set_link_rate(&fixture.nodes[1].machine, slow_link_rate);
     fixture.nodes[0].machine.kill();
     fixture.wait_for_incomplete_slots().await;
     let start = world.now();
-    // The slots that the slow node receives are limited by its link, whatever their sources are.
     let slow_id = fixture.cluster.find_node_id(&fixture.nodes[1]).unwrap();
-    let is_complete = || {
-        let map = admin.get_map();
-        let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
-        slots.all(|slot| slot.is_complete || slot.holder == slow_id)
+    let measure_rate = async |ignored_holder| {
+        let is_complete = || {
+            let map = admin.get_map();
+            let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
+            slots.all(|slot| slot.is_complete || Some(slot.holder) == ignored_holder)
+        };
+        assert!(world.wait_until(TIMEOUT, is_complete).await);
+        let seconds = (world.now() - start).as_secs_f64();
+        (lost_bytes as f64 / seconds) as u64 / (fixture.nodes.len() as u64 - 1)
     };
-    assert!(world.wait_until(TIMEOUT, is_complete).await);
-    let seconds = (world.now() - start).as_secs_f64();
-    (lost_bytes as f64 / seconds) as u64 / (fixture.nodes.len() as u64 - 1)
+    [measure_rate(Some(slow_id)).await, measure_rate(None).await]
 }
 
 #[test]
@@ -124,10 +131,27 @@ fn slow_source_does_not_limit_a_rebuild() {
     run_scenario_on_cluster(
         |options| options.storage_node_count = 14,
         async |fixture| {
-            let rate = measure_rebuild_rate(fixture).await;
+            let [rate, _] = measure_rebuild_rates(fixture, 24, SLOW_LINK_RATE).await;
             println!("{rate} bytes per second and survivor");
             // Equal shares would limit the rate to the slow link's rate divided by k = 4.
             assert!(rate > SLOW_LINK_RATE / 2);
+        },
+    );
+}
+
+#[test]
+fn slow_receiver_does_not_limit_a_rebuild() {
+    run_scenario_on_cluster(
+        |options| {
+            options.storage_node_count = 20;
+            options.settings.erasure_code = Some("8+3".parse().unwrap());
+        },
+        async |fixture| {
+            let [_, rate] = measure_rebuild_rates(fixture, 60, LINK_RATE / 3).await;
+            println!("{rate} bytes per second and survivor");
+            // A receiver that decoded for itself would need k = 8 times the restored bytes.
+            assert!(rate > LINK_RATE / 3 / 7);
+            fixture.wait_for_redundancy().await;
         },
     );
 }

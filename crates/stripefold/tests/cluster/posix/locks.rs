@@ -131,6 +131,24 @@ fn close_of_a_new_copy_of_an_older_descriptor_releases_a_posix_lock() {
 }
 
 #[test]
+fn close_without_flush_releases_only_the_locks_that_were_taken_through_it() {
+    let builder = TestCluster::configure().with_argument("mount-0", "--skip-read-only-flush");
+    let cluster = builder.start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (writer, other) = (open_read_write(&a), open_read_write(&b));
+    let reader = File::open(&a).unwrap();
+    control_lock(&reader, F_SETLK, F_RDLCK, 0..1).unwrap();
+    close_file(reader).unwrap();
+    wait_until("the lock is released", || control_lock(&other, F_SETLK, F_WRLCK, 0..1).is_ok());
+
+    control_lock(&writer, F_SETLK, F_WRLCK, 1..2).unwrap();
+    close_file(File::open(&a).unwrap()).unwrap();
+    assert_errno(control_lock(&other, F_SETLK, F_WRLCK, 1..2).map(drop), libc::EAGAIN);
+    close_file(writer).unwrap();
+    control_lock(&other, F_SETLK, F_WRLCK, 1..2).unwrap();
+}
+
+#[test]
 fn descriptor_of_a_bind_mount_releases_a_posix_lock_but_one_of_another_mount_does_not() {
     if !check_root() {
         return;

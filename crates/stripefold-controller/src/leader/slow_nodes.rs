@@ -21,7 +21,7 @@ const MAX_RATE_FACTOR: f64 = 1.25;
 /// A node is excluded once its slow samples outnumber its normal ones by this many.
 const SLOW_SAMPLE_COUNT: u32 = 3;
 /// The other nodes lead the shards of at most one in this many.
-const NODES_PER_SLOW_NODE: usize = 8;
+const NODES_PER_SLOW_NODE: usize = 4;
 /// Only a leader has a latency, so a node gets its shards back after a time. That time doubles
 /// whenever the node is slow again within the maximum.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
@@ -163,8 +163,8 @@ mod tests {
     }
 
     #[test]
-    fn at_most_one_node_in_eight_is_excluded() {
+    fn at_most_one_node_in_four_is_excluded() {
         let counts = count_exclusions(20, |_| [vec![NORMAL; 11], vec![SLOW; 5]].concat());
-        assert_eq!(counts.iter().max(), Some(&2));
+        assert_eq!(counts.iter().max(), Some(&4));
     }
 }

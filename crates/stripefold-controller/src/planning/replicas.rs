@@ -238,7 +238,7 @@ impl<'a> Planner<'a> {
             self.nodes.keys().map(|id| (*id, Vec::new())).collect();
         for group in iterate_group_ids(self.map).skip(1) {
             let mut leader = self.map.get_replicas(group)[0];
-            if self.nodes[&leader].membership != Membership::In || self.slow_ids.contains(&leader) {
+            if !self.can_lead(leader) {
                 let candidates = self.list_leader_candidates(group);
                 leader = candidates.min_by_key(|node| led_groups[node].len()).unwrap_or(leader);
                 self.prefer_leader(group, leader);

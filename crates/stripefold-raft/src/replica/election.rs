@@ -47,7 +47,9 @@ impl Replica {
     fn get_campaign_delay(&self, node: &Node) -> Duration {
         let candidates = self.members.voters.iter().filter(|id| id.0 != self.raft.leader_id);
         let index = candidates.clone().take_while(|id| **id != node.id).count();
-        let rank = (index + self.group.0 as usize) % candidates.count().max(1);
+        // The ids of one leader's groups tend to be congruent modulo the number of nodes.
+        let (group, node_count) = (self.group.0 as usize, node.peers.read().len() + 1);
+        let rank = (index + group / node_count + group % node_count) % candidates.count().max(1);
         node.timing.campaign_spacing * rank as u32 + node.timing.campaign_spacing / 8
     }
 

@@ -10,7 +10,7 @@ use clap::{Args, Parser};
 use serde_json::{Value, json};
 use stripefold_bench::{
     FileSystem, MountedDirectory, OpenMode, PhaseReport, Report, merge_reports, run_build,
-    run_workloads,
+    run_namespace_workload, run_workloads,
 };
 
 const SMALL_RUN: &str = "--workers 3 --duration 50ms --headers 20 --random-file-size 64KiB --stream-size 2500KiB --no-fsync";
@@ -160,6 +160,23 @@ async fn each_defect_is_detected() {
     for (defect, workloads, expected) in cases {
         let message = format!("{:#}", run_small_workloads(defect, workloads).await.unwrap_err());
         assert!(message.contains(expected), "{defect:?}: {message}");
+    }
+}
+
+#[tokio::test]
+async fn namespace_workloads_verify_their_answers() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_workload = |workload: &str, defect| {
+        let client = DefectiveDirectory(MountedDirectory::open(directory.path()).unwrap(), defect);
+        let line = format!("{workload} --directories 3 --workers 2");
+        run_namespace_workload(parse_arguments(&line), vec![client])
+    };
+    for workload in ["load", "create-new", "create-old", "unlink", "stat", "stat-absent", "list"] {
+        run_workload(&format!("{workload} --duration 20ms"), Defect::None).await.unwrap();
+    }
+    for workload in ["stat", "list"] {
+        let error = run_workload(workload, Defect::WrongSize).await.unwrap_err();
+        assert!(format!("{error:#}").contains("has size"), "{error:#}");
     }
 }
 

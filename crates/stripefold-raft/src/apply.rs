@@ -154,7 +154,7 @@ fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
 
 /// Applying would make one disk read at a time, while the group's queries wait for the lock.
 fn prefetch_entries(node: &Node, group: &GroupCore, entries: &[Entry]) {
-    if !group.applied.read().store.count_batch() {
+    if !node.store.recent_misses.count_batch() {
         return;
     }
     let mut misses = CacheMisses::new(true);

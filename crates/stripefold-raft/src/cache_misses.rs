@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -16,6 +17,28 @@ const MAX_STARTED_READ_COUNT: usize = 16;
 const MAX_LOAD_PASS_COUNT: usize = 8;
 /// One more than the longest page of a reply.
 const MAX_LOADED_RANGE_LENGTH: usize = 1025;
+/// The number of applied batches for which a node counts as cold after a miss.
+const COLD_BATCH_COUNT: u32 = 256;
+
+/// Whether a node has recently missed its caches. If not, loading records in advance wastes time.
+#[derive(Default)]
+pub(crate) struct RecentMisses(AtomicU32);
+
+impl RecentMisses {
+    pub fn record_miss(&self) {
+        self.0.store(COLD_BATCH_COUNT, Ordering::Relaxed);
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > 0
+    }
+
+    /// Counts one batch of entries. Returns true if the node was cold.
+    pub fn count_batch(&self) -> bool {
+        let decrement = |count: u32| count.checked_sub(1);
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement).is_ok()
+    }
+}
 
 /// The reads of one request or batch that would have waited for the disk. Keys include their prefix.
 pub struct CacheMisses {

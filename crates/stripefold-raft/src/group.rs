@@ -159,6 +159,11 @@ impl<M: StateMachine> Group<M> {
         reader(machine, &state.store, state.checkpoint.applied.index)
     }
 
+    /// True if a recent read on this node needed the disk. It takes no lock.
+    pub fn is_store_cold(&self) -> bool {
+        self.node.store.recent_misses.is_cold()
+    }
+
     /// Blocks until the reads in `misses` are in memory. It holds no lock.
     pub fn load_misses(&self, misses: &mut CacheMisses) {
         misses.load(&self.node.store);

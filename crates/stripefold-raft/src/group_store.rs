@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -16,8 +15,6 @@ use crate::state_store::{KeySpace, StateStore};
 
 /// The memory of an overlay element apart from its key and value.
 const CHANGE_OVERHEAD: usize = 128;
-/// The number of applied batches for which a store counts as cold after a disk read.
-const COLD_BATCH_COUNT: u32 = 64;
 
 struct Change {
     value: Option<Bytes>,
@@ -40,8 +37,6 @@ pub struct GroupStore {
     active_size: usize,
     /// The changes that a checkpoint is writing.
     frozen: Arc<Overlay>,
-    /// While it is 0, the data seems to be in memory, and loading it in advance would waste time.
-    cold_batch_count: AtomicU32,
 }
 
 /// The changes of one checkpoint.
@@ -68,7 +63,6 @@ impl GroupStore {
             active: Overlay::new(),
             active_size: 0,
             frozen: Arc::default(),
-            cold_batch_count: AtomicU32::new(0),
         }
     }
 
@@ -90,7 +84,7 @@ impl GroupStore {
         if let Poll::Ready(value) = store.try_get(&key, may_start_read)? {
             return Ok(value);
         }
-        self.cold_batch_count.store(COLD_BATCH_COUNT, Ordering::Relaxed);
+        store.recent_misses.record_miss();
         match misses {
             Some(misses) => Err(misses.record_key(key)),
             None => store.get(&key),
@@ -100,22 +94,11 @@ impl GroupStore {
     /// Call before a scan. Fails with `Busy` if the range was recorded as one to load first.
     pub fn record_scan(&self, start: &[u8], end: &[u8], misses: &CacheMisses) -> Result<()> {
         match &self.backing {
-            Backing::Stored(_, key_space) if self.is_cold() => {
+            Backing::Stored(store, key_space) if store.recent_misses.is_cold() => {
                 misses.record_range(key_space.add_prefix(start)..key_space.add_prefix(end))
             }
             _ => Ok(()),
         }
-    }
-
-    /// True if a recent read needed the disk.
-    pub fn is_cold(&self) -> bool {
-        self.cold_batch_count.load(Ordering::Relaxed) > 0
-    }
-
-    /// Counts one batch of entries. Returns true if it is likely to need the disk.
-    pub(crate) fn count_batch(&self) -> bool {
-        let decrement = |count: u32| count.checked_sub(1);
-        self.cold_batch_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement).is_ok()
     }
 
     /// Visits the keys in `start..end`.

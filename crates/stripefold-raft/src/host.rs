@@ -183,8 +183,12 @@ async fn recover_node(
 
     let lifecycle = Arc::new(Lifecycle::new(runtime.clone()));
     let store = disk.open_store(STORE_NAME).map_err(|error| lifecycle.report_disk_error(error))?;
-    let store =
-        Arc::new(StateStore { store, runtime: runtime.clone(), lifecycle: lifecycle.clone() });
+    let store = Arc::new(StateStore {
+        store,
+        runtime: runtime.clone(),
+        lifecycle: lifecycle.clone(),
+        recent_misses: Default::default(),
+    });
     // What a killed process wrote can still be only in the page cache.
     store.sync().await?;
     let checkpoints = store.read_checkpoints()?;

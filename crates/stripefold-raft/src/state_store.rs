@@ -17,6 +17,7 @@ use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, ScanVisitor, W
 use stripefold_protocol::{Error, RaftGroupId, Result, decode, encode};
 
 use crate::GroupMembers;
+use crate::cache_misses::RecentMisses;
 use crate::entry::EntryId;
 use crate::lifecycle::Lifecycle;
 
@@ -63,6 +64,7 @@ pub(crate) struct StateStore {
     pub store: Arc<dyn KeyValueStore>,
     pub runtime: Runtime,
     pub lifecycle: Arc<Lifecycle>,
+    pub recent_misses: RecentMisses,
 }
 
 impl StateStore {

@@ -18,7 +18,7 @@ impl<T, F: Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static> ReadState<T> for
 impl Leader {
     /// Call before proposing a command: while it waited for the disk, so would all later entries.
     pub async fn prefetch(self: &Arc<Self>, list_items: impl FnOnce() -> Vec<Prefetch>) {
-        if self.read(|reader| reader.store.store.is_cold()) {
+        if self.group.is_store_cold() {
             let items = list_items();
             let read_items = move |reader: Reader<'_>| {
                 items.iter().for_each(|item| reader.prefetch(item));

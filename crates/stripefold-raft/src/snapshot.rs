@@ -4,7 +4,9 @@
 //! a crash leaves either the old state or the new one.
 
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::counter;
@@ -22,6 +24,8 @@ use crate::transport::{Peer, WRITE_TIMEOUT};
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
 /// Keeps each sync of the store short, since the checkpoints of all groups wait for it.
 const CHUNKS_PER_SYNC: u64 = 32;
+/// For a receiver that answers heartbeats. A large store can halt its writes for a whole compaction.
+const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) struct IncomingSnapshot {
     transfer: u64,
@@ -110,7 +114,7 @@ async fn stream_chunks(
             pairs,
             is_last: source.next_key.is_none(),
         };
-        match peer.exchange(node, chunk, WRITE_TIMEOUT).await {
+        match send_chunk(node, group, peer, chunk).await {
             Ok(SnapshotAnswer::Continue) => sequence += 1,
             Ok(SnapshotAnswer::Complete) => return Ok(Some(applied.index)),
             Err(error) => {
@@ -120,6 +124,25 @@ async fn stream_chunks(
         }
     }
     Ok(None)
+}
+
+/// A restarted transfer would add the deletion of its keys to the load of a stalled receiver.
+async fn send_chunk(
+    node: &Node,
+    group: &GroupCore,
+    peer: &Peer,
+    chunk: SnapshotChunk,
+) -> Result<SnapshotAnswer> {
+    let mut exchange = pin!(peer.exchange(node, chunk, STALLED_CHUNK_TIMEOUT));
+    loop {
+        if let Ok(result) = node.runtime.run_with_timeout(WRITE_TIMEOUT, &mut exchange).await {
+            return result;
+        }
+        let followers = group.replica.lock().get_status(node).followers;
+        if !followers.get(&peer.id).is_some_and(|follower| follower.is_active) {
+            return Err(Error::Timeout);
+        }
+    }
 }
 
 pub(crate) async fn receive_chunk(

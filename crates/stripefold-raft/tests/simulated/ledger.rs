@@ -9,7 +9,7 @@ use stripefold_raft::{GroupStore, StateMachine};
 
 const LENGTH_KEY: &[u8] = b"length";
 /// Only this many payloads are kept, so that the store also sees deletes.
-const KEPT_PAYLOAD_COUNT: u64 = 16;
+const KEPT_PAYLOAD_COUNT: u64 = 40;
 
 pub struct Ledger {
     pub length: u64,

@@ -105,6 +105,27 @@ fn a_snapshot_survives_a_power_loss_at_each_disk_operation() {
     }
 }
 
+/// A large store halts its writes until a compaction ends. Restarted transfers would prolong that.
+#[test]
+fn a_snapshot_completes_although_its_receiver_stalls_repeatedly() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, create_small_log_settings()).await;
+        cluster.write_many(GROUP, 5, 100).await;
+        cluster.machines[2].kill();
+        // The receiver syncs after 32 chunks, and each of these values fills one.
+        for _ in 0..40 {
+            cluster.write_many(GROUP, 1, 600_000).await;
+        }
+        world.sleep(Duration::from_secs(3)).await;
+        let stall = Duration::from_secs(15);
+        cluster.machines[2].get_disk().set_sync_latency(stall..=stall);
+        cluster.start_node(2);
+        world.sleep(20 * stall).await;
+        let length = cluster.find_group(2, GROUP).unwrap().read(|ledger, _, _| ledger.length);
+        assert_eq!(length, 45);
+    });
+}
+
 #[test]
 fn a_learner_is_promoted_only_after_it_has_caught_up() {
     Simulation::new(3).run(|world| async move {

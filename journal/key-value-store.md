@@ -57,3 +57,56 @@ One metadata node with 4 shards, and 3 storage nodes that each hold one fragment
 The peak rises while the block cache fills: its 256 MiB occupy about 400. A further run filled the cache first and grew the cluster from 20 to 35 million files. At about 7,000 creates/s the peaks were 600 to 680 and 470 to 530. At 12,000 to 27,000/s, from 26 million files on, they were 685 to 800 and 570 to 605, with no trend. So memory follows the create rate and not the file count. Each table still pins its top-level index and filter, about 20 KB per 64 MiB by calculation.
 
 At 20 million files a cold lookup makes about 10 disk reads. The rate was 1,600 to 6,300/s in later periods of 3 s, and 11,800 to 13,900/s with the tables in the page cache but not in the block cache.
+
+## Metadata larger than memory
+
+**Method.** `bench namespace` loaded 40 million files (7.1 GiB) into one node with 10 shards, at 56,000 files/s. The node ran on 8 cores in a
+memory cgroup of 1 GiB, after its files had been evicted with `POSIX_FADV_DONTNEED`. A blkio cgroup counted its reads, and in some runs limited
+them to 5,000/s. `fio` gave 60,000 random reads of 8 KiB per second, and 0.1 ms for one. The device has 8 MiB of read-ahead. The VM's speed varied up
+to threefold between runs, and the rows with two values ran beside other load.
+
+**Roofline.** A `stat` needs two reads, the entry and the inode, so 30,000/s. The first measurement gave 200/s and 5 MB per `stat`.
+
+| Change | Random `stat`/s with 1 GiB | Notes |
+|---|---|---|
+| None | 222, 202 | 1,550 with everything in the page cache |
+| Server changes 2 to 4 alone, first version | 3,380, 3,600 | 60 to 76 kB per `stat` |
+| Client change 1 alone | 7,010, 6,820, 6,320 | Failed lookups 18,400 to 19,200/s at 13 to 15 kB; listings 186 to 253/s at 5 MB |
+| All | 11,130, 10,990, 10,520 | Failed lookups 19,300 to 24,700/s at 1 to 4 kB; listings 534 to 601/s at 0.5 MB |
+
+1. **The client's prefetch was the worst gap**, and none of the suspects. The first miss in a directory fetched its listing with all inodes. Concurrent
+   writers scatter those over as many blocks as there are files. A directory that was unchanged for a minute now needs three misses.
+2. **A listing omits scattered inodes that are on the disk.** A client that does list the directory fetches them in one request, whose reads overlap.
+3. **Read-ahead.** A read next to cached pages makes the kernel read ahead. With change 1 alone, single runs soon after a restart read 0.3 and 1.6 MB per
+   `stat`, at 2,100/s and, on the limited disk, 190/s. That probably explains the 430/s above; its setup was not repeated. Point reads now request their exact pages
+   with `POSIX_FADV_WILLNEED`. `POSIX_FADV_RANDOM` would also slow snapshots, which share the descriptors.
+4. **Cold reads blocked async workers, under the shard's lock.** fjall has no read that does not wait, so `table_reader.rs` walks its tables with `RWF_NOWAIT`.
+   A reader records its misses, releases the lock, loads them in the pool and starts again. Changes 2 to 4 were not measured separately.
+
+Filters and indexes were not a problem at this size: a failed lookup makes 0.1 to 0.2 reads.
+
+**What failed.** Change 4 at first made things worse. The test was 1,000 creates/s in new directories, while cold `stat`s saturated the limited disk. One run each:
+
+| | Create p50 | p99 |
+|---|---|---|
+| Blocking reads, so at most one per worker | 19 ms | 72 ms |
+| Reads outside the lock, unbounded | 602 ms | 1.4 s |
+| At most 32 cold requests, and the leader loads a command's records before it proposes it | 45 ms | 192 ms |
+| Log appends padded to their page | 2.1 ms | 124 ms |
+
+The guess was that the applier waited in the disk's queue. Kernel stacks then showed the log thread in `ext4_block_write_begin` for 80% of the time: it read each evicted
+page of a recycled segment before it overwrote the page's start. Pinning the top-level indexes and using one pool job per request, instead of one per key, gave no measurable gain.
+
+**Cost in memory.** Eight alternating runs of up to 1 s on a million files had these medians, before and after: creates 44,500 and 42,900/s, creates in old directories
+18,600 and 16,700/s, unlinks 22,100 and 19,200/s. Single runs differed up to fourfold. A further six runs of unlinks had medians of 31,800 and 30,000/s, and their profiles
+differed by 3% of CPU time, with no prefetching in them. So a loss of up to 13% is possible, and its cause is unknown. Cold `stat`s cost 0.63 ms of CPU each, against 0.4 to 0.8 ms before.
+
+**Snapshots never ended.** Two nodes joined, and one received four shards of 0.7 GiB at once. fjall halts writes at 30 runs in level 0, until a compaction ends. A chunk timed out
+after 10 s, each transfer started again, and the deletion of its keys added writes: 79 failures in 7 minutes. A chunk now waits for a receiver that answers heartbeats.
+
+**Open.**
+
+- While a compaction runs, fjall's other worker spins on a full core: it keeps requeueing the next compaction message. With one worker, flushes would wait for compactions.
+- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that and the write halts.
+- At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than here. The limit of 256 open tables is then exceeded too.
+- Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.

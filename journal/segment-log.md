@@ -39,6 +39,9 @@ file, from 2 MiB and doubling up to a quarter of `segment_size`. A removed segme
 file at no cost, which is the steady state of the Raft log. Large streams append, and a new node
 writes nothing in advance. [small-file-latency.md](small-file-latency.md) has the gain end to end.
 
+An append to such a file is padded with zeros to the end of its page. Otherwise the kernel first reads that page if it was evicted
+([key-value-store.md](key-value-store.md#metadata-larger-than-memory)).
+
 Recycled files contain valid old records. A generation number in each header would reject those, but
 not a log that a user has stored as file data, which recovery would meet while it searches behind a
 torn record. The header checksum therefore covers a random salt and the offset. The salt is in the file

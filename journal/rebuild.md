@@ -55,9 +55,9 @@ without link-time optimization, and the method of [the current figures](../docs/
 | 12 MiB | 6.2 MB/s | 10 MB/s | 62, 57 ms | 0.9 |
 
 A throttled rebuild averaged only 48 and 49% of its floor, because some survivors got two of the 25 slots and finished alone.
-A node with more incomplete slots than the mean now restores up to twice as fast, and the default is 13 MiB. On other machines
+Next, a node with more incomplete slots than the mean restored up to twice as fast, with a default of 13 MiB. On other machines
 of the same size, that raised the mean to 75, 80 and 85% of the floor. It did not help a receiver that lacked CPU time (57 and 31%).
-The share counts slots, not bytes: in the slowest run that receiver had three times the mean number of bytes.
+The share counted slots, not bytes: in the slowest run that receiver had three times the mean number of bytes.
 
 58,000 files of 2 KiB were rebuilt at 9,000 fragments/s per survivor without client load. 100 million fragments
 are 250,000 per survivor on 400 nodes, so the fragment rate is no limit.
@@ -81,8 +81,58 @@ slow node itself receives are left out. The changes were measured only together.
 - The first hedge delay was three times the mean latency of all pulls, and gained nothing at 1/3. That mean
   consists of the receiver's own queue. Twice the median within the batch needs no history; 1.5 times was
   slightly worse in the first row.
-- A listing still waits for the slow source, behind abandoned pulls. With many short slots per node that limits
+- A listing still waited for the slow source, behind abandoned pulls. With many short slots per node that limited
   the gain: 8 nodes with 3 MiB per slot reached 0.36 MB/s at 1/10.
+
+## Slow receivers
+
+At 13 MiB, one of four rebuilds on 20 machines met promise 5. The others gave 11.6 MB/s at 2.2 times the p99, and 7.8 and 4.2 MB/s with a
+receiver that lost half of its CPU time and worked alone at the end. A receiver pulled 8 bytes per restored byte, so two large slots saturated it.
+
+| Option | Result |
+|---|---|
+| The controller reassigns a slow receiver's slot | Not built. The new holder starts from zero, and the epoch changes again |
+| Several slots per survivor, through more groups | Not built. 400 nodes are at the map's size limit, and more groups mean more fatal node combinations |
+| A source decodes, and sends the result | Chosen. The traffic stays 7 + 1 bytes, and the work moves with each batch |
+
+Simulated as above with 1.9 GiB of files, but until all slots are complete, in MB/s per survivor:
+
+| Slow node's link | 4+2 on 14 nodes, before | After | 8+3 on 20 nodes, before | After |
+|---|---|---|---|---|
+| None | 1.30, 1.59 | 1.62, 1.69 | 0.71, 0.52 | 0.87, 0.91 |
+| 1/3 | 1.04, 1.20 | 1.40, 1.48 | 0.36, 0.31 | 0.81, 0.76 |
+| 1/10 | 0.21, 0.21 | 0.49, 0.72 | 0.05, 0.06 | 0.36, 0.42 |
+
+The steps, for 8+3 at 1/10. The last column is 4+2 with a fifth of the data and without the slow node's own slots, which single batches decide.
+
+| Step | All slots | Short rebuild; 0.87, 1.00 before |
+|---|---|---|
+| The fastest source decodes | 0.09, 0.08 | 0.28, 0.19 |
+| Slow decoders refuse, and late ones are hedged at 3 times the median | 0.05, 0.19 | 0.50, 0.29 |
+| A failed decoder is replaced by another, not by a local decode from all sources | 0.34, 0.35 | 0.50, 0.29 |
+| A listing skips one late source | 0.35, 0.45 | 0.28, 0.19 |
+| The skipped source remains a spare for pulls | 0.34, 0.42 | 0.53, 0.54 |
+| Hedges at twice the median, but only when no batch waits | 0.36, 0.42 | 0.77, 0.79 |
+
+Short rebuilds remain slower than before at 1/10, because the slow node accepts two decodes before it knows its latency.
+
+## The rate control was blind
+
+With remote decoding, shares by remaining bytes and a floor of 10 MiB, six rebuilds under creates gave 10.2 to 13.6 MB/s at 0.9 to 1.6 times
+the p99. A seventh ran under cold reads, which we had never tried. Its rate rose to 24 MB/s and the p99 from 9.8 to 32 ms. One client machine also
+lost a third of its CPU time in that run. The node timed only its own handling of a read, which takes microseconds from the page cache, and compared it with
+a p99 that the preceding writes had set. Clients now report what they see, by class.
+
+We also expected the bursts of 8 simultaneous responses to matter. These variants alternated every 4 s within one rebuild, at the floor:
+
+| Unused time credited; limit of pulls and of serving, as multiples of the floor | Median of the p99 of each second |
+|---|---|
+| No rebuild | 11.5 ms |
+| 20 ms; none, 2 | 14.9 ms |
+| 2 ms; 2, 2 (chosen) | 13.1 ms |
+| 1 ms; 1.3, 1.5 | 13.4 ms |
+
+So the spacing gains about a tenth, and staying at the floor the rest.
 
 ## Mistakes
 

@@ -99,14 +99,28 @@ one of 8 nodes with 8 cores, under 500 clients that created inline files.
 
 The shared applier was our own doing: with equal followers, a leader's shards are 24 apart, a multiple of 8. Neither handover was kept. The first
 fired only after 13 and 26 s, because the queue is before the commit. The second also fired on a uniformly saturated tier, dozens of times in 30 s,
-and cost 11% of the unlinks. A leader cannot tell from its own queue that it is slower than others. The controller could, by comparing the leaders'
-latencies and changing the preferred leader; that is open.
+and cost 11% of the unlinks. A leader cannot tell from its own queue that it is slower than others. So the controller now compares the leaders'
+commit latencies and changes the preferred leader ([figures](../docs/scale.md#a-slow-metadata-node)). Its first rule was too cautious:
+
+| Rule | What happened |
+|---|---|
+| Three consecutive seconds at 5 times the median | It fired 25 s late. The node kept losing elections and regaining its shards, and each gap reset the count |
+| At least 50 ms | It ignored a simulated node at 18 ms among others at 1 ms |
+| One exclusion per eight nodes | A machine that was slow by itself used it up, and the node with the busy loops kept its shards |
+
+On a saturated tier of 5 nodes on one busy machine, the exclusion gained nothing in a closed loop (19,800 against 20,800 creates/s just before it): the
+nodes with a third shard become the limit. It helps where the others have spare capacity.
+
+The same runs showed two older faults. Both shards of a killed leader went to one follower, because their ids differ by the node count and so gave
+the same order of candidates. That follower kept them until `node_out_timeout`. And nodes that stopped together passed each leadership around for up to
+150 terms. The fixes for both were not measured on separate machines.
 
 ## The start of a storm
 
 Splitting a hot directory at 4,096 creates per second instead of 256 helps a few mounts. In the first run after that change the slow start of 500 clients
 lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node, but 1,000 clients without it also took 3 s.
-So a directory now splits at 256 again if more than about 44 clients create in it within a second. That rule has a unit test, but was not measured at this size.
+So a directory now splits at 256 again if more than about 44 clients create in it within a second. With that rule, 2,000 clients on 8 metadata nodes stalled for at most 1.9 and 2.2 s, connections included.
+Those files were inline, so the runs are not directly comparable.
 
 ## Changed without a separate measurement
 

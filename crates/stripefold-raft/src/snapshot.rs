@@ -25,7 +25,7 @@ const TARGET_CHUNK_LENGTH: usize = 512 << 10;
 /// Keeps each sync of the store short, since the checkpoints of all groups wait for it.
 const CHUNKS_PER_SYNC: u64 = 32;
 /// For a receiver that answers heartbeats. A large store can halt its writes for a whole compaction.
-const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(300);
+const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(1800);
 
 pub(crate) struct IncomingSnapshot {
     transfer: u64,

@@ -103,10 +103,12 @@ differed by 3% of CPU time, with no prefetching in them. So a loss of up to 13% 
 
 **Snapshots never ended.** Two nodes joined, and one received four shards of 0.7 GiB at once. fjall halts writes at 30 runs in level 0, until a compaction ends. A chunk timed out
 after 10 s, each transfer started again, and the deletion of its keys added writes: 79 failures in 7 minutes. A chunk now waits for a receiver that answers heartbeats.
+The remaining 11 transfers then ended in 8 minutes without a failure. One halt lasted 2 minutes, and that receiver wrote over 36 GB, including the deletion of the failed transfers.
 
 **Open.**
 
 - While a compaction runs, fjall's other worker spins on a full core: it keeps requeueing the next compaction message. With one worker, flushes would wait for compactions.
-- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that and the write halts.
+- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that and the write halts, which also stop the
+  checkpoints of the node's other shards. Shards of 23 GB will probably need it.
 - At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than here. The limit of 256 open tables is then exceeded too.
 - Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.

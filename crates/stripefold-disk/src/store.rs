@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
@@ -23,8 +23,12 @@ const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 const WORKER_THREAD_COUNT: usize = 2;
 const OPEN_TABLE_LIMIT: usize = 256;
-const RECOVERY_POLL_COUNT: usize = 200;
-const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// fjall halts all writes at 30 runs in level 0, and at 4 memtables that wait for their flush.
+const MAX_BULK_RUN_COUNT: usize = 8;
+const MAX_BULK_MEMTABLE_COUNT: usize = 1;
+/// Bounds a wait for background work. Only a flush starts a compaction, so writes must not stop.
+const POLL_COUNT: usize = 200;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETIRED_VIEW_LIMIT: usize = 4;
 /// How long the release of a view waits for the reads that use it.
 const RELEASE_DELAY: Duration = Duration::from_millis(20);
@@ -69,12 +73,7 @@ impl FjallStore {
         };
         let keyspace = database.keyspace("default", create_options).map_err(convert_error)?;
         // Reads are slower while the view lacks a recovered memtable.
-        for _ in 0..RECOVERY_POLL_COUNT {
-            if keyspace.sealed_memtable_count() == 0 {
-                break;
-            }
-            std::thread::sleep(RECOVERY_POLL_INTERVAL);
-        }
+        wait_until(|| keyspace.sealed_memtable_count() == 0);
         let view = RwLock::new(Arc::new(StoreView::capture(&database, &keyspace, None)));
         let (sender, receiver) = mpsc::sync_channel(RETIRED_VIEW_LIMIT);
         let builder = std::thread::Builder::new().name("store-release".to_owned());
@@ -84,6 +83,13 @@ impl FjallStore {
 
     fn get_view(&self) -> Arc<StoreView> {
         self.view.read().clone()
+    }
+}
+
+/// Also returns after `POLL_COUNT` intervals.
+fn wait_until(is_ready: impl Fn() -> bool) {
+    for _ in (0..POLL_COUNT).take_while(|_| !is_ready()) {
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -128,6 +134,15 @@ impl KeyValueStore for FjallStore {
         Ok(())
     }
 
+    fn write_bulk(&self, batch: WriteBatch) -> io::Result<()> {
+        let tree = &self.keyspace.tree;
+        wait_until(|| {
+            tree.l0_run_count() <= MAX_BULK_RUN_COUNT
+                && tree.sealed_memtable_count() <= MAX_BULK_MEMTABLE_COUNT
+        });
+        self.write(batch)
+    }
+
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async { self.database.persist(PersistMode::SyncData).map_err(convert_error) })
     }
@@ -168,8 +183,6 @@ pub(crate) fn convert_error(error: impl Into<fjall::Error>) -> io::Error {
 #[cfg(test)]
 mod tests {
     use std::ops::ControlFlow;
-
-    use fjall::AbstractTree;
 
     use super::*;
 

@@ -75,4 +75,10 @@ pub trait KeyValueStore: KeyValueReader + 'static {
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
     fn create_snapshot(&self) -> Arc<dyn KeyValueReader>;
+
+    /// Like `write`, but first lets a backlog of the store's background work shrink, so that a
+    /// long series of batches does not halt the other writes.
+    fn write_bulk(&self, batch: WriteBatch) -> io::Result<()> {
+        self.write(batch)
+    }
 }

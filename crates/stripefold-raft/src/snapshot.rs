@@ -189,7 +189,7 @@ pub(crate) async fn receive_chunk(
     }
     let batch =
         pairs.into_iter().map(|(key, value)| (key_space.add_prefix(&key), Some(value))).collect();
-    node.run_disk_job(move |node| node.store.write(batch)).await?;
+    node.run_disk_job(move |node| node.store.write_bulk(batch)).await?;
     if !chunk.is_last {
         if state.next_sequence.is_multiple_of(CHUNKS_PER_SYNC) {
             node.store.sync_on_thread().await?;

@@ -111,8 +111,8 @@ impl StateStore {
         )
     }
 
-    pub fn write(&self, batch: WriteBatch) -> Result<()> {
-        self.convert_result(self.store.write(batch))
+    pub fn write_bulk(&self, batch: WriteBatch) -> Result<()> {
+        self.convert_result(self.store.write_bulk(batch))
     }
 
     pub fn write_checkpoint(
@@ -122,7 +122,7 @@ impl StateStore {
         mut changes: WriteBatch,
     ) -> Result<()> {
         changes.push((get_checkpoint_key(group), Some(encode(checkpoint).into())));
-        self.write(changes)
+        self.convert_result(self.store.write(changes))
     }
 
     pub async fn sync(&self) -> Result<()> {
@@ -231,7 +231,7 @@ impl StateStore {
             ControlFlow::Continue(())
         })?;
         if !batch.is_empty() {
-            self.write(batch)?;
+            self.write_bulk(batch)?;
         }
         Ok(next_key)
     }

@@ -116,12 +116,12 @@ impl RaftHost {
         self.0.node.lifecycle.wait_until_stopped().await
     }
 
-    /// The groups that exist on this disk and are not removed. Each must be opened or removed, or
-    /// it keeps the log from being truncated.
     pub fn get_proposal_totals(&self) -> ProposalTotals {
         *self.0.node.proposal_totals.lock()
     }
 
+    /// The groups that exist on this disk and are not removed. Each must be opened or removed, or
+    /// it keeps the log from being truncated.
     pub fn list_groups(&self) -> Vec<RaftGroupId> {
         let groups = self.0.node.list_groups().into_iter();
         groups

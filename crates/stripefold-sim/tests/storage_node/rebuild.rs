@@ -90,6 +90,48 @@ fn power_loss_of_all_nodes_during_a_rebuild_loses_nothing() {
     );
 }
 
+/// A receiver can choose a decoder that cannot reach the sources that the receiver has listed.
+#[test]
+fn rebuild_completes_while_pairs_of_survivors_are_partitioned() {
+    run_scenario_on_cluster(
+        |options| options.storage_node_count = 9,
+        async |fixture| {
+            fixture.write_files(100).await;
+            let network = fixture.cluster.get_world().get_network();
+            for pair in fixture.nodes[1..].chunks(2) {
+                network.block_link(&pair[0].machine, &pair[1].machine);
+            }
+            fixture.nodes[0].machine.kill();
+            fixture.wait_for_incomplete_slots().await;
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[1..3].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
+        },
+    );
+}
+
+#[test]
+fn rebuild_completes_if_a_decoder_is_paused() {
+    run_scenario_on_cluster(
+        |options| options.storage_node_count = 9,
+        async |fixture| {
+            for _ in 0..4 {
+                fixture.write_file(16 << 20).await.unwrap();
+            }
+            let network = fixture.cluster.get_world().get_network();
+            fixture.nodes.iter().for_each(|node| network.set_link_rate(&node.machine, LINK_RATE));
+            fixture.nodes[0].machine.kill();
+            fixture.wait_for_incomplete_slots().await;
+            fixture.cluster.get_world().sleep(std::time::Duration::from_millis(200)).await;
+            fixture.nodes[1].machine.pause();
+            fixture.sleep_seconds(10).await;
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[2..4].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
+        },
+    );
+}
+
 /// Returns the restored bytes per second and survivor while one survivor has a slow link: until the
 /// slots of the other survivors are complete, and until all are.
 async fn measure_rebuild_rates(

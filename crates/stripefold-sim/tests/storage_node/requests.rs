@@ -8,7 +8,7 @@ use futures::future::join_all;
 use stripefold_erasure::{EncodedStripe, FragmentBlocks};
 use stripefold_protocol::storage::{ReadFragment, WriteFragment};
 use stripefold_protocol::*;
-use stripefold_sim::generate_content;
+use stripefold_sim::{SimulatedNode, generate_content};
 
 use crate::{Fixture, TIMEOUT, run_scenario};
 
@@ -144,5 +144,30 @@ fn rebuild_spans_listing_pages_and_fences_the_old_epoch() {
         let (late_write, payload) = create_write(&group, create_stripe(5000, 100), 1);
         let result = call_node(fixture, late_write.node, &late_write, payload).await;
         assert!(matches!(result, Err(Error::StaleEpoch(current)) if current.epoch > group.epoch));
+    });
+}
+
+#[test]
+fn stripe_that_only_a_late_source_lists_is_rebuilt() {
+    run_scenario(delay_sweep, async |fixture| {
+        let (group, stripe) = (get_group(fixture), create_stripe(1, 1000));
+        // Slot 1 lacks its fragment, so after the loss of slot 0 only slot 2 has one.
+        let (request, payload) = create_write(&group, stripe, 2);
+        call_node(fixture, request.node, &request, payload).await.unwrap();
+        let find_machine = |slot: usize| {
+            let is_holder = |node: &&SimulatedNode| {
+                fixture.cluster.find_node_id(node) == Some(group.slots[slot].holder)
+            };
+            &fixture.nodes.iter().find(is_holder).unwrap().machine
+        };
+        let latency = Duration::from_secs(1);
+        find_machine(2).get_disk().set_sync_latency(latency..=latency);
+        find_machine(0).kill();
+        fixture
+            .cluster
+            .wait_until_ok("the fragment", TIMEOUT, async || {
+                Ok(verify_first_fragment(fixture, stripe, 0..1).await?)
+            })
+            .await;
     });
 }

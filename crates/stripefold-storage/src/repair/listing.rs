@@ -31,6 +31,7 @@ pub struct GroupListing<'a> {
     pub sources: Vec<Source>,
     /// The size of the largest listed slot.
     pub slot_bytes: u64,
+    pub has_skipped_source: bool,
     after: Option<StripeId>,
     is_finished: bool,
 }
@@ -38,7 +39,16 @@ pub struct GroupListing<'a> {
 impl<'a> GroupListing<'a> {
     pub fn new(node: &'a Node, group: Arc<PlacementGroup>, slot: SlotId) -> Self {
         let (sources, target) = (list_sources(&group), Source { node: node.id, slot });
-        Self { node, group, target, sources, slot_bytes: 0, after: None, is_finished: false }
+        Self {
+            node,
+            group,
+            target,
+            sources,
+            slot_bytes: 0,
+            has_skipped_source: false,
+            after: None,
+            is_finished: false,
+        }
     }
 
     /// Returns `None` at the end, and `Unavailable` if the union could lack a committed stripe.
@@ -56,6 +66,7 @@ impl<'a> GroupListing<'a> {
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
         let mut skipped_sources = self.sources.clone();
         skipped_sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
+        self.has_skipped_source |= !skipped_sources.is_empty();
         let mut fragments = BTreeMap::new();
         for (source, page) in pages {
             self.slot_bytes = self.slot_bytes.max(page.slot_bytes);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{pending, select_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
@@ -31,15 +31,22 @@ struct Job {
     group: Arc<PlacementGroup>,
     /// The slots of the group that are not fully readable. The highest value runs first.
     damage: usize,
-    /// The fragments that remain after a complete listing.
-    remainder: Option<Vec<Fragment>>,
+    /// Of the last attempt, unless that failed.
+    outcome: Option<Outcome>,
     attempt_count: u32,
     state: JobState,
 }
 
+#[derive(Default)]
+struct Outcome {
+    /// The listed fragments that the slot still lacks.
+    remainder: Vec<Fragment>,
+    has_skipped_source: bool,
+}
+
 enum JobState {
     WaitingUntil(Instant),
-    Running(Task<Result<Vec<Fragment>>>),
+    Running(Task<Result<Outcome>>),
     Done,
 }
 
@@ -47,7 +54,7 @@ pub async fn rebuild_slots(node: Arc<Node>) {
     node.wait_until_joined().await;
     let mut maps = node.cluster.watch_map();
     maps.mark_changed();
-    let mut jobs = BTreeMap::new();
+    let (mut jobs, mut second_passes) = (BTreeMap::new(), BTreeMap::new());
     loop {
         let retry_time = schedule_jobs(&node, &mut jobs);
         let retry = async {
@@ -59,7 +66,13 @@ pub async fn rebuild_slots(node: Arc<Node>) {
         tokio::select! {
             biased;
             (slot, result) = wait_for_attempt(&mut jobs) => {
-                jobs.entry(slot).and_modify(|job| job.finish_attempt(&node, slot, result));
+                let Some(job) = jobs.get_mut(&slot) else { continue };
+                // If another node has lost a fragment unnoticed, only a skipped source may list it.
+                if matches!(&result, Ok(outcome) if outcome.has_skipped_source && outcome.remainder.is_empty()) {
+                    let pass = restore_slot(node.clone(), slot, job.group.clone(), false);
+                    second_passes.insert(slot, node.runtime.spawn_scoped(pass));
+                }
+                job.finish_attempt(&node, slot, result);
             }
             Ok(()) = maps.changed() => update_jobs(&node, &node.cluster.get_map(), &mut jobs),
             () = retry => {}
@@ -77,7 +90,7 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
             Some(job) => Job { group, damage, ..job },
             None => {
                 let state = JobState::WaitingUntil(node.runtime.now());
-                Job { group, damage, remainder: None, attempt_count: 0, state }
+                Job { group, damage, outcome: None, attempt_count: 0, state }
             }
         };
         jobs.insert(slot, job);
@@ -117,14 +130,14 @@ fn schedule_jobs(node: &Arc<Node>, jobs: &mut BTreeMap<SlotId, Job>) -> Option<I
                 None => continue,
             }
         }
-        let attempt = run_attempt(node.clone(), slot, job.group.clone(), job.remainder.take());
+        let attempt = run_attempt(node.clone(), slot, job.group.clone(), job.outcome.take());
         job.state = JobState::Running(node.runtime.spawn_scoped(attempt));
         running_jobs.push(job);
     }
     retry_times.into_iter().min()
 }
 
-async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<Vec<Fragment>>) {
+async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<Outcome>) {
     let running_jobs = jobs.iter_mut().filter_map(|(slot, job)| match &mut job.state {
         JobState::Running(task) => Some((*slot, task)),
         _ => None,
@@ -138,17 +151,17 @@ async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<V
 }
 
 impl Job {
-    fn finish_attempt(&mut self, node: &Node, slot: SlotId, result: Result<Vec<Fragment>>) {
+    fn finish_attempt(&mut self, node: &Node, slot: SlotId, result: Result<Outcome>) {
         let reason = match result {
-            Ok(remainder) if remainder.is_empty() => {
+            Ok(outcome) if outcome.remainder.is_empty() => {
                 tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
                 node.reports.report_slot(slot, self.group.epoch, true);
                 self.state = JobState::Done;
                 return;
             }
-            Ok(remainder) => {
-                let (count, stripe) = (remainder.len(), remainder[0].stripe.id);
-                self.remainder = Some(remainder);
+            Ok(outcome) => {
+                let (count, stripe) = (outcome.remainder.len(), outcome.remainder[0].stripe.id);
+                self.outcome = Some(outcome);
                 format!("{count} stripes, such as {stripe}, have too few fragments")
             }
             Err(error) => error.to_string(),
@@ -164,43 +177,55 @@ impl Job {
     }
 }
 
-/// Returns the fragments that the slot still lacks.
 async fn run_attempt(
     node: Arc<Node>,
     slot: SlotId,
     group: Arc<PlacementGroup>,
-    remainder: Option<Vec<Fragment>>,
-) -> Result<Vec<Fragment>> {
-    if let Some(remainder) = remainder {
-        let sources = list_sources(&group);
-        let remainder = discard_unneeded(&node, remainder).await?.into_iter();
-        let listed =
-            remainder.map(|fragment| ListedFragment { fragment, sources: sources.clone() });
-        return restore_needed(&node, slot, listed.collect()).await;
-    }
+    previous: Option<Outcome>,
+) -> Result<Outcome> {
+    let Some(previous) = previous else { return restore_slot(node, slot, group, true).await };
+    let sources = list_sources(&group);
+    let remainder = discard_unneeded(&node, previous.remainder).await?.into_iter();
+    let listed = remainder.map(|fragment| ListedFragment { fragment, sources: sources.clone() });
+    Ok(Outcome { remainder: restore_needed(&node, slot, listed.collect()).await?, ..previous })
+}
+
+async fn restore_slot(
+    node: Arc<Node>,
+    slot: SlotId,
+    group: Arc<PlacementGroup>,
+    may_skip_late_source: bool,
+) -> Result<Outcome> {
     let node = &node;
     let pages =
         stream::try_unfold(GroupListing::new(node, group, slot), |mut listing| async move {
-            let Some(mut page) = listing.read_page(true).await? else { return Ok(None) };
+            let Some(mut page) = listing.read_page(may_skip_late_source).await? else {
+                return Ok(None);
+            };
             let mut estimates = node.reports.expected_slot_bytes.lock();
             estimates.entry(slot).and_modify(|bytes| *bytes = Some(listing.slot_bytes));
             page.retain(|listed| !listed.sources.contains(&listing.target));
-            Ok(Some((restore_needed(node, slot, page), listing)))
+            let has_skipped_source = listing.has_skipped_source;
+            let restore = restore_needed(node, slot, page);
+            Ok(Some((
+                restore.map_ok(move |remainder| Outcome { remainder, has_skipped_source }),
+                listing,
+            )))
         });
     let mut results = pages.try_buffer_unordered(PAGE_CONCURRENCY).boxed();
-    let mut remainder = Vec::new();
-    let mut remainder_length = 0;
-    while let Some(unrestored) = results.try_next().await? {
-        remainder_length += unrestored.len();
-        remainder.extend(unrestored);
-        remainder.truncate(MAX_REMAINDER_LENGTH);
+    let (mut outcome, mut remainder_length) = (Outcome::default(), 0);
+    while let Some(page) = results.try_next().await? {
+        remainder_length += page.remainder.len();
+        outcome.remainder.extend(page.remainder);
+        outcome.remainder.truncate(MAX_REMAINDER_LENGTH);
+        outcome.has_skipped_source |= page.has_skipped_source;
     }
     if remainder_length > MAX_REMAINDER_LENGTH {
         return Err(Error::Unavailable(format!(
             "{remainder_length} stripes have too few fragments"
         )));
     }
-    Ok(remainder)
+    Ok(outcome)
 }
 
 async fn restore_needed(

@@ -105,10 +105,19 @@ differed by 3% of CPU time, with no prefetching in them. So a loss of up to 13% 
 after 10 s, each transfer started again, and the deletion of its keys added writes: 79 failures in 7 minutes. A chunk now waits for a receiver that answers heartbeats.
 The remaining 11 transfers then ended in 8 minutes without a failure. One halt lasted 2 minutes, and that receiver wrote over 36 GB, including the deletion of the failed transfers.
 
+**The halt also stops the checkpoints of the node's other shards,** and after a failure the receivers are nodes that lead shards. So snapshots and the deletion of
+key spaces now wait, for at most 2 s per batch, while level 0 has more than 8 runs. We wrote four sorted streams into one store for 200 s, beside a batch of
+4,000 random keys every 100 ms. Both versions ran once, at the same time:
+
+| | Streams | In the last 40 s | Other batches | Longest other batch |
+|---|---|---|---|---|
+| Without the wait | 4,406 MiB | 20 MiB/s | 663 | 23 s |
+| With it | 2,709 MiB | 7 MiB/s | 1,611 | 0.46 s |
+
 **Open.**
 
 - While a compaction runs, fjall's other worker spins on a full core: it keeps requeueing the next compaction message. With one worker, flushes would wait for compactions.
-- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that and the write halts, which also stop the
-  checkpoints of the node's other shards. Shards of 23 GB will probably need it.
+- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that. Shards of 23 GB will probably need it.
+- A sender has four permits for snapshots, and one slow receiver can hold all of them.
 - At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than here. The limit of 256 open tables is then exceeded too.
 - Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.

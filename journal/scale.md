@@ -113,13 +113,16 @@ nodes with a third shard become the limit. It helps where the others have spare 
 
 The same runs showed two older faults. Both shards of a killed leader went to one follower, because their ids differ by the node count and so gave
 the same order of candidates. That follower kept them until `node_out_timeout`. And nodes that stopped together passed each leadership around for up to
-150 terms. The fixes for both were not measured on separate machines.
+150 terms, which a limit of four terms ends.
+
+A different order of candidates per shard spread the two shards in only one of three kills. We think that the follower with the longest log wins whatever the order.
+The controller's new preferred leaders spread them 6 s later, at the cost of a second stall.
 
 ## The start of a storm
 
 Splitting a hot directory at 4,096 creates per second instead of 256 helps a few mounts. In the first run after that change the slow start of 500 clients
 lasted 3 s instead of 1 s, and 2,000 clients stalled for 4 to 10 s. Both had the slow node, but 1,000 clients without it also took 3 s.
-So a directory now splits at 256 again if more than about 44 clients create in it within a second. With that rule, 2,000 clients on 8 metadata nodes stalled for at most 1.9 and 2.2 s, connections included.
+So a directory now splits at 256 again if more than about 44 clients create in it within a second. With that rule, 2,000 clients on 8 metadata nodes stalled for 1.4 to 2.2 s, connections included.
 Those files were inline, so the runs are not directly comparable.
 
 ## Changed without a separate measurement

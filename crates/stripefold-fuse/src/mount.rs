@@ -34,7 +34,7 @@ pub struct MountOptions {
     /// the entry timeout. Off because the kernel then detaches every mount below this one and can
     /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
     pub use_epoch_invalidation: bool,
-    /// Saves the request of a read-only `close`, which is a tenth of a no-op build. Off because that
+    /// Saves the request of a read-only `close`, for 1.4 times the warm reads/s. Off because that
     /// `close` then keeps the POSIX locks that the process took through other descriptors. Turn it
     /// on where no program unlocks in that way. See journal/fuse-requests.md.
     pub skip_read_only_flush: bool,

@@ -3,6 +3,8 @@
 //! A checksum table is block-major: for each block, the little-endian 32-bit checksums of that
 //! block in all k + m fragments. The checksums of a block range are therefore contiguous.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, PlacementGroupId, Role, Stripe, StripeId, define_request};
@@ -31,6 +33,13 @@ pub struct ReadFragment {
     pub latency_sample: Option<LatencySample>,
 }
 define_request!(201, ReadFragment => (), Role::ANY);
+
+impl ReadFragment {
+    pub fn new(stripe: Stripe, fragment_index: u8, blocks: Range<u32>) -> Self {
+        let (first_block, block_count) = (blocks.start, blocks.len() as u32);
+        Self { stripe, fragment_index, first_block, block_count, latency_sample: None }
+    }
+}
 
 /// The latency of a client's last request to any storage node. It controls the rate of rebuilds,
 /// because a node cannot see the queues in the network.

@@ -131,7 +131,7 @@ impl Instance {
         loop {
             let map = maps.borrow_and_update().clone();
             self.server.set_revoked_certificates(&map.revoked_certificates);
-            self.node.apply_map(&map);
+            self.node.count_storage_nodes(&map);
             tokio::select! {
                 biased;
                 error = self.node.store.index.wait_for_failure() => return error,

@@ -92,8 +92,7 @@ impl Node {
         if node == self.id { Ok(()) } else { Err(Error::WrongNode) }
     }
 
-    /// Updates what is derived from the cluster map.
-    pub fn apply_map(&self, map: &ClusterMap) {
+    pub fn count_storage_nodes(&self, map: &ClusterMap) {
         let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Storage);
         let count = nodes.filter(|node| node.membership == Membership::In).count();
         self.storage_node_count.store(count, Ordering::Relaxed);

@@ -59,7 +59,7 @@ struct LatencyEstimate {
 }
 
 pub(super) struct HedgePolicy {
-    estimates: [Option<LatencyEstimate>; 4],
+    estimates: [Option<LatencyEstimate>; LatencySample::CLASS_COUNT],
     /// The last response of each class, until a request reports it.
     samples: [Option<LatencySample>; LatencySample::CLASS_COUNT],
     /// In units of one response.
@@ -75,7 +75,7 @@ pub(super) struct HedgePolicy {
 impl Default for HedgePolicy {
     fn default() -> Self {
         Self {
-            estimates: [None; 4],
+            estimates: Default::default(),
             samples: Default::default(),
             budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE,
             margin: Default::default(),

@@ -152,9 +152,8 @@ async fn read_blocks(
     blocks: Range<u32>,
     report_late: impl FnOnce(),
 ) -> Result<FragmentBlocks> {
-    let (first_block, block_count) = (blocks.start, blocks.len() as u32);
-    let latency_sample = nodes.take_latency_sample(call.class);
-    let request = ReadFragment { stripe, fragment_index, first_block, block_count, latency_sample };
+    let mut request = ReadFragment::new(stripe, fragment_index, blocks.clone());
+    request.latency_sample = nodes.take_latency_sample(call.class);
     let payload = nodes.call(call, &request, Vec::new(), report_late).await?;
     FragmentBlocks::parse(&stripe, fragment_index, blocks, payload)
 }

@@ -173,16 +173,14 @@ impl Leader {
         if nodes.any(|node| observations.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
             return Err(Error::Busy);
         }
-        let mut status =
-            build_status(&state, self.cluster.get_settings(), &observations, unanswered_ids);
         let slow_ids = self.slow_nodes.lock().list_excluded(self.cluster.get_runtime().now());
-        for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
-            let name = &node.name;
-            status
-                .warnings
-                .push(format!("metadata node {name:?} leads no shards because it was slow"));
-        }
-        Ok(status)
+        Ok(build_status(
+            &state,
+            self.cluster.get_settings(),
+            &observations,
+            unanswered_ids,
+            &slow_ids,
+        ))
     }
 
     /// Returns the nodes that fail a probe sent after this call. Concurrent calls share one round.

@@ -17,6 +17,7 @@ pub fn build_status(
     settings: &Settings,
     observations: &Observations,
     unanswered_ids: &BTreeSet<NodeId>,
+    slow_ids: &BTreeSet<NodeId>,
 ) -> ClusterStatus {
     let live_ids = (state.map.nodes.values())
         .filter(|node| observations.is_live(node) && !unanswered_ids.contains(&node.id))
@@ -38,6 +39,10 @@ pub fn build_status(
     builder.check_placement_groups();
     builder.check_failure_domains();
     builder.add_nodes(&reports);
+    for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
+        let text = format!("metadata node {:?} leads no shards because it was slow", node.name);
+        builder.add_finding(Health::Ok, text);
+    }
     builder.status
 }
 

@@ -49,14 +49,7 @@ async fn verify_fragment(
     stripe: &Stripe,
     fragment_index: u8,
 ) -> Result<()> {
-    let block_count = stripe.get_block_count();
-    let request = ReadFragment {
-        stripe: *stripe,
-        fragment_index,
-        first_block: 0,
-        block_count,
-        latency_sample: None,
-    };
+    let request = ReadFragment::new(*stripe, fragment_index, 0..stripe.get_block_count());
     let rpc = cluster.get_admin().get_rpc();
     let (_, payload) = rpc.call_with_payload(address, &request, Vec::new(), READ_TIMEOUT).await?;
     FragmentBlocks::parse_whole(stripe, fragment_index, payload)?.verify()

@@ -70,9 +70,7 @@ async fn verify_first_fragment(
     stripe: Stripe,
     blocks: std::ops::Range<u32>,
 ) -> Result<()> {
-    let (first_block, block_count) = (blocks.start, blocks.len() as u32);
-    let request =
-        ReadFragment { stripe, fragment_index: 0, first_block, block_count, latency_sample: None };
+    let request = ReadFragment::new(stripe, 0, blocks.clone());
     let payload =
         call_node(fixture, get_group(fixture).slots[0].holder, &request, Vec::new()).await?;
     FragmentBlocks::parse(&stripe, 0, blocks, payload)?.verify()

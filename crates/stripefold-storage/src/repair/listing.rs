@@ -64,8 +64,7 @@ impl<'a> GroupListing<'a> {
 
         let end = pages.iter().filter_map(|(_, page)| page.end).min();
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
-        let mut skipped_sources = self.sources.clone();
-        skipped_sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
+        let skipped_sources = select_without_page(self.sources.clone(), &pages);
         self.has_skipped_source |= !skipped_sources.is_empty();
         let mut fragments = BTreeMap::new();
         for (source, page) in pages {
@@ -119,8 +118,7 @@ impl<'a> GroupListing<'a> {
     /// A committed stripe has fragments in more than m slots, so it is in every union of listings
     /// that misses at most m.
     fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<()> {
-        let mut absent_sources = list_sources(&self.group);
-        absent_sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
+        let absent_sources = select_without_page(list_sources(&self.group), pages);
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
             slot.has_lost_fragments
                 || absent_sources.iter().any(|source| source.slot.index == *index)
@@ -139,4 +137,9 @@ impl<'a> GroupListing<'a> {
         let group = self.group.id;
         Err(Error::Unavailable(format!("listings of group {group} miss {missed_count} slots")))
     }
+}
+
+fn select_without_page(mut sources: Vec<Source>, pages: &[(Source, FragmentPage)]) -> Vec<Source> {
+    sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
+    sources
 }

@@ -67,12 +67,9 @@ pub async fn rebuild_slots(node: Arc<Node>) {
             biased;
             (slot, result) = wait_for_attempt(&mut jobs) => {
                 let Some(job) = jobs.get_mut(&slot) else { continue };
-                // If another node has lost a fragment unnoticed, only a skipped source may list it.
-                if matches!(&result, Ok(outcome) if outcome.has_skipped_source && outcome.remainder.is_empty()) {
-                    let pass = restore_slot(node.clone(), slot, job.group.clone(), false);
-                    second_passes.insert(slot, node.runtime.spawn_scoped(pass));
+                if let Some(pass) = job.finish_attempt(&node, slot, result) {
+                    second_passes.insert(slot, pass);
                 }
-                job.finish_attempt(&node, slot, result);
             }
             Ok(()) = maps.changed() => update_jobs(&node, &node.cluster.get_map(), &mut jobs),
             () = retry => {}
@@ -151,13 +148,21 @@ async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<O
 }
 
 impl Job {
-    fn finish_attempt(&mut self, node: &Node, slot: SlotId, result: Result<Outcome>) {
+    /// Returns the second pass over a complete slot whose listing skipped a source. If another node
+    /// has lost a fragment unnoticed, only that source may list it.
+    fn finish_attempt(
+        &mut self,
+        node: &Arc<Node>,
+        slot: SlotId,
+        result: Result<Outcome>,
+    ) -> Option<Task<Result<Outcome>>> {
         let reason = match result {
             Ok(outcome) if outcome.remainder.is_empty() => {
                 tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
                 node.reports.report_slot(slot, self.group.epoch, true);
                 self.state = JobState::Done;
-                return;
+                let pass = restore_slot(node.clone(), slot, self.group.clone(), false);
+                return outcome.has_skipped_source.then(|| node.runtime.spawn_scoped(pass));
             }
             Ok(outcome) => {
                 let (count, stripe) = (outcome.remainder.len(), outcome.remainder[0].stripe.id);
@@ -174,6 +179,7 @@ impl Job {
         } else {
             tracing::debug!(?slot, reason, "cannot complete slot yet");
         }
+        None
     }
 }
 

@@ -109,13 +109,7 @@ impl<'a> ClusterReader<'a> {
             let holders = slots.get(slot).ok_or_else(|| {
                 Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
             })?;
-            let request = ReadFragment {
-                stripe: *stripe,
-                fragment_index,
-                first_block: 0,
-                block_count,
-                latency_sample: None,
-            };
+            let request = ReadFragment::new(*stripe, fragment_index, 0..block_count);
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {

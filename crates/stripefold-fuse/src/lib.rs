@@ -5,6 +5,7 @@ mod adapter;
 mod change_barrier;
 mod convert;
 mod dispatch;
+mod file_data;
 mod filesystem;
 mod invalidation;
 mod locks;

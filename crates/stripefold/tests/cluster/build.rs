@@ -5,7 +5,9 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use stripefold::demo::project::Project;
+use stripefold::local::ProcessRole;
 
+use crate::format_fixture::RestoredCluster;
 use crate::harness::{
     EXECUTABLE, TestCluster, create_directory, list_leftovers, run_command, run_failing_command,
 };
@@ -13,8 +15,7 @@ use crate::harness::{
 const JOB_COUNT: usize = 4;
 
 /// Applies `fault` to two storage nodes and to the metadata node with the most leaders.
-fn build_during_faults(fault: fn(&TestCluster, &str)) {
-    let cluster = TestCluster::start();
+fn build_during_faults(cluster: &TestCluster, fault: fn(&TestCluster, &str)) {
     let project = Project { seed: 1, unit_count: 40 };
     let reference = cluster.get_state_directory().join("reference");
     project.write_sources(&reference).unwrap();
@@ -28,9 +29,9 @@ fn build_during_faults(fault: fn(&TestCluster, &str)) {
     project.write_sources(&first_mount).unwrap();
     let inject_fault = |compiled_count| {
         match compiled_count {
-            8 => fault(&cluster, "storage-1"),
-            16 => fault(&cluster, &leader.name),
-            24 => fault(&cluster, "storage-4"),
+            8 => fault(cluster, "storage-1"),
+            16 => fault(cluster, &leader.name),
+            24 => fault(cluster, "storage-4"),
             _ => {}
         }
         Ok(())
@@ -45,12 +46,20 @@ fn build_during_faults(fault: fn(&TestCluster, &str)) {
 
 #[test]
 fn build_is_correct_with_three_nodes_killed() {
-    build_during_faults(TestCluster::kill_process);
+    build_during_faults(&TestCluster::start(), TestCluster::kill_process);
 }
 
 #[test]
 fn build_is_correct_with_three_nodes_paused() {
-    build_during_faults(TestCluster::pause_process);
+    build_during_faults(&TestCluster::start(), TestCluster::pause_process);
+}
+
+#[test]
+fn build_is_correct_with_three_nodes_killed_after_a_migration_from_format_1() {
+    let restored = RestoredCluster::extract_archive("format-v1-crashed");
+    restored.start_and_check();
+    restored.cluster.add_process(ProcessRole::Mount);
+    build_during_faults(&restored.cluster, TestCluster::kill_process);
 }
 
 #[test]

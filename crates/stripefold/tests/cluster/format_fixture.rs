@@ -1,23 +1,31 @@
-//! Data directories of format version 1 stay readable.
+//! Data directories of each released format stay readable.
 //!
-//! `scripts/test --run-ignored only write_format_fixture` replaces the archive. After the release
-//! of a format, its archive never changes. It holds no certificates; the test issues new ones.
+//! `scripts/test --run-ignored only write_format_fixture` writes the archive of the current format.
+//! After the release of a format, its archives never change. They hold no certificates; the tests
+//! issue new ones.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc::channel;
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{SeekFrom, XattrFlags, getxattr, seek, setxattr};
+use rustix::fs::{Mode, SeekFrom, XattrFlags, getxattr, mkdirat, seek, setxattr};
+use stripefold_protocol::FORMAT_VERSION;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-v1.tar.xz");
+const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// Lists the directories in `crash` in which a `mkdir` had finished, and then the others.
+const CRASH_REPORT: &str = "crash-report.json";
+const CRASH_DIRECTORY_COUNT: usize = 100;
+const BULK_ROUND_COUNT: u8 = 30;
 const LOCK_PORT: u16 = 19_999;
 const SPLIT_ENTRY_COUNT: usize = 60;
 const SPARSE_OFFSET: usize = 20 << 20;
@@ -91,7 +99,9 @@ fn check_tree(root: &Path) {
     assert_eq!((getxattr(link, "user.fixture", &mut value), &value), (Ok(6), b"\0value"));
     assert_eq!(root.join("symlink").read_link().unwrap(), Path::new("nested/directory"));
     assert!(root.join("fifo").metadata().unwrap().file_type().is_fifo());
-    assert_eq!(root.read_dir().unwrap().count(), FILES.len() + 4);
+    let names =
+        root.read_dir().unwrap().filter(|entry| entry.as_ref().unwrap().file_name() != "crash");
+    assert_eq!(names.count(), FILES.len() + 4);
     assert_eq!(root.join("split").read_dir().unwrap().count(), SPLIT_ENTRY_COUNT);
     for index in 0..SPLIT_ENTRY_COUNT {
         assert_eq!(fs::read_to_string(get_split_path(root, index)).unwrap(), index.to_string());
@@ -112,47 +122,161 @@ fn list_node_names(cluster: &TestCluster) -> Vec<String> {
     names.filter(|name| !name.starts_with("mount")).collect()
 }
 
-#[test]
-#[ignore = "replaces the committed archive"]
-fn write_format_fixture() {
-    let cluster = configure_cluster().start();
-    write_tree(&cluster.get_mountpoint(0));
-    wait_until("the directory is split", || is_split(&cluster));
-    check_tree(&cluster.get_mountpoint(0));
-    cluster.wait_for_health(Health::Ok);
-    cluster.local.stop_all().unwrap();
-    let mut tar = Command::new("tar");
-    tar.args(["--create", "--xz", "--sparse", "--owner=0", "--group=0", "--file", ARCHIVE]);
-    tar.args(["config/cluster.toml", "local.json"]).args(list_node_names(&cluster));
-    run_command(tar.current_dir(cluster.get_state_directory()));
+fn get_crash_directory(root: &Path, index: usize) -> PathBuf {
+    root.join(format!("crash/{index}"))
+}
+
+/// Overwrites enough extended attributes for the store to flush and compact its tables.
+fn write_bulk_attributes(root: &Path) {
+    for round in 1..=BULK_ROUND_COUNT {
+        for index in 0..CRASH_DIRECTORY_COUNT {
+            let directory = get_crash_directory(root, index);
+            fs::create_dir_all(&directory).unwrap();
+            for name in ["user.first", "user.second"] {
+                setxattr(&directory, name, &[round; 60_000], XattrFlags::empty()).unwrap();
+            }
+        }
+        // A checkpoint writes only the last value of a key.
+        std::thread::sleep(Duration::from_millis(1100));
+    }
+}
+
+/// Kills all processes while operations wait for another shard, and others are only in the log.
+fn crash_during_operations(cluster: &TestCluster) {
+    let root = cluster.get_mountpoint(0);
+    let open_directory = |index| File::open(get_crash_directory(&root, index)).unwrap();
+    let directories: Vec<_> = (0..CRASH_DIRECTORY_COUNT).map(open_directory).collect();
+    let locked_file = File::open(root.join("striped")).unwrap();
+    locked_file.lock().unwrap();
+    cluster.local.kill_processes(&["metadata-3", "metadata-4"]).unwrap();
+    let (sender, receiver) = channel();
+    let mut paths = Vec::new();
+    for (index, directory) in directories.iter().enumerate() {
+        let path = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+        let (sender, directory) = (sender.clone(), directory.try_clone().unwrap());
+        paths.push(path.clone());
+        std::thread::spawn(move || {
+            fs::write(path.join("before"), generate_pattern(index, 3000))?;
+            sender.send((index, false)).ok();
+            mkdirat(directory, "child", Mode::RWXU | Mode::RGRP | Mode::ROTH)?;
+            std::io::Result::Ok(sender.send((index, true)).is_ok())
+        });
+    }
+    let mut states = std::collections::BTreeMap::new();
+    while let Ok((index, is_finished)) = receiver.recv_timeout(Duration::from_secs(4)) {
+        states.insert(index, is_finished);
+    }
+    let (finished, unfinished): (Vec<usize>, Vec<_>) = states.keys().partition(|key| states[key]);
+    assert!(!finished.is_empty() && !unfinished.is_empty(), "{states:?}");
+    for &index in &finished {
+        let path = &paths[index];
+        fs::write(path.join("after.tmp"), generate_pattern(index, 100 * index)).unwrap();
+        fs::rename(path.join("after.tmp"), path.join("after")).unwrap();
+        fs::write(path.join("removed"), "removed").unwrap();
+        fs::remove_file(path.join("removed")).unwrap();
+        symlink("after", path.join("link")).unwrap();
+    }
+    let processes = cluster.local.list_processes().unwrap();
+    let names: Vec<_> = processes.iter().map(|process| &*process.name).collect();
+    cluster.local.kill_processes(&names).unwrap();
+    let report = serde_json::to_vec(&(finished, unfinished)).unwrap();
+    fs::write(cluster.get_state_directory().join(CRASH_REPORT), report).unwrap();
+}
+
+fn check_crash_directories(cluster: &TestCluster) {
+    let root = cluster.get_mountpoint(0);
+    let report = fs::read(cluster.get_state_directory().join(CRASH_REPORT)).unwrap();
+    let (finished, unfinished): (Vec<usize>, Vec<usize>) = serde_json::from_slice(&report).unwrap();
+    for index in 0..CRASH_DIRECTORY_COUNT {
+        let mut value = vec![0; 60_000];
+        getxattr(get_crash_directory(&root, index), "user.second", &mut value[..]).unwrap();
+        assert!(value == [BULK_ROUND_COUNT; 60_000], "directory {index} has a wrong attribute");
+    }
+    for &index in finished.iter().chain(&unfinished) {
+        let directory = get_crash_directory(&root, index);
+        assert!(fs::read(directory.join("before")).unwrap() == generate_pattern(index, 3000));
+        assert!(directory.join("child").is_dir(), "the mkdir in {directory:?} has not finished");
+    }
+    for index in finished {
+        let directory = get_crash_directory(&root, index);
+        assert!(fs::read(directory.join("link")).unwrap() == generate_pattern(index, 100 * index));
+        assert_eq!(directory.read_dir().unwrap().count(), 4);
+    }
 }
 
 #[test]
-fn format_version_1_is_readable() {
-    // Declared first, so that it is released after the cluster has stopped.
-    let mut lock = None;
-    let cluster = configure_cluster().start();
-    cluster.local.kill_all().unwrap();
-    let directory = cluster.get_state_directory();
-    for name in list_node_names(&cluster) {
-        fs::remove_dir_all(directory.join(name)).unwrap();
-    }
-    run_command(Command::new("tar").args(["--extract", "--file", ARCHIVE]).current_dir(directory));
-    // The archive fixes the loopback address, so runs on one machine take turns.
-    let lock_address = (cluster.get_process("metadata-0").metrics_address.ip(), LOCK_PORT);
-    wait_until("no other run uses the address", || {
-        lock = TcpListener::bind(lock_address).ok();
-        lock.is_some()
-    });
-
-    cluster.start_stopped_processes();
+#[ignore = "replaces a committed archive"]
+fn write_format_fixture() {
+    let builder = configure_cluster().with_metadata_nodes(5).with_setting("shard_count=5");
+    let builder = builder.with_setting("metadata_replica_count=3");
+    let cluster = builder.with_setting("raft_log_retention=1MiB").start();
+    write_tree(&cluster.get_mountpoint(0));
+    wait_until("the directory is split", || is_split(&cluster));
+    check_tree(&cluster.get_mountpoint(0));
+    write_bulk_attributes(&cluster.get_mountpoint(0));
     cluster.wait_for_health(Health::Ok);
-    let root = cluster.get_mountpoint(0);
-    check_tree(&root);
-    assert!(is_split(&cluster));
-    let report = run_command(&mut cluster.create_command(&["admin", "fsck"]));
-    assert!(report.contains(" 0 degraded stripes"), "{report}");
-    let (path, content) = (root.join("split/new"), generate_bytes(1, 100_000));
-    fs::write(&path, &content).unwrap();
-    assert!(fs::read(path).unwrap() == content);
+    crash_during_operations(&cluster);
+    let archive = format!("{ARCHIVE_DIRECTORY}/format-v{FORMAT_VERSION}-crashed.tar.xz");
+    let mut tar = Command::new("tar");
+    tar.args(["--create", "--xz", "--sparse", "--owner=0", "--group=0", "--file", &archive]);
+    tar.args(["config/cluster.toml", "local.json", CRASH_REPORT]).args(list_node_names(&cluster));
+    run_command(tar.env("XZ_OPT", "-9").current_dir(cluster.get_state_directory()));
+}
+
+/// A stopped cluster with the data directories of an archive.
+pub struct RestoredCluster {
+    pub cluster: TestCluster,
+    /// An archive fixes the loopback address, so its users on one machine take turns.
+    _address_lock: TcpListener,
+}
+
+impl RestoredCluster {
+    pub fn extract_archive(name: &str) -> Self {
+        let cluster = configure_cluster().start();
+        cluster.local.kill_all().unwrap();
+        let directory = cluster.get_state_directory();
+        for name in list_node_names(&cluster) {
+            fs::remove_dir_all(directory.join(name)).unwrap();
+        }
+        let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
+        run_command(Command::new("tar").args(["-x", "--file", &archive]).current_dir(directory));
+        let lock_address = (cluster.get_process("metadata-0").metrics_address.ip(), LOCK_PORT);
+        let mut lock = None;
+        wait_until("no other run uses the address", || {
+            lock = TcpListener::bind(lock_address).ok();
+            lock.is_some()
+        });
+        Self { cluster, _address_lock: lock.unwrap() }
+    }
+
+    pub fn start_and_check(&self) {
+        let cluster = &self.cluster;
+        cluster.start_stopped_processes();
+        cluster.wait_for_health(Health::Ok);
+        let root = cluster.get_mountpoint(0);
+        check_tree(&root);
+        assert!(is_split(cluster));
+        if cluster.get_state_directory().join(CRASH_REPORT).exists() {
+            check_crash_directories(cluster);
+        }
+        let report = run_command(&mut cluster.create_command(&["admin", "fsck"]));
+        assert!(report.contains(" 0 degraded stripes"), "{report}");
+        let (path, content) = (root.join("split/new"), generate_bytes(1, 100_000));
+        fs::write(&path, &content).unwrap();
+        assert!(fs::read(&path).unwrap() == content);
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+fn format_version_1_is_readable_after_a_clean_stop() {
+    RestoredCluster::extract_archive("format-v1").start_and_check();
+}
+
+#[test]
+fn format_version_1_is_readable_after_a_crash_and_a_second_start() {
+    let restored = RestoredCluster::extract_archive("format-v1-crashed");
+    restored.start_and_check();
+    restored.cluster.local.kill_all().unwrap();
+    restored.start_and_check();
 }

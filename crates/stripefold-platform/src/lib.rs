@@ -18,6 +18,7 @@ pub use executor::ThreadingOptions;
 pub use futures::future::BoxFuture;
 pub use network::*;
 pub use runtime::*;
+pub use system::FATAL_LOG_TARGET;
 
 /// The platform of one metadata or storage node.
 #[derive(Clone)]

@@ -20,6 +20,11 @@ pub struct IncomingConnection {
 
 /// A process's network, with its own identity. Addresses are `host:port`.
 pub trait Network: Send + Sync + 'static {
+    /// Returns once `connect` would not wait for a lookup of the host name in `address`.
+    fn resolve_address(&self, _address: &str) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
 }

@@ -13,6 +13,9 @@ use tokio::task::coop::has_budget_remaining;
 use crate::executor::{Executor, hand_off_task, run_task, schedule_task};
 use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
 
+/// The log target of the reason for which a process exits. No log level hides it.
+pub const FATAL_LOG_TARGET: &str = "stripefold::fatal";
+
 struct SystemScheduler(Arc<Executor>);
 
 impl Runtime {
@@ -100,7 +103,8 @@ impl Scheduler for SystemScheduler {
     }
 
     fn exit_process(&self, reason: &str) {
-        tracing::error!(reason, "exiting after a fatal error");
-        std::process::exit(1);
+        tracing::error!(target: FATAL_LOG_TARGET, reason, "exiting after a fatal error");
+        // `std::process::exit` would drop this thread's queued tasks, which can wake others and panic.
+        signal_hook::low_level::exit(1);
     }
 }

@@ -29,20 +29,32 @@ struct ClientState {
 
 impl Drop for ClientState {
     fn drop(&mut self) {
-        self.connections.get_mut().values().for_each(|connection| connection.retire());
+        self.connections
+            .get_mut()
+            .values()
+            .for_each(|connection| connection.retire("connection is unused"));
     }
 }
 
 impl RpcClient {
     pub fn new(runtime: Runtime, network: Arc<dyn Network>, cluster_id: ClusterId) -> Self {
-        let (revoked_certificates, is_own_certificate_revoked) = Default::default();
-        let dialer = Arc::new(Dialer {
+        let (revoked_certificates, is_own_certificate_revoked, connections) = Default::default();
+        Self::from_dialer(Arc::new(Dialer {
             runtime,
             network,
             cluster_id,
             revoked_certificates,
             is_own_certificate_revoked,
-        });
+            connections,
+        }))
+    }
+
+    /// Returns a client with connections of its own, which shares this client's revocations.
+    pub fn create_sibling(&self) -> Self {
+        Self::from_dialer(self.0.dialer.clone())
+    }
+
+    fn from_dialer(dialer: Arc<Dialer>) -> Self {
         Self(Arc::new(ClientState {
             dialer,
             connections: RwLock::default(),
@@ -93,9 +105,13 @@ impl RpcClient {
         connection.is_some_and(|connection| connection.get_last_receive_time() > time)
     }
 
-    /// Refuses new connections to servers with these certificates.
+    /// Closes the connections to servers with these certificates and refuses new ones.
     pub fn set_revoked_certificates(&self, certificate_ids: &[u64]) {
-        certificate_ids.clone_into(&mut self.0.dialer.revoked_certificates.write());
+        let dialer = &self.0.dialer;
+        if *dialer.revoked_certificates.read() != certificate_ids {
+            certificate_ids.clone_into(&mut dialer.revoked_certificates.write());
+            dialer.close_revoked_connections();
+        }
     }
 
     /// Fails once a server has reported that the certificate of this process is revoked.

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -49,10 +49,25 @@ pub(crate) struct Dialer {
     pub cluster_id: ClusterId,
     pub revoked_certificates: RwLock<Vec<u64>>,
     pub is_own_certificate_revoked: AtomicBool,
+    /// The established connections, each with the certificate id of its server.
+    pub connections: Mutex<Vec<(u64, Weak<ClientConnection>)>>,
 }
 
 impl Dialer {
+    /// Closes the connections to servers with a revoked certificate.
+    pub fn close_revoked_connections(&self) {
+        let revoked_certificates = self.revoked_certificates.read();
+        self.connections.lock().retain(|(certificate_id, connection)| {
+            let Some(connection) = connection.upgrade() else { return false };
+            if revoked_certificates.contains(certificate_id) {
+                connection.retire(&format!("peer certificate {certificate_id:016x} is revoked"));
+            }
+            true
+        });
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Connection> {
+        self.network.resolve_address(address).await?;
         let handshake = async {
             let mut connection = self.network.connect(address).await?;
             let peer = connection.peer;
@@ -188,8 +203,8 @@ impl ClientConnection {
     }
 
     /// Closes the connection without suspecting the peer.
-    pub fn retire(&self) {
-        self.close(&mut self.state.lock(), "connection is unused", Duration::ZERO, Duration::ZERO);
+    pub fn retire(&self, reason: &str) {
+        self.close(&mut self.state.lock(), reason, Duration::ZERO, Duration::ZERO);
     }
 
     fn close(&self, state: &mut State, reason: &str, delay: Duration, suspicion: Duration) {
@@ -250,7 +265,10 @@ impl ClientConnection {
 
     async fn run(self: Arc<Self>, dialer: Arc<Dialer>) {
         let (error, reconnect_delay) = match dialer.connect(&self.address).await {
-            Ok(Connection { reader, writer, .. }) => {
+            Ok(Connection { reader, writer, peer }) => {
+                dialer.connections.lock().push((peer.certificate_id, Arc::downgrade(&self)));
+                // A revocation can have arrived during the handshake.
+                dialer.close_revoked_connections();
                 *self.output.lock() = Some((writer, SendQueue::default()));
                 self.record_receipt(&mut self.state.lock());
                 let Err(error) = tokio::select! {

@@ -11,6 +11,7 @@ mod handshake;
 mod leader;
 mod method_metrics;
 mod relay;
+mod resolver;
 mod router;
 mod server;
 mod server_connection;

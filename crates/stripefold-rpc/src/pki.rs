@@ -102,6 +102,10 @@ impl Credentials {
     pub fn get_identity(&self) -> Peer {
         self.identity
     }
+
+    pub fn has_same_authority(&self, other: &Self) -> bool {
+        self.authority == other.authority
+    }
 }
 
 fn describe_key_error(error: rustls::pki_types::pem::Error) -> io::Error {

@@ -9,9 +9,9 @@ use stripefold_platform::{IncomingConnection, Listener, Network, Runtime, Task};
 use stripefold_protocol::{ClusterId, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use crate::Router;
 use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
 use crate::server_connection::{RequestBudget, serve_connection};
+use crate::{ClusterClient, Router};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +33,7 @@ pub(crate) struct ServerState {
 }
 
 impl Server {
+    /// Starts a server that no cluster map governs.
     pub async fn start(
         runtime: Runtime,
         network: Arc<dyn Network>,
@@ -40,26 +41,64 @@ impl Server {
         listen_address: &str,
         router: Router,
     ) -> Result<Self> {
-        let listener = listen(&runtime, &*network, listen_address).await.map_err(|error| {
-            Error::Unavailable(format!("cannot listen on {listen_address}: {error}"))
-        })?;
-        let (sender, revoked_certificates) = watch::channel(Vec::new());
-        let state = Arc::new(ServerState {
-            runtime: runtime.clone(),
-            router,
-            budget: RequestBudget::create_for_server(),
-            revoked_certificates,
-            cluster_id,
-        });
+        let listener = listen(&runtime, &*network, listen_address).await?;
+        let (sender, state) = ServerState::create(&runtime, cluster_id, router);
         let _accept_task = runtime.spawn_scoped(accept_connections(state, listener));
         Ok(Self { revoked_certificates: sender, _accept_task })
     }
 
+    /// Starts a server that enforces the revocations in the map of `cluster`. It listens at once,
+    /// but accepts connections only when that map has `min_map_version`.
+    pub async fn start_in_cluster(
+        cluster: &ClusterClient,
+        network: &dyn Network,
+        listen_address: &str,
+        router: Router,
+        min_map_version: u64,
+    ) -> Result<Self> {
+        let runtime = cluster.get_runtime();
+        let listener = listen(runtime, network, listen_address).await?;
+        let (sender, state) = ServerState::create(runtime, cluster.get_config().cluster_id, router);
+        let (cluster, revoked_certificates) = (cluster.clone(), sender.clone());
+        let _accept_task = runtime.spawn_scoped(async move {
+            let mut map = cluster.wait_for_map(|map| map.version >= min_map_version).await;
+            let follow_map = async {
+                loop {
+                    publish_revocations(&sender, &map.revoked_certificates);
+                    let known_version = map.version;
+                    map = cluster.wait_for_map(|map| map.version > known_version).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = follow_map => {}
+                () = accept_connections(state, listener) => {}
+            }
+        });
+        Ok(Self { revoked_certificates, _accept_task })
+    }
+
     /// Closes the connections of these certificates and refuses new ones.
     pub fn set_revoked_certificates(&self, certificate_ids: &[u64]) {
-        if *self.revoked_certificates.borrow() != certificate_ids {
-            self.revoked_certificates.send_replace(certificate_ids.to_vec());
-        }
+        publish_revocations(&self.revoked_certificates, certificate_ids);
+    }
+}
+
+impl ServerState {
+    fn create(
+        runtime: &Runtime,
+        cluster_id: ClusterId,
+        router: Router,
+    ) -> (watch::Sender<Vec<u64>>, Arc<Self>) {
+        let (sender, revoked_certificates) = watch::channel(Vec::new());
+        let (runtime, budget) = (runtime.clone(), RequestBudget::create_for_server());
+        (sender, Arc::new(Self { runtime, router, budget, revoked_certificates, cluster_id }))
+    }
+}
+
+fn publish_revocations(sender: &watch::Sender<Vec<u64>>, certificate_ids: &[u64]) {
+    if *sender.borrow() != certificate_ids {
+        sender.send_replace(certificate_ids.to_vec());
     }
 }
 
@@ -68,14 +107,17 @@ async fn listen(
     runtime: &Runtime,
     network: &dyn Network,
     address: &str,
-) -> io::Result<Box<dyn Listener>> {
+) -> Result<Box<dyn Listener>> {
     let deadline = runtime.now() + LISTEN_TIMEOUT;
     loop {
         match network.listen(address).await {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && runtime.now() < deadline => {
                 runtime.sleep(RETRY_DELAY).await;
             }
-            result => return result,
+            result => {
+                let describe = |error| format!("cannot listen on {address}: {error}");
+                return result.map_err(|error| Error::Unavailable(describe(error)));
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::buffered_socket::BufferedSocket;
 use crate::frame::create_protocol_error;
 use crate::pki::{Credentials, get_role_dns_name, parse_identity};
+use crate::resolver::Resolver;
 
 /// The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -28,6 +29,7 @@ const WRITE_BUFFER_LENGTH: usize = 256 << 10;
 pub struct TlsNetwork {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    resolver: Arc<Resolver>,
 }
 
 impl TlsNetwork {
@@ -61,15 +63,22 @@ impl TlsNetwork {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain, credentials.key.clone_key())?;
         server.send_tls13_tickets = 0;
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { connector, acceptor, resolver: Arc::default() })
     }
 }
 
 impl Network for TlsNetwork {
+    fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<()>> {
+        let (resolver, address) = (self.resolver.clone(), address.to_owned());
+        Box::pin(async move { resolver.resolve_address(&address).await.map(drop) })
+    }
+
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, address) = (self.connector.clone(), address.to_owned());
+        let resolver = self.resolver.clone();
         Box::pin(async move {
-            let socket = TcpStream::connect(address).await?;
+            let socket = TcpStream::connect(&resolver.resolve_address(&address).await?[..]).await?;
             socket.set_nodelay(true)?;
             let socket = BufferedSocket::new(socket);
             let name = ServerName::try_from(get_role_dns_name(Role::Node));

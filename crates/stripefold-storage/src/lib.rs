@@ -63,7 +63,7 @@ struct Launcher {
 /// Everything that refers to one opening of the store.
 struct Instance {
     node: Arc<Node>,
-    server: Server,
+    _server: Server,
     _tasks: Vec<Task>,
 }
 
@@ -83,7 +83,9 @@ impl Launcher {
         let node = Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store));
         let router = service::create_router(&node);
         let address = &self.config.listen_address;
-        let server = Server::start(runtime.clone(), network, cluster_id, address, router).await?;
+        // Only a map says which certificates are revoked.
+        let _server =
+            Server::start_in_cluster(&self.cluster, &*network, address, router, 1).await?;
         let tasks = vec![
             runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone())),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
@@ -97,7 +99,7 @@ impl Launcher {
                 maintenance::compact_log(node.clone()),
             ),
         ];
-        Ok(Instance { node, server, _tasks: tasks })
+        Ok(Instance { node, _server, _tasks: tasks })
     }
 
     /// Replaces the instance when its index turns out to be corrupt. Returns a fatal error.
@@ -130,7 +132,6 @@ impl Instance {
         let mut maps = self.node.cluster.watch_map();
         loop {
             let map = maps.borrow_and_update().clone();
-            self.server.set_revoked_certificates(&map.revoked_certificates);
             self.node.count_storage_nodes(&map);
             tokio::select! {
                 biased;

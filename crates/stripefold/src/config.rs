@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::select_ok;
 use humantime::parse_duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -54,7 +55,7 @@ impl ClusterOptions {
     }
 
     /// Uses the first of `roles` whose credential file exists.
-    pub fn create_network(&self, roles: &[Role]) -> Result<Arc<dyn Network>> {
+    pub fn load_credentials(&self, roles: &[Role]) -> Result<Credentials> {
         let get_path = |role: &Role| get_credentials_path(&self.config_directory, *role);
         let path = self.credentials.clone();
         let path = path.or_else(|| roles.iter().map(get_path).find(|path| path.exists()));
@@ -68,7 +69,11 @@ impl ClusterOptions {
             get_role_name(role),
             get_role_name(roles[0])
         );
-        TlsNetwork::create(&credentials).with_context(|| path.display().to_string())
+        Ok(credentials)
+    }
+
+    pub fn create_network(&self, roles: &[Role]) -> Result<Arc<dyn Network>> {
+        Ok(TlsNetwork::create(&self.load_credentials(roles)?)?)
     }
 
     /// Runs `task` with a client of the cluster. Must not be called within a Tokio runtime.
@@ -80,7 +85,12 @@ impl ClusterOptions {
         let (config, network) = (self.load_config()?, self.create_network(roles)?);
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let runtime = Runtime::from_tokio(tokio.handle().clone());
-        let result = tokio.block_on(task(ClusterClient::new(runtime, network, config)));
+        let result = tokio.block_on(async {
+            // A slow resolver must not use up the timeout of the first request.
+            let addresses = config.metadata_addresses.iter();
+            drop(select_ok(addresses.map(|address| network.resolve_address(address))).await);
+            task(ClusterClient::new(runtime, network, config)).await
+        });
         tokio.shutdown_background();
         result
     }

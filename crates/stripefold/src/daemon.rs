@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stripefold_platform::{Runtime, ThreadingOptions};
+use stripefold_platform::{FATAL_LOG_TARGET, Runtime, ThreadingOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_filter::parse_log_filter;
 use crate::monitoring::serve_metrics;
 
 /// Printed on standard output when the process serves requests.
@@ -33,6 +34,7 @@ pub struct DaemonOptions {
     pub metrics_address: Option<SocketAddr>,
     /// Log level, or a filter such as info,stripefold_raft=debug
     #[arg(long, value_name = "FILTER", env = "STRIPEFOLD_LOG", default_value = "info")]
+    #[arg(value_parser = parse_log_filter)]
     log_level: String,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text", ignore_case = true)]
@@ -63,7 +65,7 @@ impl DaemonOptions {
         role: &'static str,
         task: impl AsyncFnOnce(Runtime) -> Result<()>,
     ) -> Result<()> {
-        self.install_logger()?;
+        self.install_logger();
         // With huge pages every thread's heap grows in steps of 2 MiB (journal/allocator.md).
         rustix::thread::disable_transparent_huge_pages(true)
             .context("cannot disable huge pages")?;
@@ -88,15 +90,14 @@ impl DaemonOptions {
         // Other threads use the runtime's timers until the process exits.
         std::mem::forget(tokio);
         if let (Err(error), LogFormat::Json) = (&result, self.log_format) {
-            tracing::error!(error = format!("{error:#}"), "exiting");
+            tracing::error!(target: FATAL_LOG_TARGET, error = format!("{error:#}"), "exiting");
             std::process::exit(1);
         }
         result
     }
 
-    fn install_logger(&self) -> Result<()> {
-        let filter = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{}", self.log_level))
-            .with_context(|| format!("invalid log level {:?}", self.log_level))?;
+    fn install_logger(&self) {
+        let filter = EnvFilter::new(&self.log_level);
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
@@ -108,7 +109,6 @@ impl DaemonOptions {
             print_panic(panic);
             std::process::abort();
         }));
-        Ok(())
     }
 }
 

@@ -14,6 +14,7 @@ use stripefold_storage::start_storage_node;
 
 use crate::config::{ClusterOptions, parse_address, read_toml};
 use crate::daemon::{DaemonOptions, serve_until_signal};
+use crate::data_directory::check_role;
 
 const DEFAULT_METADATA_PORT: u16 = 7400;
 const DEFAULT_STORAGE_PORT: u16 = 7500;
@@ -109,6 +110,7 @@ impl NodeArguments {
         let node =
             options.to_config(kind, &rustix::system::uname().nodename().to_string_lossy())?;
         let data_directory = options.data_directory.context("--data-dir is required")?;
+        check_role(&data_directory, kind)?;
         let cluster = self.cluster.load_config()?;
         let network = self.cluster.create_network(Role::NODE)?;
         self.daemon.metrics_address = self.daemon.metrics_address.or(options.metrics_listen);

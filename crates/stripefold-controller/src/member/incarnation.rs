@@ -11,7 +11,7 @@ use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_raft::{Group, ProposalTotals, RaftHost, StateMachine};
-use stripefold_rpc::{Router, RpcClient, Server};
+use stripefold_rpc::Router;
 use tokio::sync::Notify;
 
 use super::discovery::Discovery;
@@ -56,8 +56,7 @@ impl<S: StateMachine> Incarnation<S> {
         let platform = NodePlatform { disk, ..member.platform.clone() };
         let config = member.cluster.get_config();
         // Handlers share their connection's task, and a shard's can block. Heartbeats must not wait for them.
-        let rpc =
-            RpcClient::new(platform.runtime.clone(), platform.network.clone(), config.cluster_id);
+        let rpc = member.cluster.get_rpc().create_sibling();
         let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
         let discovery = Discovery::new(member.cluster.clone(), host.clone());
         let (is_connected, replicas, report_changed) = Default::default();
@@ -99,7 +98,7 @@ impl<S: StateMachine> Incarnation<S> {
     }
 
     /// `Error::Corrupt` means that the node must continue under a new identity.
-    pub async fn run(&self, server: &Server) -> Result<Infallible> {
+    pub async fn run(&self) -> Result<Infallible> {
         let MemberState { platform, cluster, founding, .. } = &*self.member;
         founding.obtain_map(platform, cluster, self.node_id).await?;
         self.discovery.update_peers();
@@ -108,7 +107,7 @@ impl<S: StateMachine> Incarnation<S> {
         tokio::select! {
             biased;
             error = self.host.wait_for_damage() => Err(error),
-            result = self.follow_map(server) => result,
+            result = self.follow_map() => result,
             result = self.send_heartbeats() => result,
             result = self.discovery.send_announcements(self.node_id, address) => result,
             result = self.persist_maps() => result,
@@ -118,13 +117,12 @@ impl<S: StateMachine> Incarnation<S> {
     }
 
     /// Opens each replica that the map assigns to this node.
-    async fn follow_map(&self, server: &Server) -> Result<Infallible> {
+    async fn follow_map(&self) -> Result<Infallible> {
         let mut version = 0;
         loop {
             let map = wait_for_map_change(&self.member.cluster, version).await;
             version = map.version;
             self.discovery.update_peers();
-            server.set_revoked_certificates(&map.revoked_certificates);
             for group in iterate_group_ids(&map) {
                 let replicas = map.get_replicas(group);
                 if replicas.contains(&self.node_id) && !self.replicas.lock().contains_key(&group) {

@@ -151,11 +151,9 @@ impl<S: StateMachine> Member<S> {
         incarnation.add_routes(&mut router);
         let MemberState { platform, cluster, config, .. } = &*self.0;
         cluster.add_relay_routes(&mut router);
-        let (runtime, network) = (platform.runtime.clone(), platform.network.clone());
-        let cluster_id = cluster.get_config().cluster_id;
-        let server =
-            Server::start(runtime, network, cluster_id, &config.listen_address, router).await?;
-        server.set_revoked_certificates(&cluster.get_map().revoked_certificates);
+        // A node without a map takes part in the founding.
+        let (network, address) = (&*platform.network, &config.listen_address);
+        let server = Server::start_in_cluster(cluster, network, address, router, 0).await?;
         Ok((incarnation, server))
     }
 
@@ -166,7 +164,7 @@ impl<S: StateMachine> Member<S> {
         mut server: Server,
     ) -> Result<Infallible> {
         loop {
-            let Err(error) = incarnation.run(&server).await;
+            let Err(error) = incarnation.run().await;
             if !matches!(error, Error::Corrupt(_)) {
                 return Err(error);
             }

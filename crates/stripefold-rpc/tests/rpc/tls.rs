@@ -16,20 +16,24 @@ struct Fixture {
     authority: CertificateAuthority,
     address: Address,
     server: Server,
+    server_certificate_id: u64,
 }
 
 impl Fixture {
     async fn start(server_role: Role) -> Self {
         let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
         let authority = CertificateAuthority::generate(CLUSTER_ID).unwrap();
-        let network = TlsNetwork::create(&authority.issue(server_role, "server").unwrap()).unwrap();
+        let credentials = authority.issue(server_role, "server").unwrap();
+        let server_certificate_id = credentials.get_identity().certificate_id;
+        let network = TlsNetwork::create(&credentials).unwrap();
         let authority = CertificateAuthority::from_pem(&authority.to_pem()).unwrap();
         // No other socket takes the port of a loopback address that only this test uses.
         let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
         let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
         let router = create_router(&runtime);
         let server = Server::start(runtime.clone(), network, CLUSTER_ID, &address, router);
-        Self { server: server.await.unwrap(), runtime, authority, address: address.into() }
+        let server = server.await.unwrap();
+        Self { server, server_certificate_id, runtime, authority, address: address.into() }
     }
 
     fn issue_credentials(&self, role: Role) -> Credentials {
@@ -181,4 +185,15 @@ async fn invalid_input_closes_only_its_own_connection() {
         wait_until_closed(connection.reader).await;
         assert_eq!(fixture.call_echo(&client).await, Ok(5));
     }
+}
+
+#[tokio::test]
+async fn revoking_a_server_closes_the_connections_of_sibling_clients() {
+    let fixture = Fixture::start(Role::Node).await;
+    let client = fixture.create_client(&fixture.issue_credentials(Role::Node), CLUSTER_ID);
+    let sibling = client.create_sibling();
+    assert_eq!(fixture.call_echo(&sibling).await, Ok(5));
+    client.set_revoked_certificates(&[fixture.server_certificate_id]);
+    let reason = format!("peer certificate {:016x} is revoked", fixture.server_certificate_id);
+    fixture.assert_refused(&sibling, &reason).await;
 }

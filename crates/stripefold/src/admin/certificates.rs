@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use stripefold_protocol::{Peer, Role};
 use stripefold_rpc::pki::CertificateAuthority;
 
-use crate::config::{AUTHORITY_FILE_NAME, get_role_name, read_credentials, read_text};
+use crate::config::{
+    AUTHORITY_FILE_NAME, ClusterOptions, get_role_name, read_credentials, read_text,
+};
 use crate::init::write_private_file;
 
 /// One line per certificate: its id, role and name.
@@ -44,22 +46,34 @@ pub fn issue_certificate(
     Ok(id)
 }
 
+/// The issued certificates with their names.
+pub fn list_certificates(config_directory: &Path) -> Result<Vec<(Peer, String)>> {
+    let path = config_directory.join(INDEX_FILE_NAME);
+    let index = if path.exists() { read_text(&path)? } else { String::new() };
+    let entries = index.lines().filter_map(parse_index_line);
+    Ok(entries.map(|(peer, name)| (peer, name.to_owned())).collect())
+}
+
 /// Resolves an id, a name or a credential file. The role is `None` for an id that is not listed.
-pub fn find_certificate(config_directory: &Path, text: &str) -> Result<(u64, Option<Role>)> {
-    let index_path = config_directory.join(INDEX_FILE_NAME);
-    let index = if index_path.exists() { read_text(&index_path)? } else { String::new() };
+pub fn find_certificate(cluster: &ClusterOptions, text: &str) -> Result<(u64, Option<Role>)> {
+    let index_path = cluster.config_directory.join(INDEX_FILE_NAME);
     let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
-    let matches = index.lines().filter_map(parse_index_line).filter_map(|(peer, name)| {
-        (id == Some(peer.certificate_id) || name.eq_ignore_ascii_case(text)).then_some(peer)
-    });
-    let peer = match (&matches.collect::<Vec<_>>()[..], id) {
-        ([peer], _) => *peer,
+    let mut matches = list_certificates(&cluster.config_directory)?;
+    matches
+        .retain(|(peer, name)| id == Some(peer.certificate_id) || name.eq_ignore_ascii_case(text));
+    let peer = match (&matches[..], id) {
+        ([(peer, _)], _) => *peer,
         ([], Some(id)) => return Ok((id, None)),
-        ([], None) => read_credentials(Path::new(text))
-            .with_context(|| {
+        ([], None) => {
+            let credentials = read_credentials(Path::new(text)).with_context(|| {
                 format!("expected an id, a name from {}, or a file", index_path.display())
-            })?
-            .get_identity(),
+            })?;
+            ensure!(
+                credentials.has_same_authority(&cluster.load_credentials(Role::ADMIN)?),
+                "{text} holds a certificate of another cluster"
+            );
+            credentials.get_identity()
+        }
         _ => bail!(
             "several certificates are named {text:?}; use an id from {}",
             index_path.display()

@@ -6,18 +6,18 @@ mod inspect;
 mod link_check;
 mod reader;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use certificates::{find_certificate, issue_certificate};
+use certificates::{find_certificate, issue_certificate, list_certificates};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
 use stripefold_protocol::controller::{Administer, GetClusterStatus, NodeStatus};
 use stripefold_protocol::{Membership, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
 
-use crate::config::ClusterOptions;
+use crate::config::{ClusterOptions, get_role_name};
 use crate::status::fetch_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -67,6 +67,8 @@ enum OnlineCommand {
         /// A path on a mount, or a path from the root of the file system
         path: PathBuf,
     },
+    /// Show the certificates in certificates.txt, and which of them are revoked
+    ListCertificates,
     /// Close a certificate's connections and refuse it from now on
     RevokeCertificate {
         /// An id or a name from certificates.txt, or a credential file
@@ -74,6 +76,9 @@ enum OnlineCommand {
         /// Revoke a certificate of role node, which disconnects every node that uses it
         #[arg(long)]
         force: bool,
+        /// Revoke an id that certificates.txt does not list; a mistyped id then revokes nothing
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Move all data or Raft replicas off a node
     Drain {
@@ -118,7 +123,7 @@ impl AdminArguments {
             }
             AdminCommand::Online(command) => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
-                    command.run(&cluster, &self.cluster.config_directory).await
+                    command.run(&cluster, &self.cluster).await
                 })
             }
         }
@@ -126,7 +131,7 @@ impl AdminArguments {
 }
 
 impl OnlineCommand {
-    async fn run(self, cluster: &ClusterClient, config_directory: &Path) -> Result<()> {
+    async fn run(self, cluster: &ClusterClient, options: &ClusterOptions) -> Result<()> {
         let status = fetch_status(cluster).await.context("cannot reach the controller")?;
         let map = cluster.wait_for_map_version(status.map_version).await;
         let administer =
@@ -138,8 +143,21 @@ impl OnlineCommand {
             Self::Inspect { path } => {
                 inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?
             }
-            Self::RevokeCertificate { certificate, force } => {
-                let (id, role) = find_certificate(config_directory, &certificate)?;
+            Self::ListCertificates => {
+                for (peer, name) in list_certificates(&options.config_directory)? {
+                    let (id, role) = (peer.certificate_id, get_role_name(peer.role));
+                    let is_revoked = map.revoked_certificates.contains(&id);
+                    let state = if is_revoked { "revoked" } else { "valid" };
+                    print_line!("{id:016x}  {role:6}  {state:7}  {name}");
+                }
+            }
+            Self::RevokeCertificate { certificate, force, unlisted } => {
+                let (id, role) = find_certificate(options, &certificate)?;
+                ensure!(
+                    unlisted || role.is_some(),
+                    "certificates.txt lists no certificate {id:016x}; check the id with `admin \
+                     list-certificates`, or pass --unlisted if it was issued on another machine"
+                );
                 ensure!(
                     force || role != Some(Role::Node),
                     "certificate {id:016x} has role node; restart every node that uses it with \

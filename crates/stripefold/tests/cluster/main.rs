@@ -12,6 +12,7 @@ mod history;
 mod membership;
 mod monitoring;
 mod operations;
+mod operator_mistakes;
 mod posix;
 mod random_writes;
 mod rebuild;

@@ -10,7 +10,7 @@ The figures come from a survey made before the project started, on 12 cores of a
 | Consensus | `raft` 0.7 (raft-rs) | 256 groups on one core: 127k to 166k commits/s, 0.4% CPU when idle | `openraft` 0.10: 4k/s and 21%, in a less favourable harness |
 | Reed-Solomon | `rusty_erasure` 0.4, Cauchy matrix | 4+2: 47 to 90 GB/s from cache, about 1 us to set up a decode | `reed-solomon-simd`: over 150 us per decode, and ranges must be aligned to 64 bytes |
 | Checksum | `crc-fast` | 48 GB/s | `crc32c` 22 GB/s, xxh3 26 to 39 GB/s |
-| Key-value store | `fjall` 3 | See [key-value-store.md](key-value-store.md) | RocksDB; `redb` at 60k puts/s |
+| Key-value store | `lsm-tree` 3 | See [key-value-store.md](key-value-store.md) | fjall; RocksDB; `redb` at 60k puts/s |
 | RPC | Own frames on tokio, `postcard` | 320k round trips/s per core | `tonic`: 36k to 46k |
 
 **Consequences.**

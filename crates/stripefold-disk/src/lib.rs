@@ -4,12 +4,12 @@
 //! or in `Runtime::run_blocking`.
 
 mod log;
+mod permissions;
 mod record_file;
 mod store;
-mod store_view;
 mod system_disk;
-mod table_reader;
 
 pub use log::*;
+pub use permissions::PRIVATE_UMASK;
 pub use record_file::{read_record_file, write_record_file};
 pub use system_disk::SystemDisk;

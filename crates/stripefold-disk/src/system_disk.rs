@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,8 +15,9 @@ use rustix::io::{ReadWriteFlags, retry_on_intr};
 use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore};
 use stripefold_protocol::FORMAT_VERSION;
 
+use crate::permissions::{PRIVATE_UMASK, create_private_directory, restrict_permissions};
 use crate::record_file::check_format_version;
-use crate::store::FjallStore;
+use crate::store::{LsmStore, choose_memtable_bytes, remove_store};
 
 /// An empty file with this prefix and the version as its name marks the directory's format.
 const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
@@ -45,8 +47,7 @@ impl SystemDisk {
         }
     }
 
-    fn lock_directory(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
+    pub(crate) fn lock(path: &Path) -> io::Result<Self> {
         let disk = Self { path: path.canonicalize()?, directory: File::open(path)? };
         disk.directory.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {
@@ -54,6 +55,13 @@ impl SystemDisk {
             }
             TryLockError::Error(error) => error,
         })?;
+        Ok(disk)
+    }
+
+    fn lock_directory(path: &Path) -> io::Result<Self> {
+        create_private_directory(path)?;
+        let disk = Self::lock(path)?;
+        restrict_permissions(&disk.path)?;
         let names = disk.list_names()?;
         match names.iter().find_map(|name| Some((name, name.strip_prefix(FORMAT_MARKER_PREFIX)?))) {
             Some((name, version)) => check_format_version(name, version.parse().unwrap_or(0))
@@ -83,7 +91,7 @@ impl SystemDisk {
 impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false);
+        options.read(true).write(true).create(true).truncate(false).mode(0o666 & !PRIVATE_UMASK);
         Ok(Arc::new(SystemFile(options.open(self.path.join(name))?)))
     }
 
@@ -106,39 +114,25 @@ impl Disk for SystemDisk {
     }
 
     fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
-        let path = self.path.join(name);
-        if !path.try_exists()? {
-            // Created under another name, so that a crash leaves no partial store.
-            let temporary_path = self.path.join(format!("{name}.tmp"));
-            remove_directory(&temporary_path)?;
-            drop(FjallStore::open(&temporary_path)?);
-            fs::rename(&temporary_path, &path)?;
-            self.directory.sync_all()?;
-        }
-        Ok(Arc::new(FjallStore::open(&path)?))
+        let memtable_bytes = choose_memtable_bytes(self.get_space()?);
+        Ok(Arc::new(LsmStore::open(&self.path.join(name), memtable_bytes)?))
     }
 
     fn remove_store(&self, name: &str) -> io::Result<()> {
-        let (path, temporary_path) = (self.path.join(name), self.path.join(format!("{name}.tmp")));
-        remove_directory(&temporary_path)?;
-        if path.try_exists()? {
-            fs::rename(&path, &temporary_path)?;
-            self.directory.sync_all()?;
-        }
-        remove_directory(&temporary_path)
+        remove_store(&self.path.join(name))
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(DiskSpace {
-            capacity_bytes: statistics.f_blocks * statistics.f_frsize,
-            available_bytes: statistics.f_bavail * statistics.f_frsize,
-        })
+        measure_space(&self.path)
     }
 }
 
-fn remove_directory(path: &Path) -> io::Result<()> {
-    if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
+pub(crate) fn measure_space(path: &Path) -> io::Result<DiskSpace> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(DiskSpace {
+        capacity_bytes: statistics.f_blocks * statistics.f_frsize,
+        available_bytes: statistics.f_bavail * statistics.f_frsize,
+    })
 }
 
 impl SystemFile {

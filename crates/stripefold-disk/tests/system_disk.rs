@@ -1,7 +1,9 @@
 //! The disk interfaces on the local file system.
 
+use std::fs::Permissions;
 use std::io::ErrorKind;
 use std::ops::ControlFlow;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -88,14 +90,16 @@ fn snapshot_never_contains_part_of_a_batch() {
 }
 
 #[test]
-fn store_with_a_missing_file_is_invalid_data() {
-    for file_name in ["store/version", "store/keyspaces/0/current"] {
-        let directory = tempfile::tempdir().unwrap();
-        let disk = SystemDisk::open(directory.path()).unwrap();
-        drop(disk.open_store("store").unwrap());
-        disk.remove_file(file_name).unwrap();
-        assert_eq!(disk.open_store("store").err().unwrap().kind(), ErrorKind::InvalidData);
+fn existing_directory_becomes_private() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["", "store", "store/file"].map(|name| directory.path().join(name));
+    std::fs::create_dir(&paths[1]).unwrap();
+    std::fs::write(&paths[2], "").unwrap();
+    for path in &paths {
+        std::fs::set_permissions(path, Permissions::from_mode(0o775)).unwrap();
     }
+    SystemDisk::open(directory.path()).unwrap();
+    assert_eq!(paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o777), [0o700; 3]);
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub trait Disk: Send + Sync + 'static {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes creations, renames and removals durable.
     fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>>;
-    /// Creates the store if it is absent.
+    /// Creates the store if it is absent. An unknown version fails with `Unsupported`.
     fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>>;
     /// The store must not be open.
     fn remove_store(&self, name: &str) -> io::Result<()>;
@@ -70,6 +70,9 @@ pub trait KeyValueReader: Send + Sync {
 pub type WriteBatch = Vec<(Bytes, Option<Bytes>)>;
 
 /// An ordered store. A crash keeps a prefix of the batches that includes all synced ones.
+///
+/// Errors have the kind `InvalidData` for damage. After `StorageFull` nothing of the batch is
+/// applied, and the store remains usable. Keys are greater than `[0]` and less than `[0xff; 32]`.
 pub trait KeyValueStore: KeyValueReader + 'static {
     /// Atomic, also in a crash, and visible on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
@@ -77,8 +80,42 @@ pub trait KeyValueStore: KeyValueReader + 'static {
     fn create_snapshot(&self) -> Arc<dyn KeyValueReader>;
 
     /// Like `write`, but first lets a backlog of the store's background work shrink, so that a
-    /// long series of batches does not halt the other writes.
+    /// long series of batches does not halt the other writes. Fastest with batches of about 32 MiB.
     fn write_bulk(&self, batch: WriteBatch) -> io::Result<()> {
         self.write(batch)
+    }
+
+    /// Not atomic: until it has returned and is synced, keys in `start..end` can have earlier values.
+    fn delete_range(&self, start: &[u8], end: &[u8]) -> io::Result<()> {
+        delete_keys_in_range(self, start, end)
+    }
+
+    /// The free disk space that the store needs to accept deletions and to return their space.
+    fn get_reserve_bytes(&self) -> u64 {
+        0
+    }
+}
+
+/// Deletes the keys in `start..end` one by one.
+pub fn delete_keys_in_range<S: KeyValueStore + ?Sized>(
+    store: &S,
+    start: &[u8],
+    end: &[u8],
+) -> io::Result<()> {
+    const BATCH_LENGTH: usize = 4096;
+    let mut start = Bytes::copy_from_slice(start);
+    loop {
+        let mut batch = WriteBatch::new();
+        store.scan(&start, end, &mut |key, _| {
+            batch.push((Bytes::copy_from_slice(key), None));
+            if batch.len() < BATCH_LENGTH {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        })?;
+        let Some((last_key, _)) = batch.last() else { return Ok(()) };
+        start = last_key.clone();
+        store.write_bulk(batch)?;
     }
 }

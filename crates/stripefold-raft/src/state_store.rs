@@ -23,7 +23,6 @@ use crate::lifecycle::Lifecycle;
 
 const PREFIX_LENGTH: usize = 8;
 const FIRST_KEY_SPACE: KeySpace = KeySpace(1 << 32);
-const DELETE_BATCH_LENGTH: usize = 4096;
 
 /// The key prefix of one generation of a group. A snapshot is received into a new generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,31 +207,12 @@ impl StateStore {
     pub fn delete_key_space(self: &Arc<Self>, key_space: KeySpace) {
         let store = self.clone();
         self.runtime.spawn(self.lifecycle.supervise(async move {
-            let mut next_key = Some(Vec::new());
-            while let Some(start) = next_key {
-                let job_store = store.clone();
-                let job = move || job_store.delete_batch(key_space, &start);
-                next_key = store.runtime.run_blocking(job).await?;
-            }
+            let (start, end) = (key_space.add_prefix(&[]), key_space.get_end_key());
+            let job_store = store.store.clone();
+            let job = move || job_store.delete_range(&start, &end);
+            store.convert_result(store.runtime.run_blocking(job).await)?;
             // An idle node writes no checkpoint that would make the deletion durable.
             store.sync_on_thread().await
         }));
-    }
-
-    /// Returns the next key to delete.
-    fn delete_batch(&self, key_space: KeySpace, start: &[u8]) -> Result<Option<Vec<u8>>> {
-        let (mut batch, mut next_key) = (Vec::new(), None);
-        self.scan_to_end(&*self.store, key_space, start, &mut |key, _| {
-            if batch.len() == DELETE_BATCH_LENGTH {
-                next_key = Some(key.to_vec());
-                return ControlFlow::Break(());
-            }
-            batch.push((key_space.add_prefix(key), None));
-            ControlFlow::Continue(())
-        })?;
-        if !batch.is_empty() {
-            self.write_bulk(batch)?;
-        }
-        Ok(next_key)
     }
 }

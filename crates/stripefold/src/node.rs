@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use stripefold_disk::SystemDisk;
+use stripefold_disk::{PRIVATE_UMASK, SystemDisk};
 use stripefold_metadata::start_metadata_node;
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::{NodeConfig, NodeKind, Role};
@@ -123,6 +123,7 @@ impl NodeArguments {
                      running cluster and does not take part in founding it"
                 );
             }
+            rustix::process::umask(rustix::fs::Mode::from_raw_mode(PRIVATE_UMASK));
             let disk = SystemDisk::open(&data_directory)?;
             let platform = NodePlatform { runtime, network, disk };
             // Everything acknowledged is durable, so the process exits without stopping the node.

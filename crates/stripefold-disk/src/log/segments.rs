@@ -56,6 +56,11 @@ impl Segments {
         Ok(segments)
     }
 
+    /// For a log whose syncs are too rare to gain from a spare file. Call it before any append.
+    pub(crate) fn disable_spare(&self) {
+        self.spare.disable();
+    }
+
     /// In ascending order. The last segment receives the appends.
     pub fn list_numbers(&self) -> Vec<u64> {
         self.table.lock().segments.keys().copied().collect()

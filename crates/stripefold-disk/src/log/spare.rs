@@ -25,6 +25,7 @@ pub(super) struct Spare {
 }
 
 enum SpareState {
+    Disabled,
     Absent,
     Preparing,
     Ready(SpareFile),
@@ -42,6 +43,10 @@ impl Spare {
 
     pub fn is_spare_name(&self, file_name: &str) -> bool {
         file_name.strip_prefix(self.options.name).is_some_and(|rest| rest.starts_with("-spare-"))
+    }
+
+    pub fn disable(&self) {
+        *self.state.lock() = SpareState::Disabled;
     }
 
     pub fn is_ready(&self) -> bool {

@@ -176,7 +176,7 @@ impl Index {
     /// Makes everything that was applied before the call durable.
     pub async fn write_checkpoint(&self) -> Result<()> {
         self.flush()?;
-        self.store.sync().await.map_err(|error| self.fail(Error::Disk(error.to_string())))
+        self.store.sync().await.map_err(|error| self.fail(convert_store_error(error)))
     }
 
     /// Returns up to `limit` entries of `slot` in order of stripe id, starting behind `after`.

@@ -1,21 +1,26 @@
-//! Point reads of fjall's tables that can return instead of waiting for the disk.
+//! Point reads of `lsm-tree`'s tables that can return instead of waiting for the disk.
 //!
-//! They share fjall's block cache and open files. See journal/key-value-store.md.
+//! They share its block cache and open files. See journal/key-value-store.md.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, BufReader, ErrorKind, IoSliceMut};
 use std::num::NonZeroU64;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use lsm_tree::table::block::BlockType;
+use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::block::FilterBlock;
-use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
+use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock, KeyedBlockHandle};
 use lsm_tree::{
-    AbstractTree, CompressionType, DescriptorTable, Error, GlobalTableId, InternalValue, Result,
-    SeqNo, Table,
+    AbstractTree, Checksum, CompressionType, DescriptorTable, Error, GlobalTableId, InternalValue,
+    KeyRange, Result, SeqNo, Table, UserKey,
 };
+use parking_lot::Mutex;
 use rustix::fs::Advice;
 use rustix::io::{Errno, ReadWriteFlags};
+use xxhash_rust::xxh3::Xxh3;
 
 /// What a read does with a block that is in neither the block cache nor the page cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,9 +36,10 @@ pub(crate) struct TableReader {
     table: Table,
     id: GlobalTableId,
     open_files: Arc<DescriptorTable>,
-    // fjall does not expose its own copies. In the block cache, all threads would contend for them.
+    // `lsm-tree` does not expose its own copies. In the block cache, all threads would contend for them.
     top_index: OnceLock<IndexBlock>,
     filter_index: OnceLock<IndexBlock>,
+    verification_time: Mutex<Option<Instant>>,
 }
 
 /// Returns the first block that ends at or after `key`.
@@ -43,16 +49,74 @@ fn search_index(index: &IndexBlock, key: &[u8]) -> Option<BlockHandle> {
     Some(BlockHandle::new(item.offset, item.size))
 }
 
+fn list_handles(index: &IndexBlock) -> Vec<KeyedBlockHandle> {
+    index.iter().map(|item| item.materialize(&index.inner.data)).collect()
+}
+
 impl TableReader {
     pub fn new(tree: &impl AbstractTree, table: &Table) -> Self {
         let open_files = tree.tree_config().descriptor_table.clone();
         Self {
             table: table.clone(),
             id: (tree.id(), table.id()).into(),
-            open_files: open_files.expect("the store is opened with max_cached_files"),
+            open_files: open_files.expect("the store is opened with a descriptor table"),
             top_index: OnceLock::new(),
             filter_index: OnceLock::new(),
+            verification_time: Mutex::default(),
         }
+    }
+
+    pub fn get_keys(&self) -> &KeyRange {
+        &self.table.metadata.key_range
+    }
+
+    /// Without the index and the filter.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.table.metadata.file_size
+    }
+
+    pub fn get_last_sequence_number(&self) -> SeqNo {
+        self.table.get_highest_seqno()
+    }
+
+    /// Cancels the removal of an obsolete table. The next opening of the store removes it.
+    pub fn keep_file(&self) {
+        self.table.is_deleted.store(false, Ordering::Release);
+    }
+
+    pub fn is_verified_within(&self, period: Duration) -> bool {
+        self.verification_time.lock().is_some_and(|time| time.elapsed() < period)
+    }
+
+    /// Compares the whole file with its checksum in the manifest.
+    pub fn verify_file(&self) -> Result<()> {
+        let (file, mut hasher) = (File::open(&*self.table.path)?, Xxh3::new());
+        io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut hasher)?;
+        let (got, expected) = (Checksum::from_raw(hasher.digest128()), self.table.checksum());
+        if got != expected {
+            return Err(Error::ChecksumMismatch { got, expected });
+        }
+        *self.verification_time.lock() = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Returns the last key of the data block at `offset`, and its sequence number.
+    pub fn sample_key(&self, offset: u64) -> Result<(UserKey, SeqNo)> {
+        let (regions, mode) = (&self.table.regions, ReadMode::Blocking);
+        let mut handles = list_handles(self.pin_index(&self.top_index, regions.tli, mode)?);
+        if regions.index.is_some() {
+            let list_partition = |handle: &KeyedBlockHandle| -> Result<_> {
+                let block = self.load_block(handle.clone().into_inner(), BlockType::Index, mode)?;
+                Ok(list_handles(&IndexBlock::new(block)))
+            };
+            let count = handles.partition_point(|handle| {
+                list_partition(handle).is_ok_and(|blocks| *blocks[0].offset() <= offset)
+            });
+            handles = list_partition(&handles[count.saturating_sub(1)])?;
+        }
+        let count = handles.partition_point(|handle| *handle.offset() <= offset);
+        let handle = &handles[count.saturating_sub(1)];
+        Ok((handle.end_key().clone(), handle.seqno()))
     }
 
     /// Returns the newest version of `key`, which can be a tombstone.

@@ -9,5 +9,6 @@ mod member;
 mod messages;
 mod planning;
 mod state;
+mod version_1;
 
 pub use member::Member;

@@ -48,7 +48,7 @@ pub struct ClusterState {
 
 /// The map fields that are neither nodes nor placement groups.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     raft_groups: Vec<Vec<NodeId>>,
     replica_plan: ReplicaPlan,
     shard_count: u16,

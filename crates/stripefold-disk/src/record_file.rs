@@ -1,14 +1,40 @@
 //! Small files that hold one value: the format version, the encoded value and a checksum.
 
+use std::ops::RangeInclusive;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefold_platform::Disk;
+use stripefold_protocol::version_1::upgrade;
 use stripefold_protocol::{Error, FORMAT_VERSION, Result, decode, encode};
 
 const MAX_FILE_LENGTH: u64 = 16 << 20;
 
 /// Returns `None` if the file is absent, and `Corrupt` if its checksum is wrong.
 pub fn read_record_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    read_versioned_file(disk, name, |version, value| {
+        check_format_version(name, version, FORMAT_VERSION..=FORMAT_VERSION)?;
+        decode(value)
+    })
+}
+
+/// Like [`read_record_file`], for a file that held an `Old` in format 1.
+pub fn read_upgraded_record_file<Old, T>(disk: &dyn Disk, name: &str) -> Result<Option<T>>
+where
+    Old: Serialize + DeserializeOwned,
+    T: DeserializeOwned,
+{
+    read_versioned_file(disk, name, |version, value| {
+        check_format_version(name, version, 1..=FORMAT_VERSION)?;
+        if version == 1 { upgrade::<Old, T>(value) } else { decode(value) }
+    })
+}
+
+fn read_versioned_file<T>(
+    disk: &dyn Disk,
+    name: &str,
+    decode_value: impl FnOnce(u32, &[u8]) -> Result<T>,
+) -> Result<Option<T>> {
     if !disk.list_files()?.iter().any(|file_name| file_name == name) {
         return Ok(None);
     }
@@ -19,8 +45,7 @@ pub fn read_record_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Res
         .filter(|(body, checksum)| crc_fast::crc32_iscsi(body).to_le_bytes() == **checksum)
         .and_then(|(body, _)| body.split_first_chunk())
         .ok_or_else(|| Error::Corrupt(format!("file {name} has a wrong checksum")))?;
-    check_format_version(name, u32::from_le_bytes(*version))?;
-    decode(value).map(Some)
+    decode_value(u32::from_le_bytes(*version), value).map(Some)
 }
 
 /// Atomic, and durable on return.
@@ -37,11 +62,16 @@ pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value:
     Ok(disk.sync_directory().await?)
 }
 
-pub(crate) fn check_format_version(file_name: &str, version: u32) -> Result<()> {
-    if version == FORMAT_VERSION {
+pub(crate) fn check_format_version(
+    file_name: &str,
+    version: u32,
+    readable_versions: RangeInclusive<u32>,
+) -> Result<()> {
+    if readable_versions.contains(&version) {
         return Ok(());
     }
+    let (oldest, newest) = readable_versions.into_inner();
     Err(Error::Invalid(format!(
-        "file {file_name} has format version {version}, but this program reads {FORMAT_VERSION}"
+        "file {file_name} has format version {version}, but this program reads {oldest} to {newest}"
     )))
 }

@@ -35,7 +35,7 @@ struct SystemFile(File);
 
 impl SystemDisk {
     /// Creates the directory if it is absent. Fails if another process uses it, or if it has
-    /// another format version.
+    /// a newer format version.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Arc<dyn Disk>> {
         let path = path.as_ref();
         match Self::lock_directory(path) {
@@ -63,11 +63,20 @@ impl SystemDisk {
         let disk = Self::lock(path)?;
         restrict_permissions(&disk.path)?;
         let names = disk.list_names()?;
+        let marker_path = disk.path.join(format!("{FORMAT_MARKER_PREFIX}{FORMAT_VERSION}"));
         match names.iter().find_map(|name| Some((name, name.strip_prefix(FORMAT_MARKER_PREFIX)?))) {
-            Some((name, version)) => check_format_version(name, version.parse().unwrap_or(0))
-                .map_err(io::Error::other)?,
+            Some((name, version)) => {
+                let version = version.parse().unwrap_or(0);
+                check_format_version(name, version, 1..=FORMAT_VERSION)
+                    .map_err(io::Error::other)?;
+                // The older program must refuse the directory before any file is converted.
+                if version < FORMAT_VERSION {
+                    fs::rename(disk.path.join(name), marker_path)?;
+                    disk.directory.sync_all()?;
+                }
+            }
             None => {
-                File::create(disk.path.join(format!("{FORMAT_MARKER_PREFIX}{FORMAT_VERSION}")))?;
+                File::create(marker_path)?;
                 disk.directory.sync_all()?;
                 File::open(disk.path.join(".."))?.sync_all()?;
             }

@@ -9,7 +9,7 @@ use stripefold_platform::NodePlatform;
 use stripefold_protocol::{Errno, Error, Result, Role};
 use stripefold_sim_platform::{CrashKind, Machine, Simulation};
 
-const OPTIONS: LogOptions = LogOptions { name: "test", segment_size: 64 << 10 };
+const OPTIONS: LogOptions = LogOptions { name: "test", version: 1, segment_size: 64 << 10 };
 
 /// The record's number, followed by a filler whose length and value depend on `variant`.
 fn create_record(number: u64, variant: u64) -> Vec<Bytes> {

@@ -6,6 +6,7 @@
 pub mod controller;
 pub mod metadata;
 pub mod storage;
+pub mod version_1;
 
 mod cluster_map;
 mod error;
@@ -26,7 +27,7 @@ pub use settings::*;
 pub use stripe::*;
 
 /// Sent in the connection handshake.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
-/// Stored in every file that a node writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The format of a data directory and of its record files. Each log has a version of its own.
+pub const FORMAT_VERSION: u32 = 2;

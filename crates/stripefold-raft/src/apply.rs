@@ -14,13 +14,14 @@ use crate::log_record::read_entries;
 use crate::node::Node;
 use crate::replica::CommittedEntries;
 use crate::state_store::{Checkpoint, StateStore};
-use crate::{CacheMisses, GroupStore};
+use crate::{CacheMisses, GroupStore, Upgrade};
 
 /// By default a node has up to 11 groups: 5 replicas of 2 shards per node, and the controller.
 const APPLY_THREAD_COUNT: usize = 12;
 
 pub trait StateMachine: Send + Sync + Sized + 'static {
     type Output: Send + 'static;
+    const UPGRADE: Upgrade = Upgrade::NONE;
 
     /// Builds the in-memory state at start and after a snapshot. The store is empty for a new group.
     fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self>;

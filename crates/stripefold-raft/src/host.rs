@@ -28,7 +28,8 @@ use crate::witness::WitnessTable;
 use crate::{Group, GroupMembers, ProposalTotals, StateMachine};
 
 const LOG_NAME: &str = "raft-log";
-const STORE_NAME: &str = "raft-state";
+const LOG_VERSION: u32 = 2;
+pub(crate) const STORE_NAME: &str = "raft-state";
 const MAX_GROUP_ID: u32 = 1 << 16;
 const MAX_SEGMENT_SIZE: u64 = 32 << 20;
 const MAX_OUTGOING_SNAPSHOT_COUNT: usize = 4;
@@ -173,6 +174,11 @@ impl RaftHost {
     }
 }
 
+pub(crate) fn get_log_options(settings: &Settings) -> LogOptions {
+    let segment_size = (settings.raft_log_retention.as_u64() / 4).min(MAX_SEGMENT_SIZE);
+    LogOptions { name: LOG_NAME, version: LOG_VERSION, segment_size }
+}
+
 async fn recover_node(
     platform: NodePlatform,
     rpc: RpcClient,
@@ -195,8 +201,7 @@ async fn recover_node(
     let unused_key_spaces = store.list_unused_key_spaces(&checkpoints)?;
 
     let log_retention = settings.raft_log_retention.as_u64();
-    let segment_size = (log_retention / 4).min(MAX_SEGMENT_SIZE);
-    let options = LogOptions { name: LOG_NAME, segment_size };
+    let options = get_log_options(&settings);
     let mut replayed = ReplayedLog::default();
     let replay = |event| replayed.replay_event(event);
     let log =

@@ -18,6 +18,7 @@ mod log_record;
 mod log_writer;
 mod members;
 mod message;
+mod migration;
 mod node;
 mod replica;
 mod snapshot;
@@ -35,3 +36,4 @@ pub use group::{
 pub use group_store::GroupStore;
 pub use host::RaftHost;
 pub use members::{GroupMembers, MembershipChange};
+pub use migration::Upgrade;

@@ -26,6 +26,7 @@ mod executor;
 mod machine;
 mod network;
 mod process;
+pub mod samples;
 mod world;
 
 pub use disk::{DiskSnapshot, SimulatedDisk};

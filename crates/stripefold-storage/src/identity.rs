@@ -1,7 +1,7 @@
 //! The identity of a data directory.
 
 use serde::{Deserialize, Serialize};
-use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_disk::{read_upgraded_record_file, write_record_file};
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::{ClusterId, Error, NodeId, Result};
 
@@ -14,9 +14,16 @@ struct Identity {
     node: NodeId,
 }
 
+#[derive(Serialize, Deserialize)]
+struct IdentityVersion1 {
+    cluster: u64,
+    node: u64,
+}
+
 /// Creates a new identity on an empty disk (I8). Blocks on the disk.
 pub async fn load_identity(platform: &NodePlatform, cluster: ClusterId) -> Result<NodeId> {
-    let copies = FILE_NAMES.map(|name| read_record_file::<Identity>(&*platform.disk, name));
+    let copies = FILE_NAMES
+        .map(|name| read_upgraded_record_file::<IdentityVersion1, Identity>(&*platform.disk, name));
     let identity = match &copies {
         [Ok(Some(identity)), _] | [_, Ok(Some(identity))] => *identity,
         [Ok(None), Ok(None)] => {

@@ -7,9 +7,11 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_disk::{read_upgraded_record_file, write_record_file};
 use stripefold_platform::{BoxFuture, Disk, DiskFile, DiskSpace, KeyValueStore, NodePlatform};
 use stripefold_protocol::{ClusterId, Error, NodeId, Result};
+
+use crate::version_1;
 
 const IDENTITY_FILE: &str = "metadata-identity";
 
@@ -33,8 +35,9 @@ where
 
 /// Creates an identity if the disk has no readable one.
 pub async fn load_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
-    let read =
-        |disk: Arc<dyn Disk>| async move { read_record_file::<Identity>(&*disk, IDENTITY_FILE) };
+    let read = |disk: Arc<dyn Disk>| async move {
+        read_upgraded_record_file::<version_1::Identity, Identity>(&*disk, IDENTITY_FILE)
+    };
     match run_disk_job(platform, read).await {
         Ok(Some(identity)) if identity.cluster_id == cluster_id => Ok(identity.node_id),
         Ok(Some(identity)) => Err(Error::Invalid(format!(

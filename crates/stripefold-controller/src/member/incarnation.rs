@@ -57,6 +57,11 @@ impl<S: StateMachine> Incarnation<S> {
         let config = member.cluster.get_config();
         // Handlers share their connection's task, and a shard's can block. Heartbeats must not wait for them.
         let rpc = member.cluster.get_rpc().create_sibling();
+        let select_upgrade = |group| match group {
+            RaftGroupId::CONTROLLER => crate::version_1::UPGRADE,
+            _ => S::UPGRADE,
+        };
+        RaftHost::migrate_version_1(&platform, &config.settings, select_upgrade).await?;
         let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
         let discovery = Discovery::new(member.cluster.clone(), host.clone());
         let (is_connected, replicas, report_changed) = Default::default();

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_disk::{read_upgraded_record_file, write_record_file};
 use stripefold_platform::{Disk, NodePlatform};
 use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
-use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
+use stripefold_protocol::{ClusterMap, RaftGroupId, Result, version_1};
 use stripefold_rpc::{ClusterClient, Router};
 
 use super::founding::FOUNDING_VERSION;
@@ -19,7 +19,10 @@ const MAP_FILE: &str = "cluster-map";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn read_map(platform: &NodePlatform) -> Result<Option<ClusterMap>> {
-    run_disk_job(platform, |disk| async move { read_record_file(&*disk, MAP_FILE) }).await
+    run_disk_job(platform, |disk| async move {
+        read_upgraded_record_file::<version_1::ClusterMap, _>(&*disk, MAP_FILE)
+    })
+    .await
 }
 
 pub async fn write_map(platform: &NodePlatform, map: Arc<ClusterMap>) -> Result<()> {

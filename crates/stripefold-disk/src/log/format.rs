@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use stripefold_protocol::{FORMAT_VERSION, Result};
+use stripefold_protocol::Result;
 
+use super::LogOptions;
 use crate::record_file::check_format_version;
 
 /// The bytes that a record occupies in addition to its payload.
@@ -23,21 +24,21 @@ pub(super) struct SegmentIdentity {
 }
 
 impl SegmentIdentity {
-    pub fn format_file_name(self, log_name: &str) -> String {
-        format!("{log_name}-{:012}-{:016x}.v{FORMAT_VERSION}", self.number, self.salt)
+    pub fn format_file_name(self, log: LogOptions) -> String {
+        format!("{}-{:012}-{:016x}.v{}", log.name, self.number, self.salt, log.version)
     }
 
-    /// Returns `None` for a file that is not a segment of the log.
-    pub fn parse_file_name(log_name: &str, file_name: &str) -> Result<Option<Self>> {
+    /// Returns `None` for a file that is not a segment of the log, or is one of an older version.
+    pub fn parse_file_name(log: LogOptions, file_name: &str) -> Result<Option<Self>> {
         let parse = || {
-            let (stem, version) = file_name.strip_prefix(log_name)?.split_once(".v")?;
+            let (stem, version) = file_name.strip_prefix(log.name)?.split_once(".v")?;
             let (number, salt) = stem.strip_prefix('-')?.split_once('-')?;
             let salt = u64::from_str_radix(salt, 16).ok()?;
             Some((Self { number: number.parse().ok()?, salt }, version.parse().ok()?))
         };
         let Some((identity, version)) = parse() else { return Ok(None) };
-        check_format_version(file_name, version)?;
-        Ok(Some(identity))
+        check_format_version(file_name, version, 1..=log.version)?;
+        Ok((version == log.version).then_some(identity))
     }
 
     fn compute_header_checksum(self, offset: u32, fields: &[u8]) -> [u8; 4] {

@@ -28,6 +28,8 @@ pub struct LogPosition {
 pub struct LogOptions {
     /// The prefix of the file names.
     pub name: &'static str,
+    /// The format of the records. Segments of an older one are ignored, and a newer one is refused.
+    pub version: u32,
     /// An append starts a new segment if the current one has this length. At most 1 GiB.
     pub segment_size: u64,
 }

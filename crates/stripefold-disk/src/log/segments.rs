@@ -19,7 +19,7 @@ const OPEN_FILE_LIMIT: usize = 256;
 #[derive(Clone)]
 pub struct Segments {
     disk: Arc<dyn Disk>,
-    log_name: &'static str,
+    options: LogOptions,
     table: Arc<Mutex<SegmentTable>>,
     pub(super) spare: Spare,
 }
@@ -43,13 +43,11 @@ impl Segments {
         options: LogOptions,
     ) -> Result<Self> {
         let spare = Spare::new(runtime.clone(), disk.clone(), options);
-        let segments = Self { disk, log_name: options.name, table: Arc::default(), spare };
+        let segments = Self { disk, options, table: Arc::default(), spare };
         for file_name in segments.disk.list_files()? {
             if segments.spare.is_spare_name(&file_name) {
                 segments.disk.remove_file(&file_name)?;
-            } else if let Some(identity) =
-                SegmentIdentity::parse_file_name(options.name, &file_name)?
-            {
+            } else if let Some(identity) = SegmentIdentity::parse_file_name(options, &file_name)? {
                 segments.insert_segment(identity);
             }
         }
@@ -112,7 +110,7 @@ impl Segments {
             table.segments.remove(&number)
         };
         let Some(segment) = segment else { return Ok(()) };
-        self.spare.recycle_file(&segment.identity.format_file_name(self.log_name)).await
+        self.spare.recycle_file(&segment.identity.format_file_name(self.options)).await
     }
 
     pub(super) fn insert_segment(&self, identity: SegmentIdentity) {
@@ -127,7 +125,7 @@ impl Segments {
         if let Some(file) = &segment.file {
             return Ok((identity, file.clone()));
         }
-        let file = self.disk.open_file(&identity.format_file_name(self.log_name))?;
+        let file = self.disk.open_file(&identity.format_file_name(self.options))?;
         segment.file = Some(file.clone());
         table.open_numbers.push_back(number);
         if table.open_numbers.len() > OPEN_FILE_LIMIT

@@ -261,7 +261,7 @@ impl ActiveSegment {
         number: u64,
     ) -> Result<Self> {
         let identity = SegmentIdentity { number, salt: runtime.generate_u64() };
-        let name = identity.format_file_name(options.name);
+        let name = identity.format_file_name(options);
         let (file, prewritten_length) = match segments.spare.take_file() {
             Some(spare) => {
                 let file = disk.open_file(&spare.name)?;

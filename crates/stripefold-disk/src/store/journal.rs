@@ -14,7 +14,7 @@ use super::tree::Change;
 use crate::{LogEvent, LogOptions, LogPosition, SegmentLog, Segments, SystemDisk};
 
 /// The store starts a segment with each memtable.
-const OPTIONS: LogOptions = LogOptions { name: "journal", segment_size: 1 << 30 };
+const OPTIONS: LogOptions = LogOptions { name: "journal", version: 2, segment_size: 1 << 30 };
 const TARGET_PART_BYTES: usize = 4 << 20;
 
 /// The log needs a runtime only for random salts, and to end the process after a failed sync.

@@ -16,7 +16,7 @@ const MAX_RECENT_CHANGES: usize = 8192;
 const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Contents(InodeId(0)) };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Holder {
+pub(super) struct Holder {
     cache: CacheId,
     grant_index: u64,
 }

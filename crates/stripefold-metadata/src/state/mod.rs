@@ -19,6 +19,7 @@ mod splits;
 mod steps;
 mod store;
 mod transactions;
+mod version_1;
 mod workflows;
 
 #[cfg(test)]
@@ -35,7 +36,7 @@ use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
 };
-use stripefold_raft::{CacheMisses, GroupStore, StateMachine};
+use stripefold_raft::{CacheMisses, GroupStore, StateMachine, Upgrade};
 
 pub use self::command::*;
 pub use self::extent_generations::ExtentRange;
@@ -111,6 +112,7 @@ struct Applier<'a> {
 
 impl StateMachine for ShardState {
     type Output = Output;
+    const UPGRADE: Upgrade = version_1::UPGRADE;
 
     fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self> {
         let id = group

@@ -66,7 +66,8 @@ async fn open_log(platform: &NodePlatform, name: &'static str) -> Result<(Segmen
         Ok(())
     };
     let (runtime, disk) = (platform.runtime.clone(), platform.disk.clone());
-    let options = LogOptions { name, segment_size: 2 << 20 };
+    let version = if name == "fragments" { 1 } else { 2 };
+    let options = LogOptions { name, version, segment_size: 2 << 20 };
     let log = SegmentLog::open(runtime, disk, options, Default::default(), collect_record).await?;
     Ok((log, records))
 }

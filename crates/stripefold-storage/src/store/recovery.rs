@@ -56,7 +56,7 @@ async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recove
         has_damage = true;
         Ok(())
     };
-    let options = LogOptions { name: LOG_NAME, segment_size };
+    let options = LogOptions { name: LOG_NAME, version: 1, segment_size };
     let (runtime, disk) = (platform.runtime.clone(), platform.disk.clone());
     let log = SegmentLog::open(runtime, disk, options, start, apply_event).await?;
     reconcile_segments(&log, &index)?;

@@ -1,0 +1,236 @@
+//! The records and commands of a shard in disk format 1, and their conversion.
+
+use bytes::Bytes;
+use stripefold_protocol::version_1::{
+    Error, Extent, ExtentData, FileKind, Stripe, Timestamp, upgrade_bytes,
+};
+use stripefold_protocol::{CacheId, define_frozen_types};
+use stripefold_raft::Upgrade;
+
+use super::keys::Prefix;
+
+pub const UPGRADE: Upgrade =
+    Upgrade { command: upgrade_bytes::<LogEntry, super::LogEntry>, value: upgrade_value };
+
+fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Vec<u8>> {
+    use super::{directories, extents, file_locks, inodes, leases, sessions};
+    type Conversion = fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>;
+    type CurrentStripe = stripefold_protocol::Stripe;
+    const CONVERSIONS: &[(Prefix, Conversion)] = &[
+        (Prefix::Header, upgrade_bytes::<Header, super::Header>),
+        (Prefix::Inode, upgrade_bytes::<InodeRecord, inodes::InodeRecord>),
+        (Prefix::Partition, upgrade_bytes::<Partition, directories::Partition>),
+        (Prefix::Entry, upgrade_bytes::<EntryRecord, directories::EntryRecord>),
+        (Prefix::Extent, upgrade_bytes::<VersionedExtent, extents::VersionedExtent>),
+        (Prefix::MutationResult, upgrade_bytes::<Progress, super::Progress>),
+        (Prefix::RetainedStripes, upgrade_bytes::<Stripe, CurrentStripe>),
+        (Prefix::DeletableStripes, upgrade_bytes::<Stripe, CurrentStripe>),
+        (Prefix::HiddenExtents, upgrade_bytes::<ExtentRange, super::ExtentRange>),
+        (Prefix::Sessions, upgrade_bytes::<Session, sessions::Session>),
+        (Prefix::Leases, upgrade_bytes::<Holder, leases::Holder>),
+        (Prefix::Revocations, upgrade_bytes::<u64, CacheId>),
+        (Prefix::Locks, upgrade_bytes::<Vec<HeldLock>, Vec<file_locks::HeldLock>>),
+        (Prefix::Transactions, upgrade_bytes::<Transaction, super::Transaction>),
+        (Prefix::StepResults, upgrade_bytes::<Outcome, super::Outcome>),
+        (Prefix::DirtyPartitions, upgrade_bytes::<PartitionSummary, super::PartitionSummary>),
+    ];
+    // The other values are integers and byte strings.
+    match CONVERSIONS.iter().find(|(prefix, _)| key.first() == Some(&(*prefix as u8))) {
+        Some((_, convert)) => convert(value),
+        None => Ok(value.to_vec()),
+    }
+}
+
+type Name = Bytes;
+type StepResult = Result<StepOutput, Error>;
+
+#[rustfmt::skip]
+define_frozen_types! {
+    struct Configuration { shard_count: u16, directory_split_entries: u64 }
+    struct Header {
+        configuration: Configuration, clock: Timestamp, last_inode_number: u64,
+        next_transaction_number: u64, inode_count: u64, stripe_count: u64, garbage_count: u64,
+    }
+
+    struct Inode {
+        id: u64, kind: FileKind, version: u64, data_version: u64, mode: u16, uid: u32, gid: u32,
+        link_count: u32, size: u64, allocated_bytes: u64, extent_count: u64, device: u32,
+        atime: Timestamp, mtime: Timestamp, ctime: Timestamp, has_xattrs: bool, parent: u64,
+        is_volatile: bool, partitions: Vec<u16>, symlink_target: Bytes,
+        extents: Option<Vec<Extent>>,
+    }
+    struct InodeRecord {
+        inode: Inode, generations: Vec<(u64, u64)>, hole_version: u64,
+        summaries: Vec<PartitionSummary>, entry_time: Timestamp,
+    }
+    struct VersionedExtent { extent: Extent, version: u64 }
+    struct ExtentRange { inode: u64, generation: u64, start: u64, end: u64 }
+
+    struct Entry { inode: u64, kind: FileKind }
+    struct EntryRecord { entry: Option<Entry>, is_locked: bool, index: u64 }
+    enum PartitionStatus { Open, Sealed, Draining, Moving }
+    struct Activity {
+        window_end: Timestamp, last_cache: u64, client_switch_count: u32, client_bits: u64,
+    }
+    struct Partition {
+        status: PartitionStatus, shards: Vec<u16>, entry_count: u64, subdirectory_count: u32,
+        locked_entry_count: u32, change_count: u64, activity: Activity,
+    }
+    struct PartitionSummary {
+        shard: u16, change_count: u64, time: Timestamp, subdirectory_count: u32,
+    }
+
+    struct Session {
+        owner: u64, is_lapsed: bool, completed_below: u64, next_sequence: u64,
+        stripe_watermark: u64,
+    }
+    struct SessionHandle { shard: u16, id: u64 }
+    enum LeaseKey { Contents(u64), Attributes(u64), Exclusive(u64) }
+    struct Holder { cache: u64, grant_index: u64 }
+    struct Revocation { index: u64, key: LeaseKey }
+    enum LockClass { Flock, Range }
+    enum LockMode { Shared, Exclusive, Unlocked }
+    struct FileLock { class: LockClass, mode: LockMode, owner: u64, pid: u32, start: u64, end: u64 }
+    struct HeldLock { session: u64, lock: FileLock }
+
+    struct NewInode {
+        kind: FileKind, mode: u16, uid: u32, gid: u32, device: u32, symlink_target: Bytes,
+    }
+    struct ReservedFile { directory: u64, name: Name, id: u64, inode: NewInode }
+    enum RenameMode { Replace, NoReplace, Exchange }
+    struct Rename {
+        source_directory: u64, source_name: Name, target_directory: u64, target_name: Name,
+        target_shard: u16, mode: RenameMode,
+    }
+    enum FileChange {
+        Write { offset: u64, data: ExtentData }, Append { data: ExtentData },
+        SetSize { size: u64 }, Extend { size: u64 }, PunchHole { offset: u64, length: u64 },
+    }
+    enum TimeChange { Now, At(Timestamp) }
+    struct AttributeChanges {
+        mode: Option<u16>, uid: Option<u32>, gid: Option<u32>, atime: Option<TimeChange>,
+        mtime: Option<TimeChange>,
+    }
+    enum XattrCondition { None, MustBeAbsent, MustExist }
+    enum Operation {
+        Create { directory: u64, name: Name, inode: NewInode },
+        Link { directory: u64, name: Name, target: Entry },
+        Unlink { directory: u64, name: Name },
+        RemoveDirectory { directory: u64, name: Name },
+        Rename(Rename),
+        Commit { inode: u64, changes: Vec<FileChange>, attributes: AttributeChanges },
+        Compact { inode: u64, data_version: u64, changes: Vec<FileChange> },
+        SetXattr { inode: u64, name: Bytes, value: Option<Bytes>, condition: XattrCondition },
+        SetLock { inode: u64, lock: FileLock },
+        SetPinned { inodes: Vec<u64>, is_pinned: bool },
+        AdvanceWatermarks,
+        CreateAndCommit {
+            file: ReservedFile, changes: Vec<FileChange>, attributes: AttributeChanges,
+        },
+    }
+    struct Mutate {
+        session: SessionHandle, cache: u64, sequence: u64, completed_below: u64,
+        stripe_watermark: u64, observed_time: Timestamp, operation: Operation,
+    }
+
+    struct EntryChange {
+        shard: u16, index: u64, time: Timestamp, directory: u64, name: Name, entry: Option<Entry>,
+    }
+    struct Effects {
+        inodes: Vec<Inode>, entries: Vec<EntryChange>, append_offsets: Vec<u64>,
+        previous_data_version: u64,
+    }
+    enum StepValue { None, Entry(Entry), Parent(u64), Shards(Vec<u16>), Summary(PartitionSummary) }
+    struct StepOutput { value: StepValue, effects: Effects }
+    struct Outcome { result: StepResult, lease_keys: Vec<LeaseKey> }
+    enum Progress { Running(u64), Finished(Outcome) }
+
+    struct StepId { coordinator: u16, transaction: u64, round: u32, position: u32 }
+    enum Step {
+        LockEntry { directory: u64, name: Name, must_exist: Option<bool> },
+        ResolveEntry { directory: u64, name: Name, entry: Option<Entry> },
+        ReplaceEntry { directory: u64, name: Name, entry: Option<Entry>, must_exist: Option<bool> },
+        CreateDirectory { parent: u64, inode: NewInode },
+        AddLink(Entry),
+        DropLink(u64),
+        TouchInode { inode: u64, new_parent: Option<u64> },
+        ReadParent(u64),
+        LockTopology,
+        UnlockTopology,
+        SealPartition(u64),
+        UnsealPartition(u64),
+        RemovePartition(u64),
+        InstallPartition { directory: u64, shard_count: u16, entries: Vec<(Name, Entry)> },
+        FinishSplit { directory: u64, shard_count: u16 },
+        ReadSummary(u64),
+        SetDirectoryAttributes {
+            directory: u64, summaries: Vec<PartitionSummary>, attributes: AttributeChanges,
+        },
+    }
+    struct ExecuteStep {
+        shard: u16, id: StepId, finished_below: u64, cache: u64, observed_time: Timestamp,
+        step: Step,
+    }
+    enum Workflow {
+        MakeDirectory { directory: u64, name: Name, inode: NewInode, home_shard: u16 },
+        Link { directory: u64, name: Name, target: Entry },
+        Unlink { directory: u64, name: Name },
+        RemoveDirectory { directory: u64, name: Name },
+        Rename { rename: Rename, is_within_split_directory: bool },
+        Split { directory: u64, shard_count: u16 },
+        SetSplitDirectoryAttributes {
+            directory: u64, shards: Vec<u16>, attributes: AttributeChanges,
+        },
+    }
+    struct Transaction {
+        origin: Option<(u64, u64)>, cache: u64, time: Timestamp, workflow: Workflow,
+        rounds: Vec<Vec<StepResult>>, outbox: Vec<(u16, Step)>, lease_keys: Vec<LeaseKey>,
+        predicted_effects: Option<Effects>,
+    }
+
+    enum GarbageQueue { UnlinkedInodes, RetainedStripes, DeletableStripes, HiddenExtents }
+    struct GarbageItem<T> { queue: GarbageQueue, index: u64, value: T }
+
+    enum Command {
+        Configure(Configuration),
+        OpenSession { owner: u64 },
+        CloseSession { session: u64 },
+        SetLapsed { session: u64, is_lapsed: bool },
+        GrantLeases { session: u64, cache: u64, keys: Vec<LeaseKey> },
+        ReleaseLeases { session: u64, leases: Vec<(LeaseKey, u64)> },
+        ForgetRevocations(Vec<(u64, Revocation)>),
+        Mutate { owner: u64, is_disk_full: bool, request: Mutate },
+        ExecuteStep(ExecuteStep),
+        ResumeTransaction { number: u64, round: usize, results: Vec<StepResult> },
+        MergeSummaries(Vec<(u64, PartitionSummary)>),
+        MarkPartitionsClean(Vec<(u64, u64)>),
+        ClearVolatile(Vec<(u64, u64)>),
+        PurgeInodes(Vec<GarbageItem<u64>>),
+        PurgeExtents(Vec<GarbageItem<ExtentRange>>),
+        FinishDeletions(Vec<(GarbageItem<Stripe>, bool)>),
+        ReserveInodeNumbers,
+        RecallExclusiveLease(u64),
+    }
+    struct LogEntry { time: Timestamp, command: Command }
+}
+
+#[test]
+fn every_value_and_command_of_format_1_is_convertible() {
+    use stripefold_sim_platform::samples::check_upgrade;
+    let select = |prefix: Prefix| move |value: &[u8]| upgrade_value(&[prefix as u8], value);
+    check_upgrade::<LogEntry>(UPGRADE.command);
+    check_upgrade::<Header>(select(Prefix::Header));
+    check_upgrade::<InodeRecord>(select(Prefix::Inode));
+    check_upgrade::<Partition>(select(Prefix::Partition));
+    check_upgrade::<EntryRecord>(select(Prefix::Entry));
+    check_upgrade::<VersionedExtent>(select(Prefix::Extent));
+    check_upgrade::<Progress>(select(Prefix::MutationResult));
+    check_upgrade::<Stripe>(select(Prefix::RetainedStripes));
+    check_upgrade::<ExtentRange>(select(Prefix::HiddenExtents));
+    check_upgrade::<Session>(select(Prefix::Sessions));
+    check_upgrade::<Holder>(select(Prefix::Leases));
+    check_upgrade::<Vec<HeldLock>>(select(Prefix::Locks));
+    check_upgrade::<Transaction>(select(Prefix::Transactions));
+    check_upgrade::<Outcome>(select(Prefix::StepResults));
+    check_upgrade::<PartitionSummary>(select(Prefix::DirtyPartitions));
+}

@@ -77,6 +77,9 @@ pub struct LeaderReport {
     pub members: GroupMembers,
     /// Every voter answers and has caught up.
     pub is_fully_replicated: bool,
+    /// See [`stripefold_raft::GroupStatus`].
+    pub divergent_nodes: Vec<NodeId>,
+    pub is_disputed: bool,
 }
 
 /// Returns the node's identity and the groups that it leads now.

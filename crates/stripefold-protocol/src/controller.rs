@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterMap, Node, NodeId, PlacementGroupId, Role, define_request};
+use crate::{
+    Address, ClusterMap, Node, NodeId, PlacementGroupId, RaftGroupId, Role, define_request,
+};
 
 /// Answered by any metadata node from its cached map. `None` if it has no newer version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,3 +131,12 @@ pub enum Administer {
     AbandonNode(NodeId),
 }
 define_request!(4, Administer => (), Role::ADMIN);
+
+/// To the leader of `group`, whose replicas differ without a majority: the state of `node` replaces
+/// the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrustReplica {
+    pub group: RaftGroupId,
+    pub node: NodeId,
+}
+define_request!(311, TrustReplica => (), Role::ADMIN);

@@ -8,7 +8,8 @@ use raft::eraftpb::Entry;
 use stripefold_protocol::{RaftGroupId, Result};
 use tokio::sync::mpsc;
 
-use crate::entry::{EntryId, get_membership_change};
+use crate::comparison::CaptureSlot;
+use crate::entry::{EntryId, get_comparison_step, get_membership_change};
 use crate::group::GroupCore;
 use crate::log_record::read_entries;
 use crate::node::Node;
@@ -67,6 +68,7 @@ pub(crate) struct AppliedState {
     pub checkpoint: Checkpoint,
     /// The applied index of the last written checkpoint.
     pub written_index: u64,
+    pub capture: CaptureSlot,
 }
 
 impl AppliedState {
@@ -76,6 +78,7 @@ impl AppliedState {
             store: GroupStore::new(store.clone(), checkpoint.key_space),
             written_index: checkpoint.applied.index,
             checkpoint,
+            capture: CaptureSlot::default(),
         }
     }
 
@@ -94,6 +97,9 @@ impl AppliedState {
                 None => machine.apply(entry.index, &entry.data, &mut self.store)?,
             });
             checkpoint.applied = EntryId { term: entry.term, index: entry.index };
+            if let Some(step) = get_comparison_step(entry) {
+                self.capture.apply_step(checkpoint.applied, step, &mut self.store);
+            }
         }
         Ok(outputs)
     }

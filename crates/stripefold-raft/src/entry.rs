@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::{decode, encode};
 
 use crate::MembershipChange;
+use crate::comparison::ComparisonStep;
 
 /// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
 pub(crate) const MAX_NUMBER: u64 = 1 << 62;
@@ -31,22 +32,29 @@ pub(crate) enum Payload {
     /// Empty in a leader's first entry and after a membership change.
     Command(Bytes),
     Membership(MembershipChange),
+    Comparison(ComparisonStep),
 }
 
 impl Payload {
     pub fn from_entry(entry: &Entry) -> Self {
-        match get_membership_change(entry) {
-            Some(change) => Self::Membership(change),
-            None => Self::Command(entry.data.clone()),
+        match (get_membership_change(entry), get_comparison_step(entry)) {
+            (Some(change), _) => Self::Membership(change),
+            (_, Some(step)) => Self::Comparison(step),
+            _ => Self::Command(entry.data.clone()),
         }
     }
 
     pub fn into_entry(self, id: EntryId) -> Entry {
-        let (entry_type, data) = match self {
-            Self::Command(command) => (EntryType::EntryNormal, command),
-            Self::Membership(change) => (EntryType::EntryConfChangeV2, encode(&change).into()),
-        };
-        Entry { entry_type, term: id.term, index: id.index, data, ..Default::default() }
+        let entry = Entry { term: id.term, index: id.index, ..Default::default() };
+        match self {
+            Self::Command(data) => Entry { data, ..entry },
+            Self::Membership(change) => Entry {
+                entry_type: EntryType::EntryConfChangeV2,
+                data: encode(&change).into(),
+                ..entry
+            },
+            Self::Comparison(step) => Entry { context: encode(&step).into(), ..entry },
+        }
     }
 }
 
@@ -54,9 +62,13 @@ pub(crate) fn get_membership_change(entry: &Entry) -> Option<MembershipChange> {
     (entry.entry_type != EntryType::EntryNormal).then(|| decode(&entry.data).ok())?
 }
 
+pub(crate) fn get_comparison_step(entry: &Entry) -> Option<ComparisonStep> {
+    (!entry.context.is_empty()).then(|| decode(&entry.context).ok())?
+}
+
 /// The memory of an entry, for cache and queue limits.
 pub(crate) fn get_entry_size(entry: &Entry) -> usize {
-    size_of::<Entry>() + entry.data.len()
+    size_of::<Entry>() + entry.data.len() + entry.context.len()
 }
 
 /// Consecutive entries with their terms, and the entry before them.

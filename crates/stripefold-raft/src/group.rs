@@ -13,6 +13,7 @@ use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
 
 use crate::apply::AppliedState;
+use crate::comparison::CaptureSlot;
 use crate::node::Node;
 use crate::replica::Replica;
 use crate::snapshot::IncomingSnapshot;
@@ -25,7 +26,7 @@ pub const MAX_COMMAND_LENGTH: usize = 8 << 20;
 pub struct Leadership {
     pub leader: Option<NodeId>,
     pub term: u64,
-    /// This node leads and has applied an entry of its own term.
+    /// This node leads, has applied an entry of its own term, and a majority confirms its state.
     pub is_serving: bool,
 }
 
@@ -38,6 +39,10 @@ pub struct GroupStatus {
     pub applied_index: u64,
     /// Empty unless this node leads.
     pub followers: BTreeMap<NodeId, FollowerStatus>,
+    /// The members whose state was recently found to differ from the majority's.
+    pub divergent_nodes: Vec<NodeId>,
+    /// This node leads, but does not serve because the replicas differ and no majority agrees.
+    pub is_disputed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +71,7 @@ pub(crate) struct GroupCore {
     pub checkpoint_lock: Mutex<()>,
     pub applied: RwLock<AppliedState>,
     pub replica: Mutex<Replica>,
+    pub capture: CaptureSlot,
 }
 
 impl GroupCore {
@@ -75,6 +81,7 @@ impl GroupCore {
             applier_index: node.apply_queues.assign_applier(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             checkpoint_lock: Mutex::default(),
+            capture: applied.capture.clone(),
             applied: RwLock::new(applied),
             replica: Mutex::new(replica),
         })
@@ -90,6 +97,12 @@ impl GroupCore {
         let result = change(&mut replica);
         replica.dispatch_work(node, self, None);
         result
+    }
+
+    pub async fn wait_until_applied(&self, index: u64) -> Result<()> {
+        let mut applied_index = self.replica.lock().watch_applied_index();
+        let result = applied_index.wait_for(|applied_index| *applied_index >= index).await;
+        result.map(drop).map_err(|_| Error::NotLeader { leader: None })
     }
 }
 
@@ -150,6 +163,16 @@ impl<M: StateMachine> Group<M> {
         }
     }
 
+    /// Returns once this replica, leader or not, has applied the entry at `index`.
+    pub async fn wait_until_applied(&self, index: u64) -> Result<()> {
+        self.core.wait_until_applied(index).await
+    }
+
+    /// Makes the leader compare the replicas' states without delay.
+    pub fn request_comparison(&self) {
+        self.core.replica.lock().trust.request_pass();
+    }
+
     /// Passes consistent local state between two entries, and the applied index, to `reader`.
     pub fn read<T>(&self, reader: impl FnOnce(&M, &GroupStore, u64) -> T) -> T {
         let state = self.core.applied.read();
@@ -201,6 +224,6 @@ impl<M: StateMachine> Group<M> {
     }
 }
 
-async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
+pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {
     receiver.await.unwrap_or(Err(Error::NotLeader { leader: None }))
 }

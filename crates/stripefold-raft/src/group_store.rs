@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use stripefold_platform::{ScanVisitor, WriteBatch};
+use stripefold_platform::{KeyValueReader, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, Result};
 
 use crate::CacheMisses;
@@ -16,6 +16,7 @@ use crate::state_store::{KeySpace, StateStore};
 /// The memory of an overlay element apart from its key and value.
 const CHANGE_OVERHEAD: usize = 128;
 
+#[derive(Clone)]
 struct Change {
     value: Option<Bytes>,
     /// The layers below do not hold the key.
@@ -48,6 +49,36 @@ impl FrozenChanges {
             .iter()
             .map(|(key, change)| (key_space.add_prefix(key), change.value.clone()))
             .collect()
+    }
+}
+
+/// A key range as it was between two entries.
+pub(crate) struct CapturedRange {
+    pub start: Bytes,
+    /// `None` if the range includes the last key.
+    pub end: Option<Bytes>,
+    active: Overlay,
+    frozen: Arc<Overlay>,
+    store: Arc<StateStore>,
+    key_space: KeySpace,
+    reader: Arc<dyn KeyValueReader>,
+}
+
+impl CapturedRange {
+    pub fn scan(&self, visitor: ScanVisitor<'_>) -> Result<()> {
+        let (start, end) = (&self.start[..], self.end.as_deref());
+        let scan_store = |visitor: ScanVisitor<'_>| {
+            self.store.scan_to_end(&*self.reader, self.key_space, start, &mut |key, value| {
+                if end.is_none_or(|end| key < end) {
+                    visitor(key, value)
+                } else {
+                    ControlFlow::Break(())
+                }
+            })
+        };
+        scan_overlay(&self.active, start, end, visitor, |visitor| {
+            scan_overlay(&self.frozen, start, end, visitor, scan_store)
+        })
     }
 }
 
@@ -111,8 +142,8 @@ impl GroupStore {
             Backing::Empty => Ok(()),
             Backing::Removed => Err(Error::NotLeader { leader: None }),
         };
-        scan_overlay(&self.active, start, end, visitor, |visitor| {
-            scan_overlay(&self.frozen, start, end, visitor, scan_backing)
+        scan_overlay(&self.active, start, Some(end), visitor, |visitor| {
+            scan_overlay(&self.frozen, start, Some(end), visitor, scan_backing)
         })
     }
 
@@ -144,6 +175,24 @@ impl GroupStore {
         }
     }
 
+    /// Copies only the range's changes since the last checkpoint. `None` for an empty range.
+    pub(crate) fn capture_range(&self, start: Bytes, end: Option<Bytes>) -> Option<CapturedRange> {
+        let Backing::Stored(store, key_space) = &self.backing else { return None };
+        if end.as_ref().is_some_and(|end| *end <= start) {
+            return None;
+        }
+        let changes = self.active.range::<[u8], _>(create_bounds(&start, end.as_deref()));
+        Some(CapturedRange {
+            active: changes.map(|(key, change)| (key.clone(), change.clone())).collect(),
+            frozen: self.frozen.clone(),
+            store: store.clone(),
+            key_space: *key_space,
+            reader: store.store.create_snapshot(),
+            start,
+            end,
+        })
+    }
+
     /// The memory of the changes since the last [`Self::freeze`].
     pub(crate) fn get_active_size(&self) -> usize {
         self.active_size
@@ -166,16 +215,19 @@ impl GroupStore {
     }
 }
 
+fn create_bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded))
+}
+
 /// Merges `overlay` into the keys that `scan_lower` visits.
 fn scan_overlay(
     overlay: &Overlay,
     start: &[u8],
-    end: &[u8],
+    end: Option<&[u8]>,
     visitor: ScanVisitor<'_>,
     scan_lower: impl FnOnce(ScanVisitor<'_>) -> Result<()>,
 ) -> Result<()> {
-    let bounds = (Bound::Included(start), Bound::Excluded(end));
-    let mut changes = overlay.range::<[u8], _>(bounds).peekable();
+    let mut changes = overlay.range::<[u8], _>(create_bounds(start, end)).peekable();
     // Visits the changes up to and including a lower key, or all that remain.
     let mut merge = |lower: Option<(&[u8], &[u8])>| {
         let mut is_replaced = false;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::apply::{AppliedState, ApplyQueues, run_applier};
 use crate::checkpoint::run_checkpointer;
+use crate::comparison::{MAX_PASS_INTERVAL, run_comparisons};
 use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
@@ -217,6 +218,7 @@ async fn recover_node(
         timing: Timing::new(&settings),
 
         log_retention,
+        comparison_interval: settings.scrub_interval.min(MAX_PASS_INTERVAL),
         lifecycle,
         store,
         segments: log.get_segments().clone(),
@@ -312,6 +314,7 @@ async fn open_core<M: StateMachine>(
             let machine = M::load(id, state.checkpoint.applied.index, &state.store)?;
             state.machine = Some(Box::new(machine));
             core.update(&node, |replica| replica.open(&node, founding_rank));
+            node.spawn_task(run_comparisons(node.clone(), core.clone()));
         }
     }
     drop(state);

@@ -6,6 +6,7 @@
 mod apply;
 mod cache_misses;
 mod checkpoint;
+mod comparison;
 mod entry;
 mod entry_log;
 mod group;
@@ -30,6 +31,7 @@ mod witness;
 
 pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;
+pub use comparison::PREFER_LEADER_KEY;
 pub use group::{
     FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH, ProposalTotals,
 };

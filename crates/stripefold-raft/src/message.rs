@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{NodeId, RaftGroupId, Role, define_request};
+use stripefold_protocol::{NodeId, RaftGroupId, Role, define_request, encode};
 
 use crate::GroupMembers;
 use crate::entry::{EntryId, EntryRun, MAX_NUMBER, Payload};
@@ -202,6 +202,7 @@ impl Message {
         let lengths = run.entries.iter().map(|(_, payload)| match payload {
             Payload::Command(command) => 32 + command.len(),
             Payload::Membership(_) => 32,
+            Payload::Comparison(step) => 32 + encode(step).len(),
         });
         64 + lengths.sum::<usize>()
     }

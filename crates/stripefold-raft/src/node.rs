@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub rpc: RpcClient,
     pub timing: Timing,
     pub log_retention: u64,
+    pub comparison_interval: Duration,
     pub lifecycle: Arc<Lifecycle>,
     pub store: Arc<StateStore>,
     pub segments: Segments,

@@ -75,6 +75,9 @@ pub(crate) async fn send_snapshot(
     peer: Arc<Peer>,
     term: u64,
 ) -> Result<()> {
+    while group.replica.lock().is_snapshot_delayed(term, peer.id) {
+        node.runtime.sleep(node.timing.heartbeat_interval).await;
+    }
     let _permit = node.snapshot_permits.acquire().await;
     let index = stream_chunks(&node, &group, &peer, term).await?;
     if let Some(index) = index {

@@ -17,7 +17,7 @@ use crate::log_writer::BatchNumber;
 use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, Message};
 use crate::node::Node;
 use crate::replica::{Answers, HeartbeatOutcome};
-use crate::snapshot;
+use crate::{comparison, snapshot};
 
 /// One request waits for the peer's sync while the next travels. More only cost CPU time.
 const MAX_REQUESTS_IN_FLIGHT: usize = 2;
@@ -304,6 +304,12 @@ pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     add_route(node, router, receive_messages);
     add_route(node, router, receive_heartbeats);
     add_route(node, router, snapshot::receive_chunk);
+    add_route(node, router, comparison::receive_message);
+    let node = Arc::downgrade(node);
+    router.route(move |_, request| {
+        let node = node.upgrade().ok_or(Error::WrongNode);
+        async move { comparison::trust_replica(node?, request).await }
+    });
 }
 
 async fn receive_messages(

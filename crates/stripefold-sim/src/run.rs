@@ -82,7 +82,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     tracing::info!("deleting everything");
     let result = remove_tree(&mount, InodeId::ROOT).await;
     result.unwrap_or_else(|error| panic!("[namespace] cannot delete everything: {error}"));
-    cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+    injector.check_divergence(&cluster.wait_until_healthy(REPAIR_TIMEOUT).await);
     cluster.wait_until_ok("reclamation", REPAIR_TIMEOUT, || check_reclamation(&cluster)).await;
     injector.check_processes();
     Report {

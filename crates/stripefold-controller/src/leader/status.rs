@@ -36,6 +36,7 @@ pub fn build_status(
     let mut builder = StatusBuilder { state, settings, observations, live_ids, status };
     let reports = observations.collect_leader_reports(|id| builder.live_ids.contains(&id));
     builder.check_raft_groups(&reports);
+    builder.check_replica_states(&reports);
     builder.check_placement_groups();
     builder.check_failure_domains();
     builder.add_nodes(&reports);
@@ -126,6 +127,24 @@ impl StatusBuilder<'_> {
         self.add_count(Health::Ok, "Raft groups with too few metadata nodes", small_count);
         self.add_count(Health::Ok, "Raft groups whose replicas are moving", moving_count);
         self.add_count(Health::Ok, "new shards that do not serve yet", starting_count);
+    }
+
+    fn check_replica_states(&mut self, reports: &LeaderReports) {
+        for (group, (_, report)) in reports {
+            if report.is_disputed {
+                let text =
+                    format!("the replicas of Raft group {group} differ, and no majority agrees");
+                self.add_finding(Health::Unavailable, text);
+            }
+            for node in report.divergent_nodes.iter().filter_map(|id| self.state.map.nodes.get(id))
+            {
+                let text = format!(
+                    "the replica of Raft group {group} on node {:?} differed from the majority",
+                    node.name
+                );
+                self.add_finding(Health::Ok, text);
+            }
+        }
     }
 
     fn check_placement_groups(&mut self) {

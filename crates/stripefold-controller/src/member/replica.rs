@@ -45,7 +45,8 @@ pub struct Replica<M> {
 
 impl<M: StateMachine> AnyReplica for Replica<M> {
     fn build_report(&self, now: Instant) -> Option<LeaderReport> {
-        let GroupStatus { leadership, members, followers, .. } = self.group.get_status();
+        let GroupStatus { leadership, members, followers, divergent_nodes, is_disputed, .. } =
+            self.group.get_status();
         let voters = || followers.iter().filter(|(id, _)| members.voters.contains(id));
         let mut last_caught_up_time = self.last_caught_up_time.lock();
         if !leadership.is_serving || voters().any(|(_, follower)| !follower.is_active) {
@@ -56,7 +57,15 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
         let is_fully_replicated =
             last_caught_up_time.is_some_and(|time| now - time < LAG_TOLERANCE);
         let (group, term) = (self.group.get_id(), leadership.term);
-        leadership.is_serving.then_some(LeaderReport { group, term, members, is_fully_replicated })
+        let report = LeaderReport {
+            group,
+            term,
+            members,
+            is_fully_replicated,
+            divergent_nodes,
+            is_disputed,
+        };
+        (leadership.is_serving || is_disputed).then_some(report)
     }
 
     fn continue_handover(&self) -> bool {

@@ -331,7 +331,17 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
         let reports = replicas::iterate_group_ids(&state.map).map(|group| {
             let voters = state.map.list_target_replicas(group).into_iter().collect();
             let members = GroupMembers { voters, learners: BTreeSet::new() };
-            (group, LeaderReport { group, term: 1, members, is_fully_replicated: true })
+            (
+                group,
+                LeaderReport {
+                    group,
+                    term: 1,
+                    members,
+                    is_fully_replicated: true,
+                    divergent_nodes: Vec::new(),
+                    is_disputed: false,
+                },
+            )
         });
         let reports = reports.collect();
         replicas::plan_replicas(&mut state.map, &settings, &reports, &BTreeSet::new());

@@ -180,10 +180,12 @@ impl Applier<'_> {
             });
         }
         if record.entry != previous.entry {
-            partition.entry_count += u64::from(record.entry.is_some());
-            partition.entry_count -= u64::from(previous.entry.is_some());
-            partition.subdirectory_count += u32::from(is_directory(record.entry));
-            partition.subdirectory_count -= u32::from(is_directory(previous.entry));
+            // The counts can be too low in a divergent replica, which runs until it is replaced.
+            partition.entry_count = (partition.entry_count + u64::from(record.entry.is_some()))
+                .saturating_sub(previous.entry.is_some().into());
+            partition.subdirectory_count = (partition.subdirectory_count
+                + u32::from(is_directory(record.entry)))
+            .saturating_sub(is_directory(previous.entry).into());
             partition.change_count += 1;
             self.update_directory_inode(directory, &partition)?;
             let (shard, time) = (self.state.id, self.time);

@@ -198,33 +198,46 @@ impl Replica {
         if !self.is_participating(node) || !self.accept_leader(node, leader, chunk.term) {
             return Err(Error::NotLeader { leader: self.get_leader() });
         }
-        if chunk.applied < self.min_snapshot {
+        // The log before the applied index can be gone, so the state must not move backwards.
+        let is_divergent = self.trust.is_divergent();
+        let is_ahead = self.is_apply_scheduled || self.applied_index > chunk.applied.index;
+        if chunk.applied < self.min_snapshot || (is_divergent && is_ahead) {
             return Err(Error::Busy);
         }
         let log = &mut self.raft.raft_log;
         log.maybe_commit(chunk.applied.index, chunk.applied.term);
-        Ok(log.committed < chunk.applied.index)
+        Ok(is_divergent || log.committed < chunk.applied.index)
     }
 
     pub fn start_installation(&mut self) {
         self.phase = Phase::Installing;
     }
 
-    /// Restarts the log at `checkpoint`, which is durable.
+    /// Continues from `checkpoint`, which is durable.
     pub fn finish_installation(&mut self, node: &Node, checkpoint: &Checkpoint) -> Result<()> {
+        // A divergent replica can have acknowledged entries after the snapshot, and keeps them.
+        if self.raft.raft_log.committed < checkpoint.applied.index {
+            self.restart_log(node, checkpoint)?;
+        }
+        self.applied_index = checkpoint.applied.index;
+        self.record_synced_checkpoint(self.applied_index);
+        self.trust.reset();
+        if self.phase == Phase::Installing {
+            self.phase = Phase::Open;
+        }
+        Ok(())
+    }
+
+    fn restart_log(&mut self, node: &Node, checkpoint: &Checkpoint) -> Result<()> {
         let index = checkpoint.applied.index;
         let log = ReplayedGroup::from_hard_state(self.raft.hard_state())
             .into_log(self.group, checkpoint)?;
         let leader = self.get_leader();
         self.raft = create_raft(node, log, index)?;
         self.members = checkpoint.members.clone();
-        (self.members_index, self.applied_index) = (index, index);
-        self.record_synced_checkpoint(index);
+        self.members_index = index;
         if let Some(leader) = leader {
             self.accept_leader(node, leader, self.raft.term);
-        }
-        if self.phase == Phase::Installing {
-            self.phase = Phase::Open;
         }
         Ok(())
     }

@@ -90,7 +90,7 @@ impl Replica {
         if !self.accept_leader(node, leader, heartbeat.term) {
             return HeartbeatAnswer::HigherTerm(self.raft.term);
         }
-        if self.is_empty() {
+        if self.is_empty() || self.trust.is_divergent() {
             return HeartbeatAnswer::NeedsSnapshot;
         }
         if heartbeat.commit_index <= self.raft.raft_log.last_index() {
@@ -157,7 +157,9 @@ impl Replica {
     /// raft-rs requires a new leader's log to be durable.
     pub(super) fn can_campaign(&self, node: &Node) -> bool {
         let log = &self.raft.raft_log;
-        self.members.voters.contains(&node.id) && log.persisted == log.last_index()
+        self.members.voters.contains(&node.id)
+            && log.persisted == log.last_index()
+            && !self.trust.is_divergent()
     }
 
     /// Campaigns at once, which also tells the followers that the lease has ended.

@@ -23,7 +23,7 @@ const MAX_PENDING_READ_COUNT: usize = 1 << 16;
 const STALLED_LOG_FACTOR: u32 = 10;
 
 pub(super) type OutputSender = oneshot::Sender<Result<AnyOutput>>;
-type OutputReceiver = oneshot::Receiver<Result<AnyOutput>>;
+pub(super) type OutputReceiver = oneshot::Receiver<Result<AnyOutput>>;
 
 struct Proposal {
     index: u64,
@@ -128,11 +128,16 @@ impl Replica {
     }
 
     pub fn propose_command(&mut self, node: &Node, command: Bytes) -> Result<OutputReceiver> {
+        self.check_trusted()?;
         self.append_proposal(node, Payload::Command(command))
     }
 
     /// Only appends. The log writer and the peers' senders collect all new entries when they run.
-    fn append_proposal(&mut self, node: &Node, payload: Payload) -> Result<OutputReceiver> {
+    pub(super) fn append_proposal(
+        &mut self,
+        node: &Node,
+        payload: Payload,
+    ) -> Result<OutputReceiver> {
         let is_write_queue_full = self.is_write_queue_full(node);
         let Some(leader) = self.leader.as_mut().filter(|_| self.raft.lead_transferee.is_none())
         else {
@@ -205,6 +210,7 @@ impl Replica {
 
     /// Returns `None` if the read can proceed at once.
     pub fn start_read(&mut self, node: &Node) -> Result<Option<oneshot::Receiver<Result<()>>>> {
+        self.check_trusted()?;
         let Some(leader) = &mut self.leader else { return Err(self.create_not_leader_error()) };
         let index = self.raft.raft_log.committed.max(leader.first_index);
         let has_lease = leader.transfer_deadline.is_none() && node.runtime.now() < leader.lease_end;

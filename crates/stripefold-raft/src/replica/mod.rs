@@ -5,6 +5,7 @@ mod durability;
 mod election;
 mod leader;
 mod replication;
+mod trust;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use self::durability::WriteState;
 use self::election::ElectionState;
 use self::leader::LeaderState;
 pub(crate) use self::replication::HeartbeatOutcome;
+use self::trust::Trust;
 use crate::entry::{EntryId, get_membership_change};
 use crate::entry_log::EntryLog;
 use crate::group::GroupCore;
@@ -67,6 +69,7 @@ pub(crate) struct Replica {
     write: WriteState,
     election: ElectionState,
     leader: Option<LeaderState>,
+    pub trust: Trust,
     /// `None` once the group is removed.
     watchers: Option<Watchers>,
 }
@@ -92,6 +95,7 @@ impl Replica {
             min_snapshot: checkpoint.min_snapshot,
             election: ElectionState::default(),
             leader: None,
+            trust: Trust::default(),
             watchers: Some(Watchers {
                 leadership: watch::Sender::default(),
                 applied_index: watch::Sender::new(applied_index),
@@ -102,6 +106,9 @@ impl Replica {
     /// `founding_rank` is this node's index among the founders of a group that it has just created.
     pub fn open(&mut self, node: &Node, founding_rank: Option<usize>) {
         self.phase = Phase::Open;
+        if founding_rank.is_some() {
+            self.trust = Trust::new_verified();
+        }
         self.apply_committed_changes(node);
         self.start_election_timer(node, founding_rank);
     }
@@ -135,8 +142,8 @@ impl Replica {
     }
 
     fn get_leadership(&self) -> Leadership {
-        let is_serving =
-            self.leader.as_ref().is_some_and(|leader| leader.first_index <= self.applied_index);
+        let is_serving = self.trust.may_serve()
+            && self.leader.as_ref().is_some_and(|leader| leader.first_index <= self.applied_index);
         Leadership { leader: self.get_leader(), term: self.raft.term, is_serving }
     }
 
@@ -164,6 +171,8 @@ impl Replica {
             followers: followers
                 .filter_map(|id| Some((*id, self.get_follower_status(node, *id)?)))
                 .collect(),
+            divergent_nodes: self.trust.list_divergent_nodes(node.runtime.now()),
+            is_disputed: self.leader.is_some() && self.trust.is_disputed(),
         }
     }
 
@@ -230,6 +239,7 @@ impl Replica {
         self.raft.commit_apply(log.committed.min(log.persisted));
         if self.phase == Phase::Open
             && !self.is_apply_scheduled
+            && !self.trust.is_divergent()
             && self.applied_index < self.raft.raft_log.committed
         {
             self.is_apply_scheduled = true;

@@ -66,6 +66,7 @@ impl Replica {
         let has_whole_log = progress.matched == self.raft.raft_log.last_index();
         let applied_index = progress.matched.saturating_sub(follower.unapplied_count);
         let is_caught_up = is_active
+            && progress.state != ProgressState::Snapshot
             && (progress.state == ProgressState::Replicate || has_whole_log)
             && applied_index + MAX_CAUGHT_UP_LAG >= self.raft.raft_log.committed;
         Some(FollowerStatus { matched_index: progress.matched, is_active, is_caught_up })
@@ -210,6 +211,10 @@ impl Replica {
             }
             None => progress.pause(),
         }
+    }
+
+    pub fn is_snapshot_delayed(&mut self, term: u64, id: NodeId) -> bool {
+        self.is_sending_snapshot(term, id) && !self.trust.may_send_snapshot()
     }
 
     pub fn is_sending_snapshot(&mut self, term: u64, id: NodeId) -> bool {

@@ -14,7 +14,7 @@ use stripefold_sim_platform::{Machine, World};
 
 use crate::ledger::{History, Ledger, create_command};
 
-const CLUSTER_ID: ClusterId = ClusterId(1);
+pub const CLUSTER_ID: ClusterId = ClusterId(1);
 pub const GROUP: RaftGroupId = RaftGroupId(0);
 pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -40,7 +40,7 @@ pub fn get_node_id(index: usize) -> NodeId {
     NodeId(index as u64 + 1)
 }
 
-fn format_address(index: usize) -> Address {
+pub fn format_address(index: usize) -> Address {
     format!("node{index}:7000").into()
 }
 

@@ -1,6 +1,7 @@
 //! Raft hosts on the simulated platform.
 
 mod cluster;
+mod comparison;
 mod damage;
 mod failover;
 mod ledger;

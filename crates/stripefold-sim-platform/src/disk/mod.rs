@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -211,6 +212,11 @@ impl SimulatedDisk {
     /// Makes every existing store fail with `InvalidData` until it is removed.
     pub fn corrupt_stores(&self) {
         self.state.lock().image.stores.values_mut().for_each(|store| store.is_corrupt = true);
+    }
+
+    /// Lets `edit` change the keys and values of every store, durably and without a later error.
+    pub fn edit_stores(&self, mut edit: impl FnMut(&mut BTreeMap<Bytes, Bytes>)) {
+        self.state.lock().image.stores.values_mut().for_each(|store| edit(store.entries.get_mut()));
     }
 
     pub fn create_snapshot(&self) -> DiskSnapshot {

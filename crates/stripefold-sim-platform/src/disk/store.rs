@@ -14,9 +14,13 @@ use stripefold_platform::{KeyValueReader, ScanVisitor, WriteBatch};
 pub(super) struct Entries(Arc<BTreeMap<Bytes, Bytes>>);
 
 impl Entries {
+    pub fn get_mut(&mut self) -> &mut BTreeMap<Bytes, Bytes> {
+        Arc::make_mut(&mut self.0)
+    }
+
     /// Returns the batch that undoes `batch`.
     fn apply_batch(&mut self, batch: WriteBatch) -> WriteBatch {
-        let entries = Arc::make_mut(&mut self.0);
+        let entries = self.get_mut();
         let apply_entry = |(key, value): (Bytes, Option<Bytes>)| match value {
             Some(value) => (key.clone(), entries.insert(key, value)),
             None => (key.clone(), entries.remove(&key)),

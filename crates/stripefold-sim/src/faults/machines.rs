@@ -113,6 +113,7 @@ impl FaultInjector {
                 self.run_exclusively(kind, &client.machine, self.create_stale_leader(node, client))
                     .await;
             }
+            FaultKind::SilentDamage => self.damage_store_silently(node).await,
             FaultKind::DiskStall => {
                 let duration = world.generate_duration(Duration::ZERO..=SECOND * 4);
                 disk.stall_syncs(duration);

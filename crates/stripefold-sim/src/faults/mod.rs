@@ -5,6 +5,7 @@
 
 mod machines;
 mod membership;
+mod silent_damage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ pub enum FaultKind {
     FullDisk,
     Wipe,
     Rollback,
+    /// The store of a metadata node loses or changes keys without an error.
+    SilentDamage,
     /// Resets connections, which loses requests and replies.
     ConnectionReset,
     NetworkStalls,
@@ -68,6 +71,7 @@ pub(crate) struct FaultInjector {
     /// Machines that have a fault or are being removed.
     busy_machines: Mutex<BTreeSet<String>>,
     removed_machines: Mutex<BTreeSet<String>>,
+    silently_damaged_machines: Mutex<BTreeSet<String>>,
     /// Periods in which a storage node can lack fragments.
     pub storage_damage: Outages,
     pub fault_count: AtomicU64,
@@ -93,6 +97,7 @@ impl FaultInjector {
             storage_permits: Semaphore::new(2),
             busy_machines: Mutex::default(),
             removed_machines: Mutex::default(),
+            silently_damaged_machines: Mutex::default(),
             storage_damage: Outages::default(),
             fault_count: AtomicU64::new(0),
         })
@@ -203,7 +208,7 @@ impl FaultInjector {
                 return self.inject_outage(kind).await;
             }
             _ => {
-                let is_metadata = kind == FaultKind::StaleLeader
+                let is_metadata = matches!(kind, FaultKind::StaleLeader | FaultKind::SilentDamage)
                     || (kind != FaultKind::FullDisk && world.generate_bool(0.5));
                 let (node_kind, permits) = match is_metadata {
                     true => (NodeKind::Metadata, &self.metadata_permits),

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use certificates::{find_certificate, issue_certificate, list_certificates};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
-use stripefold_protocol::controller::{Administer, GetClusterStatus, NodeStatus};
-use stripefold_protocol::{Membership, NodeId, RaftGroupId, Request, Role};
+use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
+use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
 
 use crate::config::{ClusterOptions, get_role_name};
@@ -48,6 +48,13 @@ enum AdminCommand {
         /// The file to create
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+    },
+    /// Let one replica's state replace the others in a Raft group in which no majority agrees
+    TrustReplica {
+        /// The group's number, from `stripefold status` or the log
+        group: u32,
+        /// Name or id
+        node: String,
     },
     #[command(flatten)]
     Online(OnlineCommand),
@@ -121,6 +128,19 @@ impl AdminArguments {
                 print_line!("Issued certificate {id:016x} in {}", output.display());
                 Ok(())
             }
+            // The disputed group can be the controller, so this does not ask for the status.
+            AdminCommand::TrustReplica { group, node } => {
+                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                    let timeout = cluster.get_settings().request_timeout;
+                    let map = tokio::time::timeout(timeout, cluster.wait_for_map_version(1)).await;
+                    let map = map.context("cannot reach a metadata node")?;
+                    let node = find_node(map.nodes.values().map(|node| &**node), &node)?;
+                    let group = RaftGroupId(group);
+                    call_leader(&cluster, group, &TrustReplica { group, node }).await?;
+                    print_line!("Raft group {group} continues with the state of node {node}");
+                    Ok(())
+                })
+            }
             AdminCommand::Online(command) => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
                     command.run(&cluster, &self.cluster).await
@@ -134,6 +154,7 @@ impl OnlineCommand {
     async fn run(self, cluster: &ClusterClient, options: &ClusterOptions) -> Result<()> {
         let status = fetch_status(cluster).await.context("cannot reach the controller")?;
         let map = cluster.wait_for_map_version(status.map_version).await;
+        let nodes = status.nodes.iter().map(|status| &status.node);
         let administer =
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
@@ -167,7 +188,7 @@ impl OnlineCommand {
                 print_line!("Revoked certificate {id:016x}");
             }
             Self::Drain { node, wait } => {
-                let id = find_node(&status.nodes, &node)?;
+                let id = find_node(nodes, &node)?;
                 administer(Administer::DrainNode(id)).await?;
                 print_line!("Draining node {id}");
                 if wait {
@@ -176,12 +197,12 @@ impl OnlineCommand {
                 }
             }
             Self::Resume { node } => {
-                let id = find_node(&status.nodes, &node)?;
+                let id = find_node(nodes, &node)?;
                 administer(Administer::ResumeNode(id)).await?;
                 print_line!("Resumed node {id}");
             }
             Self::Remove { node, accept_data_loss } => {
-                let id = find_node(&status.nodes, &node)?;
+                let id = find_node(nodes, &node)?;
                 let remove =
                     if accept_data_loss { Administer::AbandonNode } else { Administer::RemoveNode };
                 administer(remove(id)).await?;
@@ -213,8 +234,8 @@ fn create_progress_bar(unit: &'static str, length: u64) -> ProgressBar {
     ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(unit)
 }
 
-fn find_node(nodes: &[NodeStatus], name_or_id: &str) -> Result<NodeId> {
-    let matches = nodes.iter().map(|status| &status.node).filter(|node| {
+fn find_node<'a>(nodes: impl Iterator<Item = &'a Node>, name_or_id: &str) -> Result<NodeId> {
+    let matches = nodes.filter(|node| {
         node.id.to_string().eq_ignore_ascii_case(name_or_id)
             || (node.name.eq_ignore_ascii_case(name_or_id)
                 && node.membership != Membership::Removed)

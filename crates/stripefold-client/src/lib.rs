@@ -11,6 +11,6 @@ mod striped;
 mod types;
 
 pub use cache::ChangeGuard;
-pub use client::Client;
+pub use client::{Client, DirectChange, Permissions, get_permissions};
 pub use kernel::{KernelCache, Validity};
 pub use types::*;

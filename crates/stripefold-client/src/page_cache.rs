@@ -14,10 +14,21 @@ const MAX_FILE_COUNT: usize = 1 << 18;
 struct KernelFile {
     /// The size in the last reply.
     size: Option<u64>,
+    /// The kernel's size is at least this. A reply can only lower it, because the kernel ignores
+    /// one that an invalidation has overtaken.
+    min_size: Option<u64>,
     /// The `data_version` at the last open.
     data_version: Option<u64>,
     /// The kernel drops old pages only after the reply to that open, so this is set by a later call.
     is_confirmed: bool,
+}
+
+/// How the kernel's view of a file relates to the file.
+pub(crate) struct KernelState {
+    pub is_page_cache_current: bool,
+    /// The last reply had the file's size.
+    pub is_size_current: bool,
+    pub min_size: u64,
 }
 
 type Table = Cache<InodeId, KernelFile, UnitWeighter, FxBuildHasher>;
@@ -47,16 +58,26 @@ impl PageCacheVersions {
     }
 
     pub fn record_size(&self, inode: &Inode) {
-        self.update_file(inode.id, |file| file.size = Some(inode.size));
+        self.update_file(inode.id, |file| {
+            file.size = Some(inode.size);
+            file.min_size = Some(inode.size.min(file.min_size.unwrap_or(u64::MAX)));
+        });
     }
 
-    /// Returns whether the kernel's pages and whether its size are those of `inode`.
-    pub fn record_open(&self, inode: &Inode) -> (bool, bool) {
+    pub fn record_min_size(&self, id: InodeId, min_size: u64) {
+        self.update_file(id, |file| file.min_size = Some(min_size));
+    }
+
+    pub fn record_open(&self, inode: &Inode) -> KernelState {
         self.update_file(inode.id, |file| {
             if file.data_version.replace(inode.data_version) != Some(inode.data_version) {
                 file.is_confirmed = false;
             }
-            (file.is_confirmed, file.size == Some(inode.size))
+            KernelState {
+                is_page_cache_current: file.is_confirmed,
+                is_size_current: file.size == Some(inode.size),
+                min_size: file.min_size.unwrap_or(0).min(inode.size),
+            }
         })
     }
 
@@ -77,6 +98,6 @@ impl PageCacheVersions {
 
     /// The kernel's pages may contain writes that were lost.
     pub fn discard_version(&self, id: InodeId) {
-        self.0.lock(id.0).remove(&id);
+        self.update_file(id, |file| *file = KernelFile { min_size: Some(0), ..Default::default() });
     }
 }

@@ -152,6 +152,10 @@ impl Adapter {
         if (should_clear_setid || is_empty) && changes.mode.is_none() {
             changes.mode = self.fetch_unprivileged_mode(inode).await?;
         }
+        if size.is_none() {
+            // A later write-back would replace the times.
+            self.write_back_mappings(inode).await?;
+        }
         self.client.set_attributes(inode, size, changes).await
     }
 
@@ -225,7 +229,7 @@ impl Adapter {
                 self.client.create(directory, name, inode.clone()).await
             };
             match result {
-                Ok((entry, file)) => return Ok((entry, self.describe_open_file(file, flags))),
+                Ok((entry, file)) => return Ok((entry, self.describe_open_file(file, flags)?)),
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
                 Err(error) => return Err(error),
             }

@@ -4,11 +4,39 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use stripefold_client::{FileHandle, OpenOptions, OpenReply};
-use stripefold_protocol::{InodeId, Result};
+use stripefold_client::{
+    AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
+    get_permissions,
+};
+use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::response::OpenedFile;
+
+/// A WRITE request without its bytes.
+#[derive(Clone, Copy)]
+pub struct WriteRequest {
+    pub inode: InodeId,
+    pub handle: FileHandle,
+    pub offset: u64,
+    pub write_flags: WriteFlags,
+    pub open_flags: OpenFlags,
+}
+
+impl WriteRequest {
+    fn get_range(&self, length: usize) -> Range<u64> {
+        self.offset..self.offset.saturating_add(length as u64)
+    }
+
+    fn is_append(&self) -> bool {
+        self.open_flags.0 & libc::O_APPEND != 0
+    }
+
+    /// O_SYNC includes this bit.
+    fn is_synchronous(&self) -> bool {
+        self.open_flags.0 & libc::O_DSYNC != 0
+    }
+}
 
 impl Adapter {
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
@@ -16,17 +44,26 @@ impl Adapter {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
-        self.announce_growth(inode).await;
-        if !reply.is_size_current {
-            // OPEN carries no attributes. This makes the kernel fetch the size before it reads.
+        let mut file = self.describe_open_file(reply, flags)?;
+        if flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.raise_size(inode).await;
+        }
+        // OPEN carries no attributes. This makes the kernel fetch them before their next use.
+        if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {
             let _ = self.invalidator.drop_attributes(inode);
         }
-        let mut file = self.describe_open_file(reply, flags);
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, self.skip_read_only_flush && !is_writable);
         Ok(file)
     }
 
-    pub fn describe_open_file(&self, reply: OpenReply, open_flags: OpenFlags) -> OpenedFile {
+    pub fn describe_open_file(
+        &self,
+        reply: OpenReply,
+        open_flags: OpenFlags,
+    ) -> Result<OpenedFile> {
+        if open_flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.client.allow_mapping(reply.handle)?;
+        }
         // The page cache would split an append at a page boundary, and hold it at an offset that
         // another mount can take. For other write-only handles it only adds a copy.
         let is_direct = match open_flags.acc_mode() {
@@ -40,76 +77,53 @@ impl Adapter {
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, reply.is_page_cache_current && can_keep_pages);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        OpenedFile { handle: reply.handle, flags }
+        Ok(OpenedFile { handle: reply.handle, flags })
     }
 
-    /// Without `O_DSYNC`, a future that is dropped while it is pending can be repeated.
-    pub async fn write(
-        &self,
-        inode: InodeId,
-        handle: FileHandle,
-        offset: u64,
-        data: &[u8],
-        write_flags: WriteFlags,
-        flags: OpenFlags,
-    ) -> Result<u32> {
-        let length = data.len() as u32;
+    /// Pass the result to [`Self::finish_write`]. A future that is dropped while it is pending can
+    /// be repeated.
+    pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
+        let WriteRequest { inode, handle, offset, write_flags, .. } = request;
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
+        }
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.clear_setid_bits(inode).await?;
         }
-        // The write-back of a mapped page uses any handle, and carries no flags.
-        if flags.0 & libc::O_APPEND != 0 {
-            self.client.append(handle, data).await?;
-        } else {
-            self.client.write(handle, offset, data).await?;
-        }
-        // The kernel sends no FSYNC after a direct write. O_SYNC includes this bit.
-        if flags.0 & libc::O_DSYNC != 0 {
-            self.client.fsync(handle).await?;
-        }
-        Ok(length)
-    }
-
-    /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with
-    /// which the kernel has padded the former last page. A failure does not fail that reply.
-    pub async fn announce_growth(&self, inode: InodeId) {
-        // Boxed, since this is rare and the future of every lookup would contain a read.
-        if self.client.has_grown(inode)
-            && let Ok(Some(growth)) = Box::pin(self.client.fetch_growth(inode)).await
-            && self
-                .invalidator
-                .extend_file(inode, growth.old_size, growth.new_size, growth.last_byte)
+        let write = async {
+            match request.is_append() {
+                true => self.client.append(handle, data).await,
+                false => self.client.write(handle, offset, data).await,
+            }
+        };
+        // Only a direct write has an owner.
+        if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) {
+            self.client
+                .change_directly(handle, request.get_range(data.len()), write)
                 .await
-                .is_ok()
-        {
-            self.client.confirm_growth(inode, growth.new_size);
+                .map(Some)
+        } else {
+            write.await.map(|()| None)
         }
     }
 
-    /// Call after a write of `range`, before its reply. The kernel raises the size before it drops
-    /// the padded last page, which a reader can have loaded while a direct write was pending.
+    /// Call after a write of `length` bytes, before its reply.
     pub async fn finish_write(
         &self,
-        inode: InodeId,
-        range: Range<u64>,
-        is_direct: bool,
-        flags: OpenFlags,
-    ) {
-        let is_coherent = self.is_direct_io_coherent.load(Relaxed);
-        if is_direct {
-            // An earlier kernel drops no page after a direct write.
-            let start = match is_coherent {
-                true => self.client.find_padding(inode, range.end),
-                false => {
-                    self.client.find_padding(inode, u64::MAX).map(|start| start.min(range.start))
-                }
-            };
-            if let Some(start) = start
-                && self.invalidator.drop_pages_from(inode, start).await.is_err()
-            {
-                return;
+        request: WriteRequest,
+        length: usize,
+        direct_change: Option<DirectChange>,
+    ) -> Result<()> {
+        let (inode, range) = (request.inode, request.get_range(length));
+        if let Some(_change) = direct_change {
+            // A reader can have loaded these pages, or the padded last one, since the kernel dropped
+            // them. The kernel would expose the padding before it drops them again.
+            if let Some(padding_start) = self.client.find_padding(inode) {
+                let end = if range.end > padding_start { u64::MAX } else { range.end };
+                let start = range.start.min(padding_start);
+                self.invalidator.drop_page_range(inode, start..end).await?;
             }
-        } else if flags.0 & libc::O_APPEND != 0 {
+        } else if request.is_append() {
             // The handle got O_APPEND from `fcntl`. Not awaited, because the writer locks a page.
             let invalidator = self.invalidator.clone();
             self.client
@@ -118,5 +132,105 @@ impl Adapter {
         }
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
         self.client.confirm_growth(inode, range.end);
+        // The kernel sends no FSYNC after a direct write.
+        if request.is_synchronous() {
+            self.client.fsync(request.handle).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn allocate(
+        &self,
+        inode: InodeId,
+        handle: FileHandle,
+        range: Range<u64>,
+        mode: AllocateMode,
+    ) -> Result<()> {
+        // The kernel zeroes its cached bytes between its old size and the new one.
+        self.announce_growth(inode).await;
+        let allocation = self.client.allocate(handle, range.start, range.end - range.start, mode);
+        if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
+            return allocation.await;
+        }
+        let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
+        Ok(self.invalidator.drop_page_range(inode, range).await?)
+    }
+
+    /// Writes back the pages in the hole that the result depends on, since a store can have filled it.
+    pub async fn seek(
+        &self,
+        inode: InodeId,
+        handle: FileHandle,
+        offset: u64,
+        target: SeekTarget,
+    ) -> Result<u64> {
+        let result = self.client.seek(handle, offset, target).await;
+        let Some(size) = self.client.find_mapped_size(inode) else { return result };
+        let range = match (target, &result) {
+            (SeekTarget::Data, Ok(hole_end)) => offset..*hole_end,
+            (SeekTarget::Data, Err(Error::Posix(Errno::NoSuchOffset))) => offset..size,
+            (SeekTarget::Hole, Ok(hole_start)) => *hole_start..size,
+            _ => return result,
+        };
+        if range.is_empty() {
+            return result;
+        }
+        self.invalidator.drop_page_range(inode, range).await?;
+        self.client.seek(handle, offset, target).await
+    }
+
+    /// Makes the kernel send the stores to mappings of `inode`. The only notification that does so
+    /// also drops the pages. It must not run during a truncation, which suspends write-back.
+    pub async fn write_back_mappings(&self, inode: InodeId) -> Result<()> {
+        if self.client.find_mapped_size(inode).is_some() {
+            self.invalidator.drop_pages(inode).await?;
+        }
+        Ok(())
+    }
+
+    /// The result of `get_attributes`, with the times and blocks that stores to mappings have changed.
+    pub async fn include_mapped_stores(
+        &self,
+        inode: InodeId,
+        get_attributes: impl Future<Output = Result<AttributeReply>>,
+    ) -> Result<AttributeReply> {
+        let reported_permissions = self.client.find_reported_permissions(inode);
+        let reply = get_attributes.await?;
+        // After a notification the kernel passes the reply to `stat`, but checks its old permissions.
+        if reported_permissions != Some(get_permissions(&reply.inode))
+            || self.client.find_mapped_size(inode).is_none()
+        {
+            return Ok(reply);
+        }
+        self.invalidator.drop_pages(inode).await?;
+        Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
+    }
+
+    /// Call after taking a lock. Gives every kind of read the data of the previous holder.
+    pub async fn reload_file(&self, inode: InodeId) -> Result<()> {
+        self.raise_size(inode).await;
+        Ok(self.invalidator.drop_pages(inode).await?)
+    }
+
+    /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with
+    /// which the kernel has padded the former last page.
+    pub async fn announce_growth(&self, inode: InodeId) {
+        if self.client.has_grown(inode) {
+            // Boxed, since this is rare and the future of every lookup would contain a read.
+            Box::pin(self.raise_size(inode)).await;
+        }
+    }
+
+    /// Gives the kernel the size of the open file `inode`. A failure is left to the next read.
+    async fn raise_size(&self, inode: InodeId) {
+        if let Ok(Some(growth)) = self.client.fetch_growth(inode).await
+            && self
+                .invalidator
+                .extend_file(inode, growth.old_size, growth.new_size, growth.last_byte)
+                .await
+                .is_ok()
+        {
+            self.client.confirm_growth(inode, growth.new_size);
+        }
     }
 }

@@ -17,6 +17,7 @@ use stripefold_protocol::{FileKind, InodeId, Name};
 use crate::adapter::Adapter;
 use crate::convert::*;
 use crate::dispatch::Call;
+use crate::file_data::WriteRequest;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::suspend::SUSPEND_XATTR_NAME;
 
@@ -37,7 +38,8 @@ const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+    .union(InitFlags::FUSE_HAS_SYNCFS);
 
 /// Kernels with this protocol version drop the cached pages after a direct write. Earlier ones drop
 /// them only before it, when a concurrent reader can load the old bytes again.
@@ -156,7 +158,8 @@ impl Filesystem for RequestHandler {
         let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         let is_coherent = config.kernel_abi() >= COHERENT_DIRECT_IO_VERSION;
         self.0.is_direct_io_coherent.store(is_coherent, Relaxed);
-        tracing::info!(protocol_version = %config.kernel_abi(), "connected to the kernel");
+        let is_syncfs_forwarded = offered.contains(InitFlags::FUSE_HAS_SYNCFS);
+        tracing::info!(protocol_version = %config.kernel_abi(), is_syncfs_forwarded, "connected to the kernel");
         if !offered.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY) {
             tracing::warn!("kernel is older than 6.2: lease revocations wait for entry timeouts");
         }
@@ -182,7 +185,7 @@ impl Filesystem for RequestHandler {
         self.0.directory_locations.forget_inode(to_id(inode), lookup_count);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let call = self.begin(request, inode);
         let caller = call.caller;
         respond!(call, reply, |adapter| {
@@ -190,7 +193,12 @@ impl Filesystem for RequestHandler {
             adapter.invalidator.pass_gate(to_id(inode)).await;
             adapter.check_overdue_replies(to_id(inode)).await?;
             adapter.wait_before_retry(caller).await;
-            let attributes = adapter.get_attributes(caller, to_id(inode)).await;
+            let attributes = adapter.get_attributes(caller, to_id(inode));
+            // With a handle, the kernel needs only the size.
+            let attributes = match handle {
+                Some(_) => attributes.await,
+                None => adapter.include_mapped_stores(to_id(inode), attributes).await,
+            };
             adapter.announce_growth(to_id(inode)).await;
             attributes
         });
@@ -298,32 +306,33 @@ impl Filesystem for RequestHandler {
 
     fn read(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
-        _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
+        _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
         respond!(self.begin_copy(request, inode, length as usize), reply, |adapter| {
-            adapter.client.read(to_handle(handle), offset, length as usize).await
+            // Only a direct read has an owner.
+            match owner {
+                Some(_) => adapter.client.read(to_handle(handle), offset, length as usize).await,
+                None => adapter.client.load_pages(to_handle(handle), offset, length as usize).await,
+            }
         });
     }
 
     fn write(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
-        write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
+        write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let call = self.begin_copy(request, inode, data.len());
+        let (call, length) = (self.begin_copy(request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
+        let request = WriteRequest { inode, handle, offset, write_flags, open_flags };
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        let write = || self.0.write(inode, handle, offset, data, write_flags, flags).now_or_never();
-        let result = (flags.0 & libc::O_DSYNC == 0).then(write).flatten();
+        let result = self.0.write(request, data).now_or_never();
         let data = if result.is_none() { data.to_vec() } else { Vec::new() };
         respond!(call, reply, |adapter| async {
-            let length = match result {
+            let direct_change = match result {
                 Some(result) => result?,
-                None => adapter.write(inode, handle, offset, &data, write_flags, flags).await?,
+                None => adapter.write(request, &data).await?,
             };
-            let range = offset..offset.saturating_add(length.into());
-            // Only a direct write has an owner.
-            adapter.finish_write(inode, range, owner.is_some(), flags).await;
-            Ok(length)
+            adapter.finish_write(request, length, direct_change).await.map(|()| length as u32)
         }.await);
     }
 
@@ -360,7 +369,8 @@ impl Filesystem for RequestHandler {
     ) {
         let mode = validate!(reply, to_allocate_mode(flags));
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.client.allocate(to_handle(handle), offset, length, mode).await
+            let range = offset..offset.saturating_add(length);
+            adapter.allocate(to_id(inode), to_handle(handle), range, mode).await
         });
     }
 
@@ -370,7 +380,7 @@ impl Filesystem for RequestHandler {
     ) {
         let target = if whence == Whence::Data { SeekTarget::Data } else { SeekTarget::Hole };
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.client.seek(to_handle(handle), offset, target).await
+            adapter.seek(to_id(inode), to_handle(handle), offset, target).await
         });
     }
 
@@ -412,6 +422,10 @@ impl Filesystem for RequestHandler {
         respond!(self.begin(request, inode), reply, |adapter| {
             adapter.client.sync_directory(to_id(inode)).await
         });
+    }
+
+    fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
+        respond!(self.begin(request, inode), reply, |adapter| adapter.client.sync_all().await);
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {

@@ -33,6 +33,7 @@ impl Adapter {
         should_wait: bool,
     ) -> Result<()> {
         if lock.mode == LockMode::Unlocked {
+            self.write_back_mappings(inode).await?;
             return self.client.set_lock(handle, lock).await;
         }
         let has_local_holder = self.locking_handles.inodes.lock().contains_key(&inode);
@@ -53,7 +54,7 @@ impl Adapter {
             result = try_lock().await;
         }
         result?;
-        Ok(self.invalidator.drop_pages(inode).await?)
+        self.reload_file(inode).await
     }
 
     async fn try_lock(&self, inode: InodeId, handle: FileHandle, lock: FileLock) -> Result<()> {

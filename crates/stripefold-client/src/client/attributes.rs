@@ -11,7 +11,7 @@ use stripefold_protocol::{
     Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, MAX_XATTR_BYTES, Result,
 };
 
-use super::Client;
+use super::{Client, get_permissions};
 use crate::{AttributeReply, Validity};
 
 /// The kernel reads this attribute before each write.
@@ -49,6 +49,7 @@ impl Client {
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
         let operation = Operation::Commit { inode, changes: size_changes, attributes: changes };
         let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
+        size.inspect(|size| self.0.metadata.page_cache.record_min_size(inode, *size));
         Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
     }
 
@@ -123,14 +124,19 @@ impl Client {
         reply
     }
 
-    fn complete_attribute_reply(&self, inode: Arc<Inode>, is_dirty: bool) -> AttributeReply {
+    fn complete_attribute_reply(&self, inode: Arc<Inode>, mut is_dirty: bool) -> AttributeReply {
         let metadata = &self.0.metadata;
         let mut validity = Validity::default();
         if metadata.get_kernel_cache().is_some() {
             if inode.kind == FileKind::Regular {
                 metadata.page_cache.record_size(&inode);
+                if let Some(open) = self.0.open_inodes.find(inode.id) {
+                    open.padding.record_max_size(inode.size);
+                    *open.mappings.permissions.lock() = get_permissions(&inode);
+                    is_dirty |= open.mappings.can_have_dirty_pages(inode.size);
+                }
             }
-            // The commit of a dirty file changes its times without the kernel's knowledge.
+            // A commit or a store to a mapping changes attributes without the kernel's knowledge.
             if !is_dirty {
                 validity = metadata
                     .access_cache(inode.id.get_shard(), |cache| cache.allow_kernel_inode(&inode));

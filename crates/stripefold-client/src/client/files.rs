@@ -14,8 +14,10 @@ use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
 use super::Client;
 use super::growth::Padding;
 use super::locks::InodeLocks;
+use super::mappings::Mappings;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
+use crate::page_cache::KernelState;
 use crate::striped::Striped;
 use crate::{AllocateMode, FileHandle, OpenOptions, OpenReply, SeekTarget};
 
@@ -23,6 +25,7 @@ pub(super) struct OpenHandle {
     pub file: OpenFile,
     pub inode: Arc<OpenInode>,
     is_writable: bool,
+    pub is_mappable: AtomicBool,
     /// The `data_version` of an open whose reply told the kernel to drop its pages.
     unconfirmed_version: Mutex<Option<u64>>,
 }
@@ -33,6 +36,7 @@ pub(super) struct OpenInode {
     open_time: Instant,
     pub has_xattrs: AtomicBool,
     pub padding: Padding,
+    pub mappings: Mappings,
     pub locks: Arc<tokio::sync::Mutex<InodeLocks>>,
 }
 
@@ -55,12 +59,22 @@ impl OpenInodes {
         ids
     }
 
-    fn add_handle(&self, inode: &Inode, now: Instant) -> Arc<OpenInode> {
+    fn add_handle(&self, inode: &Inode, min_kernel_size: u64, now: Instant) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
             let (has_xattrs, locks) = Default::default();
-            let padding = Padding::new(inode.size);
-            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, padding, locks }))
+            let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
+            (
+                0,
+                Arc::new(OpenInode {
+                    id: inode.id,
+                    open_time: now,
+                    has_xattrs,
+                    padding,
+                    mappings,
+                    locks,
+                }),
+            )
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -99,10 +113,14 @@ impl Client {
         if file.has_lost_writes() {
             page_cache.discard_version(inode.id);
         }
-        let (is_page_cache_current, is_size_current) =
-            if has_kernel { page_cache.record_open(&inode) } else { (false, true) };
+        let KernelState { is_page_cache_current, is_size_current, min_size } = match has_kernel {
+            true => page_cache.record_open(&inode),
+            false => {
+                KernelState { is_page_cache_current: false, is_size_current: true, min_size: 0 }
+            }
+        };
         let needs_confirmation = has_kernel && !is_page_cache_current;
-        let open_inode = self.0.open_inodes.add_handle(&inode, self.get_runtime().now());
+        let open_inode = self.0.open_inodes.add_handle(&inode, min_size, self.get_runtime().now());
         if options.should_truncate {
             open_inode.padding.record_truncation(0);
         }
@@ -113,6 +131,7 @@ impl Client {
             file,
             inode: open_inode,
             is_writable: options.is_writable,
+            is_mappable: AtomicBool::new(false),
             unconfirmed_version: Mutex::new(needs_confirmation.then_some(inode.data_version)),
         });
         // The kernel has applied its own writes and truncations to its size.
@@ -136,13 +155,7 @@ impl Client {
 
     /// Short only at the end of the file.
     pub async fn read(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Bytes> {
-        let handle = self.get_handle(handle)?;
-        handle.inode.padding.record_reader();
-        let data = handle.file.read(offset, length).await?;
-        if data.len() < length {
-            handle.inode.padding.record_short_read(offset + data.len() as u64);
-        }
-        Ok(data)
+        self.get_handle(handle)?.file.read(offset, length).await
     }
 
     pub async fn write(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
@@ -212,8 +225,14 @@ impl Client {
     }
 
     fn free_handle(&self, handle: &OpenHandle) {
+        let (inode, page_cache) = (&handle.inode, &self.0.metadata.page_cache);
         if handle.file.has_lost_writes() {
-            self.0.metadata.page_cache.discard_version(handle.inode.id);
+            page_cache.discard_version(inode.id);
+        } else if self.0.metadata.get_kernel_cache().is_some() {
+            page_cache.record_min_size(inode.id, inode.padding.get_start());
+        }
+        if handle.is_mappable.load(Ordering::SeqCst) {
+            inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst);
         }
         self.0.open_inodes.remove_handle(handle.inode.id);
     }

@@ -1,7 +1,8 @@
-//! Detects that another client has grown a file whose last page the kernel may have cached.
+//! Detects that a file is larger than the kernel believes.
 //!
-//! The kernel pads that page with zeros. When a reply carries a larger size, it sets the size first
-//! and drops the pages afterwards, so a concurrent reader would take the padding for data.
+//! `splice` and page faults end at the kernel's size without asking for a newer one. The kernel also
+//! pads the last page with zeros. When a reply carries a larger size, it sets the size first and
+//! drops the pages afterwards, so a concurrent reader would take the padding for data.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -11,7 +12,7 @@ use super::Client;
 
 /// Where the kernel's cached pages of an open file can be padded.
 pub(super) struct Padding {
-    /// No padding starts below this offset.
+    /// The kernel's size is at least this, and no padding starts below it.
     start: AtomicU64,
     has_readers: AtomicBool,
 }
@@ -32,8 +33,13 @@ impl Padding {
         self.has_readers.store(true, SeqCst);
     }
 
-    pub fn record_short_read(&self, end: u64) {
-        self.start.fetch_min(end, SeqCst);
+    pub fn get_start(&self) -> u64 {
+        self.start.load(SeqCst)
+    }
+
+    /// A reply tells the kernel that the file ends at `size`.
+    pub fn record_max_size(&self, size: u64) {
+        self.start.fetch_min(size, SeqCst);
     }
 
     /// The kernel knows that the file has at least `size` bytes.
@@ -47,24 +53,24 @@ impl Padding {
 }
 
 impl Client {
-    /// Where the padding starts that readers could see if the kernel's size became `new_size`.
-    pub fn find_padding(&self, inode: InodeId, new_size: u64) -> Option<u64> {
+    /// Where padding can start, if the kernel can have loaded pages of the open file `inode`.
+    pub fn find_padding(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
-        let start = open.padding.start.load(SeqCst);
-        (open.padding.has_readers.load(SeqCst) && start < new_size).then_some(start)
+        open.padding.has_readers.load(SeqCst).then(|| open.padding.get_start())
     }
 
     fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
-        // Most files have no reader, and so no padding.
-        self.find_padding(inode, u64::MAX)?;
+        let old_size = self.0.open_inodes.find(inode)?.padding.get_start();
         let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
-        Some((self.find_padding(inode, new_size)?, new_size))
+        (old_size < new_size).then_some((old_size, new_size))
     }
 
+    /// True if a reply with the size of `inode` can expose padding.
     pub fn has_grown(&self, inode: InodeId) -> bool {
-        self.find_grown_range(inode).is_some()
+        self.find_padding(inode).is_some() && self.find_grown_range(inode).is_some()
     }
 
+    /// `None` if the kernel is known to have the whole size of the open file `inode`.
     pub async fn fetch_growth(&self, inode: InodeId) -> Result<Option<Growth>> {
         let Some((old_size, new_size)) = self.find_grown_range(inode) else { return Ok(None) };
         let Some(file) = self.0.files.reopen(inode) else { return Ok(None) };

@@ -5,6 +5,7 @@ mod directories;
 mod files;
 mod growth;
 mod locks;
+mod mappings;
 mod names;
 mod pins;
 mod rename;
@@ -20,6 +21,7 @@ use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;
 use self::files::{OpenHandle, OpenInodes};
+pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::statistics::RecentStatistics;
 use crate::data::Files;
 use crate::metadata::Metadata;
@@ -117,10 +119,18 @@ impl Client {
         self.0.metadata.get_cache_bytes()
     }
 
-    /// Commits all files and closes the sessions.
-    pub async fn shut_down(&self) -> Result<()> {
+    /// `syncfs`: commits all changes so far. Reports once that earlier ones were lost.
+    pub async fn sync_all(&self) -> Result<()> {
         let result = self.0.files.flush_all().await;
         let result = result.and(self.0.metadata.flush_directory_creates(None).await);
+        self.0.files.take_failure().map_or(result, Err)
+    }
+
+    /// Commits all files and closes the sessions.
+    pub async fn shut_down(&self) -> Result<()> {
+        // The loss of earlier changes has been logged.
+        self.0.files.take_failure();
+        let result = self.sync_all().await;
         self.0.metadata.close_sessions().await;
         result
     }

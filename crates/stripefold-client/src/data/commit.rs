@@ -203,6 +203,7 @@ impl File {
             metrics::counter!("stripefold_client_write_failures_total").increment(1);
             state.failure_count += 1;
             state.last_failure = Some(error.clone());
+            *self.context.last_failure.lock() = Some(error.clone());
         }
     }
 }

@@ -21,9 +21,10 @@ mod written_stripes;
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{Inode, InodeId, Result, Settings};
+use stripefold_protocol::{Error, Inode, InodeId, Result, Settings};
 use tokio::sync::Semaphore;
 
 use self::budget::WriteBudget;
@@ -56,6 +57,8 @@ struct Context {
     prefetches: Prefetches,
     written_stripes: WrittenStripes,
     compactor: Compactor,
+    /// Why acknowledged changes of any file were last lost.
+    last_failure: Mutex<Option<Error>>,
 }
 
 impl Files {
@@ -77,6 +80,7 @@ impl Files {
             prefetches: Prefetches::default(),
             written_stripes: WrittenStripes::new(written_cache_size),
             compactor: Compactor::default(),
+            last_failure: Mutex::default(),
         }))
     }
 
@@ -119,6 +123,10 @@ impl Files {
     pub async fn flush_all(&self) -> Result<()> {
         let commits: Vec<_> = self.0.list_files().iter().map(File::commit).collect();
         join_all(commits).await.into_iter().collect()
+    }
+
+    pub fn take_failure(&self) -> Option<Error> {
+        self.0.last_failure.lock().take()
     }
 
     fn find_file(&self, inode: InodeId) -> Option<Arc<File>> {

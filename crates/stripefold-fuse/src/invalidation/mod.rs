@@ -6,6 +6,7 @@ mod replies;
 
 use std::ffi::OsStr;
 use std::io;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -70,12 +71,15 @@ impl Invalidator {
 
     /// Waits for reads and writes of the pages, and writes dirty mapped pages back first.
     pub async fn drop_pages(&self, inode: InodeId) -> io::Result<()> {
-        self.drop_pages_from(inode, 0).await
+        self.drop_page_range(inode, 0..u64::MAX).await
     }
 
-    pub async fn drop_pages_from(&self, inode: InodeId, offset: u64) -> io::Result<()> {
-        let state = self.0.clone();
-        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset as i64, 0);
+    /// `range` must not be empty.
+    pub async fn drop_page_range(&self, inode: InodeId, range: Range<u64>) -> io::Result<()> {
+        let (state, offset) = (self.0.clone(), range.start as i64);
+        // A length of 0 extends to the end of the file.
+        let length = i64::try_from(range.end).map_or(0, |end| end - offset);
+        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset, length);
         self.0.runtime.run_blocking(job).await
     }
 

@@ -1,0 +1,174 @@
+//! Keeps shared mappings consistent with the calls that bypass the kernel's page cache.
+//!
+//! The kernel reports neither a mapping nor a store, and it writes a dirty page back whole. A page
+//! that was loaded just before a direct write or a hole would therefore restore the old bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stripefold_protocol::{Inode, InodeId, Result};
+use tokio::sync::RwLock;
+
+use super::Client;
+use super::files::OpenInode;
+use crate::FileHandle;
+
+/// The mode, owner and group of an inode.
+pub type Permissions = (u16, u32, u32);
+
+pub fn get_permissions(inode: &Inode) -> Permissions {
+    (inode.mode, inode.uid, inode.gid)
+}
+
+pub(super) struct Mappings {
+    /// The handles that allow a writable mapping. A mapping keeps its handle open.
+    pub handle_count: AtomicUsize,
+    /// Those of the last reply.
+    pub permissions: Mutex<Permissions>,
+    /// Held for writing while a direct change is applied and recorded.
+    ordering: RwLock<()>,
+    /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
+    stale_ranges: Mutex<Vec<(u64, Range<u64>)>>,
+    last_change_id: AtomicU64,
+}
+
+/// Until this is dropped, the write-back of an older page leaves the changed bytes alone. Drop it
+/// once the kernel has no such page.
+pub struct DirectChange {
+    inode: Arc<OpenInode>,
+    id: u64,
+}
+
+impl Drop for DirectChange {
+    fn drop(&mut self) {
+        self.inode.mappings.stale_ranges.lock().retain(|(id, _)| *id != self.id);
+    }
+}
+
+fn subtract_range(
+    range: Range<u64>,
+    removed: &Range<u64>,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    [range.start..range.end.min(removed.start), range.start.max(removed.end)..range.end]
+        .into_iter()
+        .filter(|part| !part.is_empty())
+}
+
+impl Mappings {
+    pub fn new(inode: &Inode) -> Self {
+        Self {
+            handle_count: AtomicUsize::new(0),
+            permissions: Mutex::new(get_permissions(inode)),
+            ordering: RwLock::default(),
+            stale_ranges: Mutex::default(),
+            last_change_id: AtomicU64::new(0),
+        }
+    }
+
+    /// An empty file has no page to store to.
+    pub fn can_have_dirty_pages(&self, size: u64) -> bool {
+        size > 0 && self.handle_count.load(SeqCst) > 0
+    }
+
+    /// Returns true if a direct change overlaps `loaded`, whose bytes then have to be read again.
+    async fn record_load(&self, loaded: &Range<u64>) -> bool {
+        let _ordering = self.ordering.read().await;
+        let mut ranges = self.stale_ranges.lock();
+        let is_overlapping = |(_, stale): &mut (u64, Range<u64>)| {
+            stale.start < loaded.end && loaded.start < stale.end
+        };
+        let overlapping: Vec<_> = ranges.extract_if(.., is_overlapping).collect();
+        for (id, stale) in &overlapping {
+            ranges.extend(subtract_range(stale.clone(), loaded).map(|part| (*id, part)));
+        }
+        !overlapping.is_empty()
+    }
+
+    fn list_current_parts(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        self.stale_ranges.lock().iter().fold(vec![range], |parts, (_, stale)| {
+            parts.into_iter().flat_map(|part| subtract_range(part, stale)).collect()
+        })
+    }
+}
+
+impl Client {
+    /// The kernel can map the file writably through `handle`. From now until its release, the
+    /// file's attributes get no timeout, because a store does not invalidate them.
+    pub fn allow_mapping(&self, handle: FileHandle) -> Result<()> {
+        let handle = self.0.file_handles.get(handle.0)?;
+        if !handle.is_mappable.swap(true, SeqCst) {
+            handle.inode.mappings.handle_count.fetch_add(1, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// The size of `inode`, if the kernel can have pages of it that it has not written back.
+    pub fn find_mapped_size(&self, inode: InodeId) -> Option<u64> {
+        let open = self.0.open_inodes.find(inode)?;
+        let size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
+        open.mappings.can_have_dirty_pages(size).then_some(size)
+    }
+
+    /// The permissions in the last reply about `inode`, if it is open.
+    pub fn find_reported_permissions(&self, inode: InodeId) -> Option<Permissions> {
+        Some(*self.0.open_inodes.find(inode)?.mappings.permissions.lock())
+    }
+
+    /// Like [`Self::read`], for whole pages that the kernel caches.
+    pub async fn load_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
+        let handle = self.get_handle(handle)?;
+        handle.inode.padding.record_reader();
+        let range = offset..offset.saturating_add(length as u64);
+        loop {
+            let data = handle.file.read(offset, length).await?;
+            // This ends, since a direct change of these pages waits for their load.
+            if !handle.inode.mappings.record_load(&range).await {
+                if data.len() < length {
+                    handle.inode.padding.record_max_size(offset + data.len() as u64);
+                }
+                return Ok(data);
+            }
+        }
+    }
+
+    /// Like [`Self::write`], for the dirty pages of a mapping.
+    pub async fn write_back_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        let inode = self.get_handle(handle)?.inode.clone();
+        let _ordering = inode.mappings.ordering.read().await;
+        let range = offset..offset.saturating_add(data.len() as u64);
+        for Range { start, end } in inode.mappings.list_current_parts(range) {
+            let bytes = &data[(start - offset) as usize..(end - offset) as usize];
+            self.write(handle, start, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `change`, which replaces the bytes in `range` without updating the kernel's pages.
+    pub async fn change_directly(
+        &self,
+        handle: FileHandle,
+        range: Range<u64>,
+        change: impl Future<Output = Result<()>>,
+    ) -> Result<DirectChange> {
+        let inode = self.get_handle(handle)?.inode.clone();
+        let ordering = inode.mappings.ordering.write().await;
+        change.await?;
+        let id = inode.mappings.last_change_id.fetch_add(1, SeqCst);
+        inode.mappings.stale_ranges.lock().push((id, range));
+        drop(ordering);
+        Ok(DirectChange { inode, id })
+    }
+}

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::controller::{ClusterMapUpdate, HeartbeatVerdict};
+use stripefold_protocol::controller::{
+    ClusterMapUpdate, HeartbeatVerdict, ProcessDescription, ProcessIdentity,
+};
 use stripefold_protocol::{
     Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, define_request,
 };
@@ -11,6 +13,7 @@ use stripefold_raft::{GroupMembers, ProposalTotals};
 
 /// The longest time for which a map request waits for a newer version.
 pub const MAP_POLL_DURATION: Duration = Duration::from_secs(10);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a node says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub enum FoundingState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MetadataHeartbeat {
     pub node: NodeDescription,
+    pub process: ProcessDescription,
     pub founding_id: u64,
     /// Set until a heartbeat of this process is accepted.
     pub is_starting: bool,
@@ -87,6 +91,11 @@ pub struct LeaderReport {
 pub struct ProbeMetadata;
 define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
 
+/// Asks a metadata node which process answers it at this address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeAddress(pub Address);
+define_request!(16, ProbeAddress => ProcessIdentity, Role::NODE);
+
 /// A long poll that only the controller's leader answers, so that caches do not follow each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowClusterMap {
@@ -105,7 +114,7 @@ define_request!(14, ConfirmRemoval => bool, Role::NODE);
 /// Sent to every metadata node that the sender knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceNode {
-    pub node: NodeId,
+    pub sender: ProcessIdentity,
     pub address: Address,
     pub founding_id: u64,
     pub map_version: u64,

@@ -109,6 +109,14 @@ impl ClusterState {
             .count()
     }
 
+    /// True if `id` has fragments of a group that the live nodes cannot rebuild.
+    pub fn is_needed_source(&self, id: NodeId, is_live: impl Fn(NodeId) -> bool + Copy) -> bool {
+        self.map.placement_groups.iter().enumerate().any(|(index, group)| {
+            group.slots.iter().any(|slot| slot.has_source(id))
+                && self.count_lost_slots(index, is_live) > group.code.parity_count.into()
+        })
+    }
+
     /// Counts for each node the slots and Raft groups that name it.
     pub fn count_assignments(&self) -> FxHashMap<NodeId, u32> {
         let slots = self.map.placement_groups.iter().flat_map(|group| &group.slots);

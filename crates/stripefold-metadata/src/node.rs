@@ -12,6 +12,7 @@ use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
+use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::leader::{Leader, MAX_COLD_READ_COUNT};
@@ -31,6 +32,10 @@ pub struct MetadataNode {
 }
 
 impl MetadataNode {
+    pub fn get_cluster(&self) -> &ClusterClient {
+        self.member.get_cluster()
+    }
+
     /// Call before the process exits, so that its shards need no election timeout.
     pub async fn hand_over_leadership(&self) {
         self.member.hand_over_leadership().await;

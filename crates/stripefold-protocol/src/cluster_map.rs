@@ -56,6 +56,13 @@ pub struct Slot {
     pub has_lost_fragments: bool,
 }
 
+impl Slot {
+    /// True for the holder and the previous holders.
+    pub fn has_source(&self, node: NodeId) -> bool {
+        self.holder == node || self.previous_holders.contains(&node)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacementGroup {
     pub id: PlacementGroupId,
@@ -102,6 +109,12 @@ pub struct ClusterMap {
 impl ClusterMap {
     pub fn get_placement_group(&self, id: PlacementGroupId) -> Option<&Arc<PlacementGroup>> {
         self.placement_groups.get(id.0 as usize)
+    }
+
+    /// A new file system accepts no change before its storage nodes have joined, because they can
+    /// tell that an earlier one exists.
+    pub fn count_writable_shards(&self) -> u16 {
+        if self.placement_groups.is_empty() { 0 } else { self.shard_count }
     }
 
     pub fn get_replicas(&self, group: RaftGroupId) -> &[NodeId] {

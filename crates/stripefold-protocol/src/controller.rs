@@ -30,6 +30,9 @@ pub struct StorageHeartbeat {
     pub name: String,
     pub address: Address,
     pub failure_domain: String,
+    pub process: ProcessDescription,
+    /// From the node's map, if it has one.
+    pub founding_id: Option<u64>,
     /// Durable and increasing. A first heartbeat below the recorded value means a rollback (I8).
     pub log_counter: u64,
     /// Set until a heartbeat of this process is accepted. The node serves no writes until then.
@@ -49,7 +52,7 @@ pub struct SlotAssignment {
     pub group_epoch: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HeartbeatVerdict {
     Accepted {
         /// The node needs this version before it acts on its slots. After a rollback, it marks
@@ -62,6 +65,50 @@ pub enum HeartbeatVerdict {
     Removed,
     /// The node holds data of a metadata tier that no longer exists. It must delete nothing.
     Foreign,
+    /// The process must exit, for this reason.
+    Refused(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessDescription {
+    /// Random. Tells apart two processes that run on copies of one data directory.
+    pub id: u64,
+    pub hardware: Option<Hardware>,
+}
+
+/// What a node's data directory is stored on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hardware {
+    /// The kernel's boot id, which containers share with their host.
+    pub machine_id: u128,
+    /// The same for all partitions of a disk. Unique within a machine.
+    pub device_id: u64,
+    /// The file system is in memory.
+    pub is_volatile: bool,
+}
+
+/// Answered by nodes of both kinds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeNode;
+define_request!(5, ProbeNode => ProcessIdentity, Role::NODE);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    pub node: NodeId,
+    pub process_id: u64,
+}
+
+impl ProcessIdentity {
+    /// Explains why this process cannot use `address`, at which `other` answers.
+    pub fn describe_conflict(self, other: Self, address: &str) -> Option<String> {
+        (self != other).then(|| match other.node {
+            node if node == self.node => format!(
+                "node {node} is already running at {address}, and this data directory is a copy of \
+                 its own; a new node needs an empty directory"
+            ),
+            node => format!("the advertised address {address} belongs to the running node {node}"),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

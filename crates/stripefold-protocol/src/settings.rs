@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::controller::Hardware;
 use crate::{
     Address, ClusterId, MAX_FRAGMENT_COUNT, MAX_FRAGMENT_LENGTH, MAX_INLINE_LENGTH,
     MIN_PARITY_COUNT,
@@ -22,12 +23,15 @@ pub struct ClusterConfig {
 }
 
 /// What distinguishes one metadata or storage node from the others.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct NodeConfig {
     pub name: String,
     pub listen_address: Address,
     pub advertised_address: Address,
     pub failure_domain: String,
+    pub hardware: Option<Hardware>,
+    /// The cluster is known to have been founded, so an empty disk is no reason to found it.
+    pub is_cluster_founded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,10 +8,10 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Network, Runtime, Task};
-use stripefold_protocol::controller::GetClusterMap;
+use stripefold_protocol::controller::{GetClusterMap, ProcessDescription, ProcessIdentity};
 use stripefold_protocol::{
-    Address, ClusterConfig, ClusterMap, Error, Membership, NodeId, NodeKind, PlacementGroup,
-    RaftGroupId, Settings,
+    Address, ClusterConfig, ClusterMap, Error, Membership, NodeConfig, NodeId, NodeKind,
+    PlacementGroup, RaftGroupId, Settings,
 };
 use tokio::sync::{Notify, watch};
 
@@ -40,11 +40,14 @@ pub(crate) struct ClusterState {
     runtime: Runtime,
     rpc: RpcClient,
     config: ClusterConfig,
+    process_id: u64,
     map: watch::Sender<Arc<ClusterMap>>,
     /// Unlike `map`, it wakes its waiters in a deterministic order.
     map_change: Notify,
     required_map_version: watch::Sender<u64>,
     last_map_error: Mutex<Option<Error>>,
+    /// The old and the new address of each node that `update_node_address` has corrected.
+    address_moves: Mutex<FxHashMap<NodeId, (Address, Address)>>,
     pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
     pub relays: Mutex<Relays>,
 }
@@ -53,12 +56,14 @@ impl ClusterClient {
     pub fn new(runtime: Runtime, network: Arc<dyn Network>, config: ClusterConfig) -> Self {
         let state = Arc::new(ClusterState {
             rpc: RpcClient::new(runtime.clone(), network, config.cluster_id),
+            process_id: runtime.generate_u64(),
             runtime,
             config,
             map: watch::Sender::default(),
             map_change: Notify::new(),
             required_map_version: watch::Sender::new(1),
             last_map_error: Mutex::default(),
+            address_moves: Mutex::default(),
             routes: RwLock::default(),
             relays: Mutex::default(),
         });
@@ -80,6 +85,14 @@ impl ClusterClient {
 
     pub fn get_settings(&self) -> &Settings {
         &self.state.config.settings
+    }
+
+    pub fn describe_process(&self, node: &NodeConfig) -> ProcessDescription {
+        ProcessDescription { id: self.state.process_id, hardware: node.hardware }
+    }
+
+    pub fn identify_process(&self, node: NodeId) -> ProcessIdentity {
+        ProcessIdentity { node, process_id: self.state.process_id }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
@@ -129,11 +142,12 @@ impl ClusterClient {
     /// Returns true if the map had another address.
     pub fn update_node_address(&self, id: NodeId, address: &Address) -> bool {
         self.state.map.send_if_modified(|map| {
-            let is_moved = map.nodes.get(&id).is_some_and(|node| node.address != *address);
-            if is_moved && let Some(node) = Arc::make_mut(map).nodes.get_mut(&id) {
-                Arc::make_mut(node).address = address.clone();
-            }
-            is_moved
+            let Some(node) = map.nodes.get(&id).filter(|node| node.address != *address) else {
+                return false;
+            };
+            self.state.address_moves.lock().insert(id, (node.address.clone(), address.clone()));
+            set_address(map, id, address);
+            true
         })
     }
 
@@ -152,6 +166,14 @@ impl ClusterClient {
     }
 }
 
+fn set_address(map: &mut Arc<ClusterMap>, id: NodeId, address: &Address) {
+    if map.nodes.get(&id).is_some_and(|node| node.address != *address)
+        && let Some(node) = Arc::make_mut(map).nodes.get_mut(&id)
+    {
+        Arc::make_mut(node).address = address.clone();
+    }
+}
+
 impl ClusterState {
     fn install_map(&self, mut map: Arc<ClusterMap>) {
         self.map.send_if_modified(|current| {
@@ -164,6 +186,17 @@ impl ClusterState {
                     Arc::make_mut(&mut map).placement_groups[index] = group.clone();
                 }
             }
+            self.address_moves.lock().retain(|id, (old_address, address)| {
+                let recorded_address = map.nodes.get(id).map(|node| node.address.clone());
+                // A map that is derived from the current one has the correction already.
+                let is_pending = recorded_address.is_some_and(|recorded_address| {
+                    recorded_address == *old_address || recorded_address == *address
+                });
+                if is_pending {
+                    set_address(&mut map, *id, address);
+                }
+                is_pending
+            });
             self.rpc.set_revoked_certificates(&map.revoked_certificates);
             *current = map;
             true

@@ -69,6 +69,7 @@ impl SimulatedNode {
             listen_address: format_address(name),
             advertised_address: format_address(name),
             failure_domain: name.to_owned(),
+            ..NodeConfig::default()
         };
         if self.kind == NodeKind::Metadata {
             let _node =

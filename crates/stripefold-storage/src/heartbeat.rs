@@ -82,9 +82,15 @@ pub async fn send_heartbeats(node: Arc<Node>) {
                 "this node was removed from the cluster; empty its data directory to add it again",
             ),
             Ok(HeartbeatVerdict::Foreign) => Some(
-                "the cluster does not know the node that wrote this data directory; restore the \
-                 metadata nodes, or empty the directory to join as a new node",
+                "the cluster does not know the node that wrote this data directory; mount or \
+                 restore the disks of the metadata nodes, or empty the directory to join as a new node",
             ),
+            Ok(HeartbeatVerdict::Refused(reason)) => return node.runtime.exit_process(&reason),
+            Err(error) if !error.is_transient() => {
+                tracing::warn!(%error, "the controller refused a heartbeat");
+                node.runtime.sleep_until(next_time).await;
+                None
+            }
             Err(error) => {
                 tracing::debug!(%error, "heartbeat failed");
                 None
@@ -107,6 +113,8 @@ async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdi
         name: node.config.name.clone(),
         address: node.config.advertised_address.clone(),
         failure_domain: node.config.failure_domain.clone(),
+        process: node.cluster.describe_process(&node.config),
+        founding_id: (map.version > 0).then_some(map.replica_plan.founding_id),
         log_counter: if is_rolled_back { 0 } else { end.segment << 32 | u64::from(end.offset) },
         is_starting,
         usage: measure_usage(node)?,

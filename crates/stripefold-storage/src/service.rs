@@ -6,6 +6,7 @@ use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
 use stripefold_erasure::BlockLayout;
 use stripefold_platform::Instant;
+use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::storage::{
     DeleteStripes, LatencySample, ProbeStorage, ReadFragment, RepairFragment, WriteFragment,
 };
@@ -63,6 +64,9 @@ pub fn create_router(node: &Arc<Node>) -> Router {
         node,
         |node, _: ProbeStorage, _| async move { Ok((node.id, Vec::new())) },
     );
+    add_route(&mut router, node, |node, _: ProbeNode, _| async move {
+        Ok((node.cluster.identify_process(node.id), Vec::new()))
+    });
     add_route(&mut router, node, |node, request, _| async move {
         Ok((repair::serve_listing(&node, request).await?, Vec::new()))
     });

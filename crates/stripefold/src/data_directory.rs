@@ -1,11 +1,18 @@
-//! Checks of a node's data directory before the node opens it.
+//! Whose a data directory is, and what it is stored on.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use rustix::fs::{major, makedev, minor, statfs};
 use stripefold_protocol::NodeKind;
+use stripefold_protocol::controller::Hardware;
 
 use crate::status::format_lowercase;
+
+/// tmpfs and ramfs.
+const MEMORY_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Refuses the directory of a node of the other role, and changes nothing in it.
 pub fn check_role(directory: &Path, kind: NodeKind) -> Result<()> {
@@ -25,4 +32,24 @@ pub fn check_role(directory: &Path, kind: NodeKind) -> Result<()> {
         format_lowercase(kind)
     );
     Ok(())
+}
+
+/// Returns `None` without `/proc`.
+pub fn describe_hardware(directory: &Path) -> Option<Hardware> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let device_id = directory.metadata().ok()?.dev();
+    Some(Hardware {
+        machine_id: u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).ok()?,
+        device_id: find_parent_device(device_id).unwrap_or(device_id),
+        is_volatile: MEMORY_FILE_SYSTEM_TYPES.contains(&(statfs(directory).ok()?.f_type as u32)),
+    })
+}
+
+/// The disk of a partition.
+fn find_parent_device(device_id: u64) -> Option<u64> {
+    let path = format!("/sys/dev/block/{}:{}", major(device_id), minor(device_id));
+    fs::metadata(format!("{path}/partition")).ok()?;
+    let number = fs::read_to_string(format!("{path}/../dev")).ok()?;
+    let (major, minor) = number.trim().split_once(':')?;
+    Some(makedev(major.parse().ok()?, minor.parse().ok()?))
 }

@@ -88,7 +88,7 @@ impl MountArguments {
         self.daemon.run_daemon("mount", async |runtime| {
             let client = Client::connect(runtime, network, config)
                 .await
-                .context("cannot reach the cluster")?;
+                .context("cannot reach the cluster; `stripefold status` shows its problems")?;
             let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
                 .with_context(describe_failure)?;
             if self.should_start_session {

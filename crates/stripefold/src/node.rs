@@ -14,7 +14,8 @@ use stripefold_storage::start_storage_node;
 
 use crate::config::{ClusterOptions, parse_address, read_toml};
 use crate::daemon::{DaemonOptions, serve_until_signal};
-use crate::data_directory::check_role;
+use crate::data_directory::{check_role, describe_hardware};
+use crate::founding_marker::FoundingMarker;
 
 const DEFAULT_METADATA_PORT: u16 = 7400;
 const DEFAULT_STORAGE_PORT: u16 = 7500;
@@ -99,7 +100,13 @@ impl NodeOptions {
             let is_valid = (1..=255).contains(&label.len()) && !label.contains(char::is_control);
             ensure!(is_valid, "{label:?} must have 1 to 255 bytes and no control characters");
         }
-        Ok(NodeConfig { name, listen_address, advertised_address, failure_domain })
+        Ok(NodeConfig {
+            name,
+            listen_address,
+            advertised_address,
+            failure_domain,
+            ..NodeConfig::default()
+        })
     }
 }
 
@@ -107,11 +114,13 @@ impl NodeArguments {
     pub fn run(mut self, kind: NodeKind) -> Result<()> {
         let file_options = self.node_config.as_deref().map(read_toml).transpose()?;
         let options = self.node.merge(file_options.unwrap_or_default());
-        let node =
+        let mut node =
             options.to_config(kind, &rustix::system::uname().nodename().to_string_lossy())?;
         let data_directory = options.data_directory.context("--data-dir is required")?;
         check_role(&data_directory, kind)?;
         let cluster = self.cluster.load_config()?;
+        let marker = FoundingMarker::new(&self.cluster.config_directory, cluster.cluster_id);
+        node.is_cluster_founded = marker.exists();
         let network = self.cluster.create_network(Role::NODE)?;
         self.daemon.metrics_address = self.daemon.metrics_address.or(options.metrics_listen);
         let role = if kind == NodeKind::Storage { "storage" } else { "metadata" };
@@ -125,6 +134,7 @@ impl NodeArguments {
             }
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(PRIVATE_UMASK));
             let disk = SystemDisk::open(&data_directory)?;
+            node.hardware = describe_hardware(&data_directory);
             let platform = NodePlatform { runtime, network, disk };
             // Everything acknowledged is durable, so the process exits without stopping the node.
             if kind == NodeKind::Storage {
@@ -132,6 +142,7 @@ impl NodeArguments {
                 return serve_until_signal().await;
             }
             let node = ManuallyDrop::new(start_metadata_node(platform, cluster, node).await?);
+            tokio::spawn(marker.record_founding(node.get_cluster().clone()));
             serve_until_signal().await?;
             node.hand_over_leadership().await;
             Ok(())

@@ -23,6 +23,9 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 const REPLAN_INTERVAL: Duration = Duration::from_secs(10);
 /// After a node joins, placement depends on the time for at most this long.
 const JOIN_PLANNING_DURATION: Duration = Duration::from_secs(6);
+/// The time between a storage node's start on an empty disk and its rebuild. Nodes that restart
+/// together without their disks are then seen together.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
 /// Leadership is transferred after this time without heartbeats from a majority of storage nodes.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Optional moves per node at a time. A move of a small slot is mostly waiting for heartbeats.
@@ -138,8 +141,12 @@ impl ControlLoop<'_> {
         let mut draft = ClusterState::clone(&state);
         let plan = move || {
             nodes::retire_replaced_nodes(&mut draft);
-            moves::plan_moves(&mut draft, move_limit, &mut random);
-            cohorts::create_groups(&mut draft, &settings, stable_duration, &mut random);
+            if nodes::list_unconfirmed_successors(&draft).is_empty() {
+                moves::plan_moves(&mut draft, move_limit, &mut random);
+                cohorts::create_groups(&mut draft, &settings, stable_duration, &mut random);
+            } else if stable_duration >= REPLACEMENT_DELAY {
+                moves::plan_moves(&mut draft, 0, &mut random);
+            }
             draft
         };
         leader.commit_draft(&state, &runtime.run_blocking(plan).await).await?;

@@ -1,7 +1,10 @@
 //! The leader of the controller group, for the duration of one term.
 
+mod admission;
 mod control_loop;
+mod layout_warnings;
 mod observations;
+mod probes;
 mod requests;
 mod slow_nodes;
 mod status;
@@ -18,6 +21,7 @@ use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::{MutexGuard, Notify};
 
+use self::admission::Refusals;
 use self::observations::Observations;
 use self::slow_nodes::SlowNodes;
 use crate::state::{ClusterState, ControllerMachine};
@@ -39,6 +43,7 @@ struct Leader {
     cluster: ClusterClient,
     group: Group<ControllerMachine>,
     observations: Mutex<Observations>,
+    refusals: Mutex<Refusals>,
     slow_nodes: Mutex<SlowNodes>,
     /// When a node last joined or returned, or this term began.
     last_join_time: Mutex<Instant>,
@@ -90,7 +95,8 @@ impl Controller {
                     let leader = Arc::new(Leader::new(self.cluster.clone(), group.clone()));
                     leader.publish_first_map().await;
                     *self.leader.lock() = Some(leader.clone());
-                    control_loop::run(&leader).await;
+                    futures::future::join(control_loop::run(&leader), leader.verify_addresses())
+                        .await;
                 }
                 std::future::pending().await
             };
@@ -123,6 +129,7 @@ impl Leader {
             cluster,
             group,
             observations: Mutex::default(),
+            refusals: Mutex::default(),
             slow_nodes: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),

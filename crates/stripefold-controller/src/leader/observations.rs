@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::controller::StorageHeartbeat;
+use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
 use stripefold_protocol::{Membership, Node, NodeId, NodeKind, RaftGroupId, Settings};
 
 use crate::messages::LeaderReport;
@@ -18,22 +18,16 @@ const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Divides `node_out_timeout` for a node in a group that has lost two slots.
 const URGENT_TIMEOUT_DIVISOR: u32 = 6;
 const RATE_SAMPLE_DURATION: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum ProbeState {
-    #[default]
-    Answered,
-    Failed,
-    /// A heartbeat has followed a failed probe, so only the direct link to the node is broken.
-    Relayed,
-}
+/// After this many consecutive failures, a heartbeat counts only if a new probe succeeds.
+const MAX_PROBE_FAILURE_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub struct Observation {
     /// The time without a heartbeat during which this leader was running.
     silence: Duration,
     has_reported: bool,
-    probe_state: ProbeState,
+    pub process: Option<ProcessDescription>,
+    probe_failure_count: u32,
     /// The last heartbeat of a storage node, with the highest log counter of its process.
     pub heartbeat: Option<StorageHeartbeat>,
     led_groups: Vec<LeaderReport>,
@@ -61,23 +55,30 @@ impl Observations {
     fn record_contact(&mut self, id: NodeId) -> &mut Observation {
         let observation = self.0.entry(id).or_default();
         (observation.silence, observation.has_reported) = (Duration::ZERO, true);
-        if observation.probe_state == ProbeState::Failed {
-            observation.probe_state = ProbeState::Relayed;
-        }
         observation
     }
 
-    pub fn clear_probe_failure(&mut self, id: NodeId) {
-        self.0.entry(id).or_default().probe_state = ProbeState::Answered;
+    pub fn record_process(&mut self, id: NodeId, process: ProcessDescription) {
+        self.0.entry(id).or_default().process = Some(process);
     }
 
-    /// Returns false if the node's heartbeats are relayed, so that the failure proves nothing.
-    pub fn record_probe_failure(&mut self, id: NodeId) -> bool {
-        let state = &mut self.0.entry(id).or_default().probe_state;
-        if *state == ProbeState::Answered {
-            *state = ProbeState::Failed;
-        }
-        *state == ProbeState::Failed
+    pub fn record_probe(&mut self, id: NodeId, is_answered: bool) {
+        let failure_count = &mut self.0.entry(id).or_default().probe_failure_count;
+        *failure_count = if is_answered { 0 } else { failure_count.saturating_add(1) };
+    }
+
+    /// A new leader assumes that its predecessor has verified the process.
+    pub fn is_process_verified(&self, id: NodeId, process_id: u64) -> bool {
+        self.get(id).is_none_or(|seen| {
+            seen.process.is_none_or(|process| process.id == process_id)
+                && seen.probe_failure_count < MAX_PROBE_FAILURE_COUNT
+        })
+    }
+
+    /// Another process than `process_id` can still be sending the node's heartbeats.
+    pub fn has_other_process(&self, node: &Node, process_id: u64) -> bool {
+        let process = self.get(node.id).and_then(|seen| seen.process);
+        self.is_live_or_awaited(node) && process.is_none_or(|process| process.id != process_id)
     }
 
     pub fn record_storage_heartbeat(&mut self, mut heartbeat: StorageHeartbeat, now: Instant) {

@@ -6,9 +6,11 @@ use rustc_hash::FxHashSet;
 use stripefold_protocol::controller::{ClusterStatus, Health, NodeStatus, StorageUsage};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
 
+use super::layout_warnings::list_layout_warnings;
 use super::observations::Observations;
 use crate::messages::LeaderReport;
-use crate::planning::{cohorts, replicas, slots};
+use crate::planning::administration::find_drain_obstacle;
+use crate::planning::{cohorts, nodes, replicas, slots};
 use crate::state::ClusterState;
 
 /// `unanswered_ids` are nodes that have just failed a probe, ahead of the failure detector.
@@ -40,6 +42,10 @@ pub fn build_status(
     builder.check_placement_groups();
     builder.check_failure_domains();
     builder.add_nodes(&reports);
+    builder.check_replacements();
+    builder.check_drains();
+    let get_hardware = |id| observations.get(id)?.process?.hardware;
+    builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
     for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
         let text = format!("metadata node {:?} leads no shards because it was slow", node.name);
         builder.add_finding(Health::Ok, text);
@@ -176,7 +182,6 @@ impl StatusBuilder<'_> {
     }
 
     fn check_failure_domains(&mut self) {
-        let map = &self.state.map;
         let preferred_code = cohorts::choose_preferred_code(self.state, self.settings);
         let current_code = cohorts::get_current_code(self.state);
         let domain_count = cohorts::count_domains(self.state);
@@ -194,18 +199,33 @@ impl StatusBuilder<'_> {
                 text,
             );
         }
-        let shared_count = (map.placement_groups.iter())
-            .filter(|group| {
-                let domains =
-                    group.slots.iter().map(|slot| &map.nodes[&slot.holder].failure_domain);
-                domains.collect::<FxHashSet<_>>().len() < group.slots.len()
-            })
-            .count();
-        self.add_count(
-            Health::Ok,
-            "placement groups with two slots in one failure domain",
-            shared_count,
-        );
+    }
+
+    fn check_drains(&mut self) {
+        let draining_nodes = (self.status.nodes.iter())
+            .filter(|entry| entry.node.membership == Membership::Draining)
+            .filter(|entry| entry.assignment_count > 0);
+        let is_live = |id| self.live_ids.contains(&id);
+        let obstacles = draining_nodes.filter_map(|entry| {
+            find_drain_obstacle(self.state, self.settings, &entry.node, is_live)
+        });
+        self.status.warnings.extend(obstacles.collect::<Vec<_>>());
+    }
+
+    /// An unmounted disk looks like an empty one.
+    fn check_replacements(&mut self) {
+        let state = self.state;
+        for (old_node, _) in nodes::list_replacements(state) {
+            if state.is_needed_source(old_node.id, |id| self.live_ids.contains(&id)) {
+                let text = format!(
+                    "node {:?} runs on another data directory, and the previous one holds data that \
+                     cannot be rebuilt: mount its disk and restart it, or run `admin remove {} \
+                     --accept-data-loss`",
+                    old_node.name, old_node.id
+                );
+                self.add_finding(Health::Unavailable, text);
+            }
+        }
     }
 
     fn add_nodes(&mut self, reports: &LeaderReports) {

@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use stripefold_protocol::controller::GetClusterMap;
-use stripefold_protocol::{Address, ClusterMap, Membership, NodeId, NodeKind, Result};
+use stripefold_protocol::controller::{GetClusterMap, ProbeNode, ProcessIdentity};
+use stripefold_protocol::{Address, ClusterMap, Error, Membership, NodeId, NodeKind, Result};
 use stripefold_raft::RaftHost;
 use stripefold_rpc::ClusterClient;
 
 use super::map_cache::install_update;
-use crate::messages::AnnounceNode;
+use crate::messages::{AnnounceNode, PROBE_TIMEOUT};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,24 +49,55 @@ impl Discovery {
         self.host.set_peers(list_peers(&map).into_iter().chain(announced_peers.clone()).collect());
     }
 
+    /// Fails if another process answers at `address`, or runs as `node` at the address in the map.
+    /// Raft must not start before this, because two processes would vote under one id.
+    pub async fn check_uniqueness(&self, node: NodeId, address: &Address) -> Result<()> {
+        let identity = self.cluster.identify_process(node);
+        let (other, original) =
+            join(self.probe_address(address), self.find_original(identity, address)).await;
+        let conflict = other.and_then(|other| identity.describe_conflict(other, address));
+        original.or(conflict).map_or(Ok(()), |reason| Err(Error::Invalid(reason)))
+    }
+
+    async fn probe_address(&self, address: &Address) -> Option<ProcessIdentity> {
+        self.cluster.get_rpc().call(address, &ProbeNode, PROBE_TIMEOUT).await.ok()
+    }
+
+    /// Describes the process of which `identity`, at `address`, is a copy.
+    async fn find_original(&self, identity: ProcessIdentity, address: &Address) -> Option<String> {
+        let map = self.cluster.get_map();
+        let node = map.nodes.get(&identity.node).filter(|node| node.address != *address)?;
+        let other =
+            self.probe_address(&node.address).await.filter(|other| other.node == node.id)?;
+        identity.describe_conflict(other, &node.address)
+    }
+
     pub async fn send_announcements(&self, node: NodeId, address: &Address) -> Result<Infallible> {
         let (runtime, rpc) = (self.cluster.get_runtime(), self.cluster.get_rpc());
+        let sender = self.cluster.identify_process(node);
         loop {
-            self.update_address(node, address);
             let (map, start_time) = (self.cluster.get_map(), runtime.now());
             let (founding_id, map_version) = (map.replica_plan.founding_id, map.version);
-            let request = AnnounceNode { node, address: address.clone(), founding_id, map_version };
+            let request =
+                AnnounceNode { sender, address: address.clone(), founding_id, map_version };
             let peers = list_peers(&map);
             let configured_addresses = &self.cluster.get_config().metadata_addresses;
             let addresses = BTreeSet::from_iter(peers.values().chain(configured_addresses));
             let addresses = addresses.into_iter().filter(|peer_address| *peer_address != address);
-            join_all(addresses.map(|peer| rpc.call(peer, &request, ANNOUNCEMENT_INTERVAL))).await;
+            let calls = addresses.map(|peer| rpc.call(peer, &request, ANNOUNCEMENT_INTERVAL));
+            join(self.update_address(sender, address), join_all(calls)).await;
             runtime.sleep_until(start_time + ANNOUNCEMENT_INTERVAL).await;
         }
     }
 
-    fn update_address(&self, node: NodeId, address: &Address) {
-        if self.cluster.update_node_address(node, address) {
+    /// Accepts a new address only if `sender` answers there and is not a copy of a running node.
+    async fn update_address(&self, sender: ProcessIdentity, address: &Address) {
+        let node = sender.node;
+        if self.cluster.get_map().nodes.get(&node).is_none_or(|known| known.address == *address) {
+            return;
+        }
+        let answers = join(self.probe_address(address), self.find_original(sender, address)).await;
+        if answers == (Some(sender), None) && self.cluster.update_node_address(node, address) {
             tracing::info!(%node, ?address, "a metadata node has a new address");
             self.update_peers();
         }
@@ -78,12 +109,12 @@ impl Discovery {
         announcement: AnnounceNode,
         is_connected: bool,
     ) -> Result<()> {
-        let AnnounceNode { node, address, founding_id, map_version } = announcement;
-        let map = self.cluster.get_map();
+        let AnnounceNode { sender, address, founding_id, map_version } = announcement;
+        let (node, map) = (sender.node, self.cluster.get_map());
         if founding_id != map.replica_plan.founding_id {
             return Ok(());
         }
-        self.update_address(node, &address);
+        self.update_address(sender, &address).await;
         if is_connected {
             return Ok(());
         }

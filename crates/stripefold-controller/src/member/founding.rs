@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::NodePlatform;
-use stripefold_protocol::{Address, ClusterMap, Error, NodeId, Result, Settings};
+use stripefold_protocol::{Address, ClusterMap, Error, NodeConfig, NodeId, Result, Settings};
 use stripefold_rpc::ClusterClient;
 
 use super::map_cache::{read_map, write_map};
@@ -36,12 +36,17 @@ pub struct Founding(Mutex<Progress>);
 
 impl Founding {
     /// Installs the map that is on the disk, if any.
-    pub async fn load(platform: &NodePlatform, cluster: &ClusterClient) -> Result<Self> {
+    pub async fn load(
+        platform: &NodePlatform,
+        cluster: &ClusterClient,
+        node: &NodeConfig,
+    ) -> Result<Self> {
         let progress = match read_map(platform).await {
             Ok(Some(map)) => {
                 cluster.install_map(map);
                 Progress::Founded
             }
+            Ok(None) if node.is_cluster_founded => Progress::WithoutMap,
             Ok(None) => Progress::Unfounded(None),
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!(%error, "cached map is unreadable");
@@ -50,6 +55,18 @@ impl Founding {
             Err(error) => return Err(error),
         };
         Ok(Self(Mutex::new(progress)))
+    }
+
+    /// Fails while the node waits for the map of a cluster that it must not found again.
+    pub fn check_map(&self) -> Result<()> {
+        if *self.0.lock() != Progress::WithoutMap {
+            return Ok(());
+        }
+        Err(Error::Unavailable(
+            "the cluster was founded before, but the metadata nodes that answer have empty data \
+             directories: mount their disks, or create another cluster with `stripefold init`"
+                .into(),
+        ))
     }
 
     pub fn describe(
@@ -102,7 +119,12 @@ impl Founding {
                 PollResult::Incomplete(addresses) => {
                     if runtime.now() - last_log_time >= LOG_INTERVAL {
                         last_log_time = runtime.now();
-                        tracing::warn!(?addresses, "founding waits for all metadata nodes");
+                        match self.check_map() {
+                            Ok(()) => {
+                                tracing::warn!(?addresses, "founding waits for all metadata nodes")
+                            }
+                            Err(error) => tracing::error!(%error, "waiting for a cluster map"),
+                        }
                     }
                     None
                 }
@@ -150,7 +172,11 @@ async fn poll_founders(cluster: &ClusterClient, request: &GetFoundingState) -> P
     while let Some((index, result)) = calls.next().await {
         match result {
             Ok(FoundingState::Founded(map)) => return PollResult::Founded(map),
-            Ok(FoundingState::Unfounded(description)) => founders.push((index, description)),
+            Ok(FoundingState::Unfounded(description)) => {
+                // Unlike the advertised address, this one is known to work.
+                let address = addresses[index].clone();
+                founders.push((index, NodeDescription { address, ..description }));
+            }
             Err(_) => failed_addresses.push(addresses[index].clone()),
         }
     }

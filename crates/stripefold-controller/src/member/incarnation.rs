@@ -106,9 +106,10 @@ impl<S: StateMachine> Incarnation<S> {
     pub async fn run(&self) -> Result<Infallible> {
         let MemberState { platform, cluster, founding, .. } = &*self.member;
         founding.obtain_map(platform, cluster, self.node_id).await?;
+        let address = &self.member.config.advertised_address;
+        self.discovery.check_uniqueness(self.node_id, address).await?;
         self.discovery.update_peers();
         self.host.activate().await?;
-        let address = &self.member.config.advertised_address;
         tokio::select! {
             biased;
             error = self.host.wait_for_damage() => Err(error),
@@ -176,6 +177,7 @@ impl<S: StateMachine> Incarnation<S> {
         let runtime = cluster.get_runtime();
         let mut heartbeat = MetadataHeartbeat {
             node: self.member.describe_node(),
+            process: cluster.describe_process(&self.member.config),
             founding_id: cluster.get_map().replica_plan.founding_id,
             is_starting: true,
             led_groups: Vec::new(),
@@ -195,6 +197,7 @@ impl<S: StateMachine> Incarnation<S> {
                         "the cluster was founded again on empty disks, and this data directory belongs to its predecessor".into(),
                     ));
                 }
+                Ok(HeartbeatVerdict::Refused(reason)) => return Err(Error::Invalid(reason)),
                 Err(error) if error.is_transient() => {}
                 Err(error) => tracing::warn!(%error, "the controller refused a heartbeat"),
             }

@@ -45,13 +45,20 @@ pub async fn wait_for_newer_map(
     cluster.get_runtime().run_with_timeout(MAP_POLL_DURATION, map).await.ok()
 }
 
-pub fn add_map_route(cluster: &ClusterClient, router: &mut Router) {
+/// `check_map` explains why the node has no map.
+pub fn add_map_route(
+    cluster: &ClusterClient,
+    router: &mut Router,
+    check_map: impl Fn() -> Result<()> + Send + Sync + 'static,
+) {
     // Watchers wake together and mostly know the same version, so they share one computed update.
     let last_update = Arc::new(Mutex::new(None::<(u64, ClusterMapUpdate)>));
     let cluster = cluster.clone();
     router.route(move |_, GetClusterMap { known_version, should_wait }| {
         let (cluster, last_update) = (cluster.clone(), last_update.clone());
+        let check_result = check_map();
         async move {
+            check_result?;
             // The founding map can still be superseded, so it is not served.
             let withheld_version = known_version.max(FOUNDING_VERSION);
             if should_wait {

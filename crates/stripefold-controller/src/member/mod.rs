@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::NodePlatform;
+use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, NodeKind, Result, ShardId};
 use stripefold_raft::{Group, StateMachine};
 use stripefold_rpc::{ClusterClient, Router, Server};
@@ -23,7 +24,7 @@ use self::founding::Founding;
 use self::incarnation::Incarnation;
 pub(crate) use self::map_cache::wait_for_newer_map;
 use crate::leader::Controller;
-use crate::messages::{GetFoundingState, NodeDescription};
+use crate::messages::{GetFoundingState, NodeDescription, PROBE_TIMEOUT, ProbeAddress};
 
 /// Lets the listener of the previous identity close, and limits the rate of new identities.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -74,7 +75,7 @@ impl<S: StateMachine> Member<S> {
         let cluster =
             ClusterClient::new(platform.runtime.clone(), platform.network.clone(), cluster);
         let member = Self(Arc::new(MemberState {
-            founding: Founding::load(&platform, &cluster).await?,
+            founding: Founding::load(&platform, &cluster, &node).await?,
             controller: Controller::new(cluster.clone()),
             node_id: Mutex::new(node_id),
             incarnation: Mutex::default(),
@@ -126,7 +127,17 @@ impl<S: StateMachine> Member<S> {
     fn build_router(&self) -> Router {
         let mut router = Router::new();
         self.0.controller.add_routes(&mut router);
-        map_cache::add_map_route(&self.0.cluster, &mut router);
+        let state = self.0.clone();
+        map_cache::add_map_route(&self.0.cluster, &mut router, move || state.founding.check_map());
+        let state = self.0.clone();
+        router.route(move |_, _: ProbeNode| {
+            std::future::ready(Ok(state.cluster.identify_process(*state.node_id.lock())))
+        });
+        let rpc = self.0.cluster.get_rpc().clone();
+        router.route(move |_, ProbeAddress(address)| {
+            let rpc = rpc.clone();
+            async move { rpc.call(&address, &ProbeNode, PROBE_TIMEOUT).await }
+        });
         let state = self.0.clone();
         router.route(move |_, request: GetFoundingState| {
             std::future::ready(state.founding.describe(

@@ -21,7 +21,11 @@ pub fn administer(
 ) -> Result<()> {
     match *request {
         Administer::DrainNode(id) => {
-            check_drain(state, settings, find_member(state, id)?)?;
+            let node = find_member(state, id)?;
+            if let Some(text) = find_drain_obstacle(state, settings, node, |id| is_live(state, id))
+            {
+                return Err(Error::Invalid(text));
+            }
             set_draining(state, id, true);
         }
         Administer::ResumeNode(id) => {
@@ -73,27 +77,32 @@ fn set_draining(state: &mut ClusterState, id: NodeId, is_draining: bool) {
     }
 }
 
-/// Refuses a drain that could never finish.
-fn check_drain(state: &ClusterState, settings: &Settings, node: &Node) -> Result<()> {
+/// Explains why a drain of `node` could not finish with the nodes that are live now.
+pub fn find_drain_obstacle(
+    state: &ClusterState,
+    settings: &Settings,
+    node: &Node,
+    is_live: impl Fn(NodeId) -> bool,
+) -> Option<String> {
     let others = (state.iterate_nodes(node.kind))
-        .filter(|other| other.id != node.id && other.membership == Membership::In);
+        .filter(|other| other.id != node.id && other.membership == Membership::In)
+        .filter(|other| is_live(other.id));
     let (remaining_count, required_count, unit) = match node.kind {
         NodeKind::Metadata => (others.count(), get_min_replica_count(settings), "metadata nodes"),
         NodeKind::Storage => {
             let domains: BTreeSet<_> = others.map(|other| &other.failure_domain).collect();
             let widths = (state.map.placement_groups.iter())
-                .filter(|group| group.slots.iter().any(|slot| slot.holder == node.id))
+                .filter(|group| group.slots.iter().any(|slot| slot.has_source(node.id)))
                 .map(|group| group.slots.len());
             (domains.len(), widths.max().unwrap_or(0), "failure domains")
         }
     };
-    if remaining_count < required_count {
-        return Err(Error::Invalid(format!(
-            "draining {:?} would leave {remaining_count} {unit}, but its groups need {required_count}: add a node first",
+    (remaining_count < required_count).then(|| {
+        format!(
+            "draining {:?} would leave {remaining_count} live {unit}, but its groups need {required_count}: start or add a node first",
             node.name
-        )));
-    }
-    Ok(())
+        )
+    })
 }
 
 fn check_removal(
@@ -110,11 +119,7 @@ fn check_removal(
         )));
     }
 
-    let is_last_source = state.map.placement_groups.iter().enumerate().any(|(index, group)| {
-        let mut slots = group.slots.iter();
-        slots.any(|slot| slot.holder == node.id || slot.previous_holders.contains(&node.id))
-            && state.count_lost_slots(index, is_up) > group.code.parity_count.into()
-    });
+    let is_last_source = state.is_needed_source(node.id, is_up);
     let is_needed_for_quorum = state.map.raft_groups.iter().any(|replicas| {
         replicas.contains(&node.id)
             && 2 * replicas.iter().filter(|id| is_up(**id)).count() <= replicas.len()

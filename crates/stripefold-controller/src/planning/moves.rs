@@ -8,6 +8,7 @@ use stripefold_protocol::{Membership, PlacementGroup};
 
 use super::Random;
 use super::layout::{Layout, LayoutNode};
+use super::nodes::list_unconfirmed_successors;
 use super::slots::assign_slot;
 use crate::state::ClusterState;
 
@@ -141,11 +142,13 @@ impl Planner<'_> {
 
     /// Spreads the rebuild over all nodes rather than filling the emptiest one, because its
     /// duration is that of the busiest receiver. Without a free failure domain a slot shares one:
-    /// that still restores the tolerance of m node failures.
+    /// that still restores the tolerance of m node failures. A group that cannot be rebuilt gives
+    /// no slot to an unconfirmed successor, whose new fragments would vanish when the disk returns.
     fn reassign_lost_slots(&mut self) {
         if !self.layout.nodes.iter().any(LayoutNode::is_gone) {
             return;
         }
+        let successor_ids = list_unconfirmed_successors(self.state);
         let mut positions = self.list_slots(|position| self.get_holder(position).is_gone());
         positions.sort_by_cached_key(|position| Reverse(self.count_lost_slots(position.0)));
         for position in positions {
@@ -153,8 +156,10 @@ impl Planner<'_> {
             let group = self.get_group(position.0);
             let parity_count = group.code.parity_count;
             let previous_holders = group.slots[position.1].previous_holders.clone();
+            let is_recoverable = self.count_lost_slots(position.0) <= parity_count.into();
             let receiver = self.choose_receiver(position, |node, domain_count| {
-                (domain_count < parity_count).then(|| {
+                let is_eligible = is_recoverable || !successor_ids.contains(&node.id);
+                (is_eligible && domain_count < parity_count).then(|| {
                     let is_new = !previous_holders.contains(&node.id);
                     let backlog = f64::from(node.incoming_count + 1) / node.weight;
                     (domain_count, node.is_full, is_new, backlog, node.compute_load(cohort, 1))

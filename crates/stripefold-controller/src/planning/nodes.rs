@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use stripefold_protocol::controller::{HeartbeatVerdict, StorageHeartbeat, StorageUsage};
-use stripefold_protocol::{Error, Membership, NodeId, NodeKind, Result};
+use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result};
 
 use super::slots::mark_rolled_back;
 use crate::messages::NodeDescription;
@@ -34,11 +35,10 @@ pub fn is_admitted(state: &ClusterState, description: &NodeDescription) -> bool 
     })
 }
 
-/// Registers or updates a node. Returns the verdict for a node that is refused.
+/// Registers or updates a node that answers at its address. Returns the verdict for a node that is refused.
 pub fn admit_node(
     state: &mut ClusterState,
     description: &NodeDescription,
-    is_starting: bool,
 ) -> Result<Option<HeartbeatVerdict>> {
     let NodeDescription { id, name, address, failure_domain, .. } = description;
     if [&**name, address, failure_domain].iter().any(|text| text.len() > MAX_TEXT_LENGTH) {
@@ -51,7 +51,7 @@ pub fn admit_node(
             return Err(Error::Invalid(format!("node {id} is registered as {:?}", node.kind)));
         }
         Some(node) if node.membership == Membership::Removed => {
-            return Ok(Some(HeartbeatVerdict::Removed));
+            return Ok(Some(explain_removal(state, node)));
         }
         None if state.map.nodes.len() >= MAX_NODE_COUNT => {
             return Err(Error::Invalid(format!("the cluster already has {MAX_NODE_COUNT} nodes")));
@@ -66,9 +66,6 @@ pub fn admit_node(
         .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
         .map(|node| node.id)
         .collect();
-    if !is_starting && replaced_ids.iter().any(|other| state.is_up(*other)) {
-        return Err(Error::Invalid(format!("address {address:?} belongs to another node")));
-    }
     for replaced_id in replaced_ids {
         mark_out(state, replaced_id);
     }
@@ -84,6 +81,22 @@ pub fn admit_node(
     Ok(None)
 }
 
+/// The data of a replaced storage node can now be in a directory that its mounted disk hides.
+fn explain_removal(state: &ClusterState, node: &Node) -> HeartbeatVerdict {
+    let assignment_counts = state.count_assignments();
+    let successor = (state.iterate_nodes(NodeKind::Storage))
+        .filter(|other| other.id != node.id && other.address == node.address)
+        .find(|other| other.kind == node.kind && assignment_counts.contains_key(&other.id));
+    successor.map_or(HeartbeatVerdict::Removed, |successor| {
+        HeartbeatVerdict::Refused(format!(
+            "node {} was replaced by node {}, which ran at this address on another data directory \
+             and has the current data; start it on that directory, or empty this one if the \
+             status does not need that node",
+            node.id, successor.id
+        ))
+    })
+}
+
 /// `witnessed_counter` is the highest log counter that the leader has received from the node.
 pub fn admit_storage_node(
     state: &mut ClusterState,
@@ -95,9 +108,7 @@ pub fn admit_storage_node(
     if !state.map.nodes.contains_key(&id) && heartbeat.usage.fragment_count > 0 {
         return Ok(Some(HeartbeatVerdict::Foreign));
     }
-    if let Some(refusal) =
-        admit_node(state, &describe_storage_node(heartbeat), heartbeat.is_starting)?
-    {
+    if let Some(refusal) = admit_node(state, &describe_storage_node(heartbeat))? {
         return Ok(Some(refusal));
     }
     if heartbeat.is_starting {
@@ -143,14 +154,24 @@ pub fn mark_removed(state: &mut ClusterState, id: NodeId) {
     }
 }
 
+/// The nodes that are out, each with the live node that now has its address.
+pub fn list_replacements(state: &ClusterState) -> Vec<(&Node, &Node)> {
+    let nodes = || state.map.nodes.values().map(AsRef::<Node>::as_ref);
+    let live_nodes: FxHashMap<_, _> =
+        nodes().filter(|node| node.is_up).map(|node| (&node.address, node)).collect();
+    let out_nodes = nodes().filter(|node| node.membership == Membership::Out);
+    out_nodes.filter_map(|node| Some((node, *live_nodes.get(&node.address)?))).collect()
+}
+
+/// The storage nodes that can be running on the mount point of their predecessor's disk.
+pub fn list_unconfirmed_successors(state: &ClusterState) -> Vec<NodeId> {
+    let replacements = list_replacements(state).into_iter();
+    replacements.filter(|(old, _)| old.kind == NodeKind::Storage).map(|(_, new)| new.id).collect()
+}
+
 /// Retires each identity that has a successor at its address and that no group names any more.
 pub fn retire_replaced_nodes(state: &mut ClusterState) {
-    let nodes = || state.map.nodes.values();
-    let replaced_ids: Vec<NodeId> = nodes()
-        .filter(|node| node.membership == Membership::Out)
-        .filter(|node| nodes().any(|other| other.is_up && other.address == node.address))
-        .map(|node| node.id)
-        .collect();
+    let replaced_ids: Vec<_> = list_replacements(state).iter().map(|(old, _)| old.id).collect();
     if !replaced_ids.is_empty() {
         let assignment_counts = state.count_assignments();
         for id in replaced_ids.into_iter().filter(|id| !assignment_counts.contains_key(id)) {

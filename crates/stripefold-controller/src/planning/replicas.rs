@@ -13,7 +13,7 @@ use stripefold_protocol::{
 
 use crate::messages::LeaderReport;
 
-const SMALL_REPLICA_COUNT: usize = 3;
+pub const SMALL_REPLICA_COUNT: usize = 3;
 const LARGE_REPLICA_COUNT: usize = 5;
 /// Snapshots that are sent at a time for drains and balance. Replacements have no limit.
 const MAX_OPTIONAL_MOVE_COUNT: usize = 4;

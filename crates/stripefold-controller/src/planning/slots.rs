@@ -28,9 +28,7 @@ fn mark_damaged(state: &mut ClusterState, group_index: usize, slot_index: usize)
 pub fn mark_rolled_back(state: &mut ClusterState, node: NodeId) {
     for group_index in 0..state.map.placement_groups.len() {
         let slots = &state.map.placement_groups[group_index].slots;
-        let slot_index = slots
-            .iter()
-            .position(|slot| slot.holder == node || slot.previous_holders.contains(&node));
+        let slot_index = slots.iter().position(|slot| slot.has_source(node));
         if let Some(slot_index) = slot_index {
             mark_damaged(state, group_index, slot_index);
         }

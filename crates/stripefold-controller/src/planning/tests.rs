@@ -43,7 +43,7 @@ impl Farm {
         for _ in 0..node_count {
             let number = self.state.map.nodes.len() as u64;
             let description = describe_node(NodeKind::Storage, number, self.domain_count);
-            assert_eq!(nodes::admit_node(&mut self.state, &description, true), Ok(None));
+            assert_eq!(nodes::admit_node(&mut self.state, &description), Ok(None));
             self.state.node_records.entry(description.id).or_default().capacity_bytes =
                 capacity_bytes;
         }
@@ -220,8 +220,7 @@ fn a_lost_failure_domain_is_rebuilt_in_shared_domains_until_it_returns() {
             .all(|index| farm.state.count_lost_slots(index, is_up) == 0)
     );
     for number in [0, 6, 12] {
-        nodes::admit_node(&mut farm.state, &describe_node(NodeKind::Storage, number, 6), true)
-            .unwrap();
+        nodes::admit_node(&mut farm.state, &describe_node(NodeKind::Storage, number, 6)).unwrap();
     }
     farm.converge(4);
     farm.check_balance(1.1);
@@ -267,7 +266,6 @@ fn no_node_is_a_source_of_two_slots_under_random_membership_changes() {
             4 | 5 => drop(nodes::admit_node(
                 &mut farm.state,
                 &describe_node(NodeKind::Storage, number as u64, 8),
-                true,
             )),
             _ => (farm.list_incomplete_slots().iter())
                 .for_each(|(_, assignment)| slots::complete_slot(&mut farm.state, id, assignment)),
@@ -324,7 +322,7 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
     let map = create_map((0..5).map(describe).collect(), &settings, 1).unwrap();
     let mut state = ClusterState { map, ..ClusterState::default() };
     for number in 5..64 {
-        nodes::admit_node(&mut state, &describe(number), true).unwrap();
+        nodes::admit_node(&mut state, &describe(number)).unwrap();
     }
     let is_converged = (0..2000).any(|_| {
         let old_groups = state.map.raft_groups.clone();

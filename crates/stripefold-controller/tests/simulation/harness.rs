@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use stripefold_controller::Member;
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::*;
-use stripefold_protocol::storage::ProbeStorage;
 use stripefold_protocol::*;
 use stripefold_raft::{GroupStore, StateMachine};
 use stripefold_rpc::{ClusterClient, Router, Server};
@@ -45,6 +44,8 @@ pub struct StorageState {
     pub log_counter: u64,
     pub fragment_count: u64,
     pub is_rebuild_stalled: bool,
+    /// Requests to the node fail, while its heartbeats continue.
+    pub is_unreachable: bool,
     pub verdict: Option<HeartbeatVerdict>,
 }
 
@@ -115,16 +116,23 @@ impl Cluster {
         Self { world, config, metadata, storage: Vec::new(), admin_machine, admin }
     }
 
-    pub fn start_metadata(&self, machine: &Machine) {
-        let platform = machine.start(Role::Node);
-        let config = self.config.clone();
-        let address = get_address(machine, &config);
-        let node = NodeConfig {
+    pub fn configure_node(&self, machine: &Machine) -> NodeConfig {
+        let address = get_address(machine, &self.config);
+        NodeConfig {
             name: machine.get_name().into(),
             listen_address: address.clone(),
             advertised_address: address,
             failure_domain: machine.get_name().into(),
-        };
+            ..NodeConfig::default()
+        }
+    }
+
+    pub fn start_metadata(&self, machine: &Machine) {
+        self.start_configured_metadata(machine, self.configure_node(machine));
+    }
+
+    pub fn start_configured_metadata(&self, machine: &Machine, node: NodeConfig) {
+        let (platform, config) = (machine.start(Role::Node), self.config.clone());
         let add_routes = |member: &Member<Register>, router: &mut Router| {
             let member = member.clone();
             router.route(move |_, RaiseRegister(shard, value)| {
@@ -171,13 +179,12 @@ impl Cluster {
     }
 
     pub fn start_storage(&self, node: &StorageNode) {
+        self.start_configured_storage(node, self.configure_node(&node.machine));
+    }
+
+    pub fn start_configured_storage(&self, node: &StorageNode, config: NodeConfig) {
         let platform = node.machine.start(Role::Node);
-        let task = run_storage(
-            platform.clone(),
-            self.config.clone(),
-            node.machine.clone(),
-            node.state.clone(),
-        );
+        let task = run_storage(platform.clone(), self.config.clone(), config, node.state.clone());
         platform.runtime.spawn(task);
     }
 
@@ -274,17 +281,20 @@ pub fn count_assignments(status: &ClusterStatus, id: NodeId) -> u32 {
 async fn run_storage(
     platform: NodePlatform,
     config: ClusterConfig,
-    machine: Machine,
+    node: NodeConfig,
     state: Arc<Mutex<StorageState>>,
 ) {
     let NodePlatform { runtime, network, .. } = platform;
-    let (id, address) = (state.lock().id, get_address(&machine, &config));
+    let (id, cluster) =
+        (state.lock().id, ClusterClient::new(runtime.clone(), network.clone(), config));
     let mut router = Router::new();
-    router.route(move |_, _: ProbeStorage| async move { Ok(id) });
-    let server =
-        Server::start(runtime.clone(), network.clone(), config.cluster_id, &address, router);
+    let (identity, probed_state) = (cluster.identify_process(id), state.clone());
+    router.route(move |_, _: ProbeNode| {
+        let is_unreachable = probed_state.lock().is_unreachable;
+        std::future::ready(if is_unreachable { Err(Error::Timeout) } else { Ok(identity) })
+    });
+    let server = Server::start_in_cluster(&cluster, &*network, &node.listen_address, router, 1);
     let _server = server.await.unwrap();
-    let cluster = ClusterClient::new(runtime.clone(), network, config);
     let mut is_starting = true;
     loop {
         let StorageState { log_counter, fragment_count, is_rebuild_stalled, .. } = *state.lock();
@@ -298,9 +308,11 @@ async fn run_storage(
             .collect();
         let heartbeat = StorageHeartbeat {
             node: id,
-            name: machine.get_name().into(),
-            address: address.clone(),
-            failure_domain: machine.get_name().into(),
+            name: node.name.clone(),
+            address: node.advertised_address.clone(),
+            failure_domain: node.failure_domain.clone(),
+            process: cluster.describe_process(&node),
+            founding_id: None,
             log_counter,
             is_starting,
             usage: StorageUsage {
@@ -317,7 +329,7 @@ async fn run_storage(
         if let Ok(verdict) =
             cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await
         {
-            is_starting = false;
+            is_starting &= !matches!(verdict, HeartbeatVerdict::Accepted { .. });
             state.lock().verdict = Some(verdict);
         }
         runtime.sleep_until(deadline).await;

@@ -3,4 +3,5 @@
 mod founding;
 mod harness;
 mod metadata_tier;
+mod mistakes;
 mod storage_tier;

@@ -68,9 +68,9 @@ fn a_paused_or_isolated_controller_declares_no_storage_node_down() {
         let storage: Vec<_> = cluster.storage.iter().map(|node| node.machine.clone()).collect();
         let leader = cluster.find_controller_leader().await.clone();
         cluster.world.get_network().partition_machines(&[leader], &storage);
-        cluster.wait_for_status(5 * SECOND, |status| status.health != Health::Ok).await;
-        // The followers relay their heartbeats.
-        cluster.wait_until_settled(30 * SECOND).await;
+        // The followers relay the heartbeats and the probes.
+        cluster.world.sleep(30 * SECOND).await;
+        cluster.wait_until_settled(SECOND).await;
 
         let map = cluster.fetch_map().await;
         assert_eq!(map.placement_groups, old_map.placement_groups);
@@ -81,11 +81,11 @@ fn a_paused_or_isolated_controller_declares_no_storage_node_down() {
 }
 
 #[test]
-fn an_empty_disk_replaces_its_old_identity_without_a_timeout() {
+fn an_empty_disk_replaces_its_old_identity_before_the_out_timeout() {
     run_scenario(3, 6, async |cluster| {
         let old_id = cluster.storage[0].get_id();
         cluster.start_with_empty_disk(&cluster.storage[0]);
-        let status = cluster.wait_until_settled(4 * SECOND).await;
+        let status = cluster.wait_until_settled(9 * SECOND).await;
         assert_eq!(count_assignments(&status, cluster.storage[0].get_id()), 24);
         cluster.world.sleep(SECOND).await;
         assert_eq!(cluster.fetch_map().await.nodes[&old_id].membership, Membership::Removed);

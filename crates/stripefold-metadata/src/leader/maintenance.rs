@@ -35,15 +35,16 @@ impl Leader {
         let mut stall = Duration::ZERO;
         loop {
             // A failed proposal is repeated in the next round.
-            let shard_count = map.borrow_and_update().shard_count;
+            let shard_count = map.borrow_and_update().count_writable_shards();
             drop(self.update_configuration(shard_count).await);
             self.maintain_sessions(stall).await;
             drop(self.clear_volatile_inodes(&mut volatile_clock).await);
             self.contention.lock().remove_idle_keys(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;
-            let has_new_shards =
-                async { map.wait_for(|map| map.shard_count > shard_count).await.is_ok() };
+            let has_new_shards = async {
+                map.wait_for(|map| map.count_writable_shards() > shard_count).await.is_ok()
+            };
             if self.runtime.run_until(deadline, has_new_shards).await == Ok(false) {
                 return;
             }

@@ -6,6 +6,7 @@ mod inspect;
 mod link_check;
 mod reader;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -249,9 +250,15 @@ fn find_node<'a>(nodes: impl Iterator<Item = &'a Node>, name_or_id: &str) -> Res
 
 async fn wait_until_drained(cluster: &ClusterClient, id: NodeId) -> Result<()> {
     let progress = create_progress_bar("assignments moved", 0);
-    let mut initial_count = 0;
+    let (mut initial_count, mut printed_warnings) = (0, BTreeSet::new());
     loop {
         let status = call_leader(cluster, RaftGroupId::CONTROLLER, &GetClusterStatus).await?;
+        // A node that fails can stop the drain until it returns.
+        for warning in status.warnings.iter().filter(|warning| warning.starts_with("draining ")) {
+            if printed_warnings.insert(warning.clone()) {
+                progress.suspend(|| eprintln!("warning: {warning}"));
+            }
+        }
         let status = status.nodes.into_iter().find(|status| status.node.id == id);
         let Some(status) = status.filter(|status| status.assignment_count > 0) else {
             progress.finish_and_clear();

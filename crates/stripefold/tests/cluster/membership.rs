@@ -288,28 +288,6 @@ fn metadata_nodes_and_shards_are_added_and_a_founder_is_removed() {
 }
 
 #[test]
-fn storage_nodes_keep_their_data_when_all_metadata_disks_are_empty() {
-    let cluster = configure_cluster().with_storage_nodes(6).start();
-    let file_count = Load::start(&cluster).stop();
-    let names = ["metadata-0", "metadata-1", "metadata-2"];
-    let directories = names.map(|name| cluster.get_process(name).data_directory);
-    cluster.local.kill_processes(&names).unwrap();
-    directories.iter().for_each(|path| fs::rename(path, path.with_extension("kept")).unwrap());
-    names.iter().for_each(|name| cluster.start_process(name));
-    for name in (0..6).map(|index| format!("storage-{index}")) {
-        wait_until(&format!("{name} exits"), || cluster.get_process(&name).pid.is_none());
-    }
-
-    cluster.local.kill_all().unwrap();
-    for path in directories {
-        fs::remove_dir_all(&path).unwrap();
-        fs::rename(path.with_extension("kept"), path).unwrap();
-    }
-    cluster.start_stopped_processes();
-    check_files(&cluster.get_mountpoint(1), file_count);
-}
-
-#[test]
 fn a_full_cluster_refuses_writes_but_deletes_and_rebuilds() {
     let cluster = configure_cluster().with_setting("storage_capacity=16MiB").start();
     let mountpoint = cluster.get_mountpoint(0);

@@ -1,8 +1,11 @@
 //! Mistyped arguments, wrong directories and unmounted disks.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::Command;
+
+use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
 
@@ -80,4 +83,102 @@ fn revoking_an_unknown_certificate_fails() {
     run_command(&mut revoke(&[&client_id, "--unlisted"]));
     fs::write(&index_path, index).unwrap();
     assert!(list().contains(&format!("{client_id}  client  revoked  client")), "{}", list());
+}
+
+/// Restarts the nodes on empty directories, or on their data again.
+fn set_disks_mounted(cluster: &TestCluster, names: &[&str], is_mounted: bool) {
+    cluster.local.kill_processes(names).unwrap();
+    for name in names {
+        let directory = cluster.get_process(name).data_directory;
+        let hidden_directory = directory.with_extension("unmounted");
+        if is_mounted {
+            fs::remove_dir_all(&directory).unwrap();
+            fs::rename(hidden_directory, directory).unwrap();
+        } else {
+            fs::rename(directory, hidden_directory).unwrap();
+        }
+    }
+    names.iter().for_each(|name| cluster.start_process(name));
+}
+
+const METADATA_NAMES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
+const STORAGE_NAMES: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
+
+fn start_cluster_with_file() -> (TestCluster, Vec<u8>) {
+    let builder = TestCluster::configure().with_storage_nodes(6).with_mounts(1);
+    let (cluster, content) = (builder.start(), generate_bytes(1, 8 << 20));
+    fs::write(cluster.get_mountpoint(0).join("file"), &content).unwrap();
+    (cluster, content)
+}
+
+fn restart_and_check_file(cluster: &TestCluster, content: &[u8]) {
+    cluster.kill_process("mount-0");
+    cluster.start_stopped_processes();
+    cluster.wait_for_health(Health::Ok);
+    assert!(fs::read(cluster.get_mountpoint(0).join("file")).unwrap() == content);
+}
+
+fn has_problem(cluster: &TestCluster, expected: &str) -> bool {
+    cluster.get_status().problems.iter().any(|problem| problem.contains(expected))
+}
+
+#[test]
+fn empty_directories_on_all_nodes_found_no_second_file_system() {
+    let (cluster, content) = start_cluster_with_file();
+    let names = cluster.get_status().nodes.into_iter().map(|node| node.name).collect::<Vec<_>>();
+    let names: Vec<_> = names.iter().map(String::as_str).collect();
+    set_disks_mounted(&cluster, &names, false);
+    wait_until("the status names the cause", || has_problem(&cluster, "mount their disks"));
+    set_disks_mounted(&cluster, &names, true);
+    restart_and_check_file(&cluster, &content);
+}
+
+#[test]
+fn storage_nodes_keep_a_second_founding_from_accepting_writes() {
+    let (cluster, content) = start_cluster_with_file();
+    let config_directory = cluster.local.get_cluster_options().config_directory;
+    let marker_directory = config_directory.join("state");
+    cluster.local.kill_processes(&METADATA_NAMES).unwrap();
+    fs::remove_dir_all(marker_directory).unwrap();
+    cluster.kill_process("mount-0");
+    set_disks_mounted(&cluster, &METADATA_NAMES, false);
+    cluster.kill_process("storage-5");
+    cluster.start_process("storage-5");
+    wait_until("storage-5 is refused", || cluster.get_process("storage-5").pid.is_none());
+
+    let mut file = fs::read_to_string(config_directory.join("cluster.toml")).unwrap();
+    file.push_str("request_timeout = \"2s\"\n");
+    fs::write(config_directory.join("cluster.toml"), file).unwrap();
+    let error = cluster.local.start_process("mount-0").unwrap_err();
+    assert!(error.to_string().contains("cannot reach the cluster"), "{error}");
+
+    set_disks_mounted(&cluster, &METADATA_NAMES, true);
+    cluster.local.kill_all().unwrap();
+    let file = fs::read_to_string(config_directory.join("cluster.toml")).unwrap();
+    fs::write(config_directory.join("cluster.toml"), file.replace("\"2s\"", "\"20s\"")).unwrap();
+    restart_and_check_file(&cluster, &content);
+}
+
+#[test]
+fn three_storage_nodes_recover_from_a_start_on_empty_directories() {
+    let (cluster, content) = start_cluster_with_file();
+    set_disks_mounted(&cluster, &STORAGE_NAMES, false);
+    wait_until("all three are replaced", || cluster.get_status().nodes.len() == 12);
+    assert!(has_problem(&cluster, "mount its disk"));
+    let new_path = cluster.get_mountpoint(0).join("new");
+    let is_saved = fs::File::create(&new_path)
+        .and_then(|mut file| file.write_all(&content).and_then(|()| file.sync_all()))
+        .is_ok();
+    set_disks_mounted(&cluster, &STORAGE_NAMES, true);
+    restart_and_check_file(&cluster, &content);
+    assert!(is_saved && fs::read(new_path).unwrap() == content);
+}
+
+#[test]
+fn the_status_of_a_local_cluster_warns_of_its_shared_hardware() {
+    let warnings = start_small_cluster().get_status().warnings.join("\n");
+    assert!(
+        warnings.contains("share a machine") && warnings.contains("share a disk"),
+        "{warnings}"
+    );
 }

@@ -8,8 +8,10 @@ use stripefold_raft::Upgrade;
 
 use crate::state;
 
-pub const UPGRADE: Upgrade =
-    Upgrade { command: upgrade_bytes::<Change, state::Change>, value: upgrade_value };
+pub const UPGRADE: Upgrade = Upgrade {
+    command: upgrade_bytes::<Change, state::Change>,
+    value: |key, value| upgrade_value(key, value).map(Some),
+};
 
 fn upgrade_value(key: &[u8], value: &[u8]) -> Result<Vec<u8>> {
     match key.first() {

@@ -19,7 +19,6 @@ use crate::change_barrier::ChangeBarrier;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
-use crate::locks::LockingHandles;
 use crate::moved_directories::DirectoryLocations;
 use crate::procfs;
 use crate::readers::Readers;
@@ -33,7 +32,6 @@ pub struct Adapter {
     pub client: Client,
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
-    pub locking_handles: LockingHandles,
     pub directory_locations: DirectoryLocations,
     pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
@@ -85,7 +83,6 @@ impl Adapter {
             client,
             invalidator,
             interrupts: Interrupts::default(),
-            locking_handles: LockingHandles::default(),
             retries: Retries::default(),
             directory_locations: DirectoryLocations::default(),
             change_barrier: ChangeBarrier::default(),

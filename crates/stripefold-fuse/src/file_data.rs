@@ -85,6 +85,7 @@ impl Adapter {
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
         let WriteRequest { inode, handle, offset, write_flags, .. } = request;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.client.check_mapped_write(inode, offset, data.len() as u64).await?;
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {

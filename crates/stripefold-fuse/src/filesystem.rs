@@ -359,7 +359,7 @@ impl Filesystem for RequestHandler {
     ) {
         self.0.opening_files.lock().remove(&to_id(inode));
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.release(to_id(inode), to_handle(handle)).await
+            adapter.client.release(to_handle(handle)).await
         });
     }
 

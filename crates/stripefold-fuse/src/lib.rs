@@ -13,6 +13,7 @@ mod mount;
 mod moved_directories;
 mod procfs;
 mod readers;
+mod request_barrier;
 mod response;
 mod retries;
 mod suspend;

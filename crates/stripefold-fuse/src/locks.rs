@@ -1,27 +1,22 @@
 //! File locks.
 
-use std::collections::hash_map::Entry;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use futures::future::OptionFuture;
-use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_client::FileHandle;
+use stripefold_client::{FileHandle, KernelFiles};
+use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
-use tokio::sync::RwLock;
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
+use crate::request_barrier::RequestBarrier;
 
-const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
-
-#[derive(Default)]
-pub struct LockingHandles {
-    /// The open files through which a lock was taken.
-    inodes: Mutex<FxHashMap<InodeId, FxHashSet<FileHandle>>>,
-    /// Held for reading during the release of a locking handle.
-    releases: RwLock<()>,
-}
+/// How long an interrupted wait tries to take a lock that no owner holds.
+const INTERRUPTED_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limits the wait for a RELEASE on a mount that always has requests pending.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Adapter {
     pub async fn set_lock(
@@ -32,50 +27,78 @@ impl Adapter {
         lock: FileLock,
         should_wait: bool,
     ) -> Result<()> {
+        match should_wait {
+            true => self.wait_for_lock(caller, handle, lock).await?,
+            false => self.client.set_lock(handle, lock).await?,
+        }
         if lock.mode == LockMode::Unlocked {
-            self.write_back_mappings(inode).await?;
-            return self.client.set_lock(handle, lock).await;
+            return Ok(());
         }
-        let has_local_holder = self.locking_handles.inodes.lock().contains_key(&inode);
-        let try_lock = || self.try_lock(inode, handle, lock);
+        self.client.revalidate_kernel_file(handle, self.reload_file(inode)).await
+    }
+
+    async fn wait_for_lock(
+        &self,
+        caller: Caller,
+        handle: FileHandle,
+        lock: FileLock,
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            result = self.client.wait_for_lock(handle, lock) => return result,
+            () = self.interrupts.wait_for_interrupt(caller) => {}
+        }
         // As on a local file system, a signal does not interrupt an uncontended lock.
-        let mut result = try_lock().await;
-        if result == WOULD_BLOCK && !should_wait && has_local_holder {
-            // `close` returns before its RELEASE is answered, so the holder may have closed.
-            drop(self.locking_handles.releases.write().await);
-            result = try_lock().await;
+        let attempt = self.client.set_lock(handle, lock);
+        match self.client.get_runtime().run_with_timeout(INTERRUPTED_LOCK_TIMEOUT, attempt).await {
+            Ok(Err(Error::Posix(Errno::WouldBlock))) | Err(_) => Err(Errno::Interrupted.into()),
+            Ok(result) => result,
         }
-        while result == WOULD_BLOCK && should_wait {
-            tokio::select! {
-                biased;
-                () = self.interrupts.wait_for_interrupt(caller) => return Err(Errno::Interrupted.into()),
-                result = self.client.wait_until_lockable(handle, lock) => result?,
-            };
-            result = try_lock().await;
-        }
-        result?;
-        self.reload_file(inode).await
     }
 
-    async fn try_lock(&self, inode: InodeId, handle: FileHandle, lock: FileLock) -> Result<()> {
-        self.client.set_lock(handle, lock).await?;
-        self.locking_handles.inodes.lock().entry(inode).or_default().insert(handle);
-        Ok(())
-    }
-
-    pub async fn release(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let LockingHandles { inodes, releases } = &self.locking_handles;
-        let is_locking = inodes.lock().get(&inode).map(|locked| locked.contains(&handle));
-        let Some(is_locking) = is_locking else { return self.client.release(handle).await };
-        let release = OptionFuture::from(is_locking.then(|| releases.read())).await;
-        let result = self.client.release(handle).await;
-        if let Entry::Occupied(mut locked) = inodes.lock().entry(inode) {
-            locked.get_mut().remove(&handle);
-            if locked.get().is_empty() {
-                locked.remove();
+    /// `close` returns when its RELEASE is queued, or before that if readahead of the handle is pending.
+    async fn wait_for_releases(&self, handles: &[FileHandle]) {
+        let runtime = self.client.get_runtime();
+        loop {
+            let is_busy = || handles.iter().any(|handle| self.client.is_handle_busy(*handle));
+            let was_busy = is_busy();
+            let mut barrier = RequestBarrier::default();
+            while !barrier.has_passed(&self.readers) {
+                runtime.sleep(RELEASE_CHECK_INTERVAL).await;
             }
+            if !was_busy && !is_busy() {
+                return;
+            }
+            runtime.sleep(RELEASE_CHECK_INTERVAL).await;
         }
-        drop(release);
-        result
+    }
+}
+
+pub struct MountFiles(Weak<Adapter>);
+
+impl MountFiles {
+    pub fn register(adapter: &Arc<Adapter>) {
+        adapter.client.set_kernel_files(Arc::new(Self(Arc::downgrade(adapter))));
+    }
+}
+
+impl KernelFiles for MountFiles {
+    fn write_back_pages(&self, inode: InodeId) -> BoxFuture<'static, ()> {
+        let adapter = self.0.upgrade();
+        Box::pin(async move {
+            let Some(adapter) = adapter else { return };
+            if let Err(error) = adapter.write_back_mappings(inode).await {
+                tracing::debug!(%inode, %error, "cannot write back mapped pages");
+            }
+        })
+    }
+
+    fn wait_for_releases(&self, handles: Vec<FileHandle>) -> BoxFuture<'static, ()> {
+        let adapter = self.0.upgrade();
+        Box::pin(async move {
+            let Some(adapter) = adapter else { return };
+            let releases = adapter.wait_for_releases(&handles);
+            drop(adapter.client.get_runtime().run_with_timeout(RELEASE_TIMEOUT, releases).await);
+        })
     }
 }

@@ -146,6 +146,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     let adapter = Adapter::new(client.clone(), invalidator.clone(), options);
     let readers = adapter.readers.clone();
     let handler = RequestHandler(Arc::new(adapter));
+    crate::locks::MountFiles::register(&handler.0);
     let adapter = Arc::downgrade(&handler.0);
     std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {
         if let Err(error) = watch_for_resume(&adapter) {

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::request_barrier::parse_thread_index;
+
 /// Handlers that block for this long get a replacement. One can depend on another request, as when it
 /// reads `/proc` for a process that is closing files in `execve`.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,6 +43,8 @@ struct State {
     /// The last one has the warmest caches.
     parked: Vec<Arc<Condvar>>,
     request_count: u64,
+    /// How many handlers each thread has completed.
+    handler_counts: Vec<u64>,
     backlog_count: u32,
     poll_credit: u32,
     is_monitor_idle: bool,
@@ -49,6 +53,7 @@ struct State {
 
 struct ReaderThread {
     readers: Arc<Readers>,
+    index: Option<usize>,
     wakeup: Arc<Condvar>,
     is_in_handler: bool,
     is_copying: bool,
@@ -76,8 +81,12 @@ fn add_reader(mut state: MutexGuard<'_, State>) {
 
 impl Readers {
     pub fn new(thread_count: usize, poll_duration: Duration) -> Arc<Self> {
-        let state =
-            State { reader_count: thread_count, unseen_count: thread_count, ..State::default() };
+        let state = State {
+            reader_count: thread_count,
+            unseen_count: thread_count,
+            handler_counts: vec![0; thread_count],
+            ..State::default()
+        };
         let (device, monitor_wakeup) = Default::default();
         Arc::new(Self { device, poll_duration, state: Mutex::new(state), monitor_wakeup })
     }
@@ -104,7 +113,8 @@ impl Readers {
             let thread = thread.get_or_insert_with(|| {
                 state.unseen_count -= 1;
                 let (wakeup, is_in_handler, is_copying) = Default::default();
-                ReaderThread { readers: self.clone(), wakeup, is_in_handler, is_copying }
+                let index = std::thread::current().name().and_then(parse_thread_index);
+                ReaderThread { readers: self.clone(), index, wakeup, is_in_handler, is_copying }
             });
             state.reader_count -= usize::from(!thread.is_in_handler);
             state.request_count += 1;
@@ -128,6 +138,7 @@ impl Readers {
             thread.is_in_handler = false;
             let has_backlog = self.has_request();
             let mut state = self.state.lock();
+            thread.index.into_iter().for_each(|index| state.handler_counts[index] += 1);
             state.backlog_count = if has_backlog { state.backlog_count + 1 } else { 0 };
             let is_needed = has_backlog || thread.is_copying || state.reader_count == 0;
             if !is_needed && state.unseen_count == 0 && !state.is_closed {
@@ -155,8 +166,12 @@ impl Readers {
         self.leave_handler(true);
     }
 
+    pub fn get_handler_counts(&self) -> Vec<u64> {
+        self.state.lock().handler_counts.clone()
+    }
+
     /// Also true after the connection has ended.
-    fn has_request(&self) -> bool {
+    pub fn has_request(&self) -> bool {
         self.device.get().is_none_or(|device| {
             poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
         })

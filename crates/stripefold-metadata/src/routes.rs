@@ -10,7 +10,7 @@ use stripefold_rpc::Router;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, PushSummaries};
-use crate::state::{Command, Prefetch, Reply, collect_reads};
+use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 
 struct Routes<'a> {
     shards: &'a Arc<Shards>,
@@ -42,6 +42,7 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     add_session_routes(&mut routes);
     add_query_routes(&mut routes);
     add_mutation_routes(&mut routes);
+    add_lock_routes(&mut routes);
 }
 
 fn add_session_routes(routes: &mut Routes<'_>) {
@@ -245,13 +246,6 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
-        |request: &FindLockConflict| request.session.shard,
-        |leader, peer, request| async move {
-            leader.authorize(request.session.id, peer.certificate_id).await?;
-            leader.find_lock_conflict(&request).await
-        },
-    );
-    routes.add(
         |request: &GetStripeStates| request.shard,
         |leader, _, GetStripeStates { stripes, .. }| async move {
             check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
@@ -298,6 +292,46 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &PushSummaries| request.shard,
         |leader, _, request| async move {
             leader.propose(Command::MergeSummaries(request.summaries)).await.map(drop)
+        },
+    );
+}
+
+fn add_lock_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &RequestLock| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.request_lock(request).await
+        },
+    );
+    routes.add(
+        |request: &ReturnLocks| request.session.shard,
+        |leader, peer, ReturnLocks { session, inode, index, kept }| async move {
+            check_length("kept", kept.len(), MAX_GRANTED_LOCK_COUNT)?;
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.change_locks(session.id, inode, LockChange::Return { index, kept }).await
+        },
+    );
+    routes.add(
+        |request: &ClaimMappedRange| request.session.shard,
+        |leader, peer, ClaimMappedRange { session, inode, start, end }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.change_locks(session.id, inode, LockChange::Claim { start, end }).await.map(drop)
+        },
+    );
+    routes.add(
+        |request: &PollLockRecalls| request.session.shard,
+        |leader, peer, PollLockRecalls { session, cursor }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.poll_lock_recalls(session.id, cursor).await
+        },
+    );
+    routes.add(
+        |request: &AcknowledgeLockRecall| request.session.shard,
+        |leader, peer, AcknowledgeLockRecall { session, id }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.acknowledge_lock_recall(session.id, id);
+            Ok(())
         },
     );
 }

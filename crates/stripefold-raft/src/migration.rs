@@ -32,13 +32,17 @@ const BATCH_SIZE: usize = 1 << 20;
 pub struct Upgrade {
     /// An empty result is a command without effect.
     pub command: fn(&[u8]) -> Result<Vec<u8>>,
-    /// Takes a key, which stays as it is, and its value.
-    pub value: fn(&[u8], &[u8]) -> Result<Vec<u8>>,
+    /// Takes a key, which stays as it is, and its value. `None` deletes the key.
+    pub value: ValueUpgrade,
 }
 
+type ValueUpgrade = fn(&[u8], &[u8]) -> Result<Option<Vec<u8>>>;
+
 impl Upgrade {
-    pub const NONE: Self =
-        Self { command: |command| Ok(command.to_vec()), value: |_, value| Ok(value.to_vec()) };
+    pub const NONE: Self = Self {
+        command: |command| Ok(command.to_vec()),
+        value: |_, value| Ok(Some(value.to_vec())),
+    };
 }
 
 pub type SelectUpgrade = fn(RaftGroupId) -> Upgrade;
@@ -175,11 +179,11 @@ fn convert_values(
             return Err(Error::Corrupt(format!("store key {key:?} has no key space")));
         };
         let value = match (u64::from_be_bytes(*prefix) >> 32) as u32 {
-            0 => upgrade_bytes::<version_1::Checkpoint, Checkpoint>(&old_value)?,
+            0 => Some(upgrade_bytes::<version_1::Checkpoint, Checkpoint>(&old_value)?),
             number => (select_upgrade(RaftGroupId(number - 1)).value)(machine_key, &old_value)?,
         };
-        if value != old_value {
-            batch.push((key, Some(value.into())));
+        if value.as_ref() != Some(&old_value) {
+            batch.push((key, value.map(Bytes::from)));
         }
     }
     Ok((batch, progress))
@@ -223,7 +227,7 @@ mod tests {
     fn select_upgrade(_: RaftGroupId) -> Upgrade {
         Upgrade {
             command: |command| Ok([command, b"+"].concat()),
-            value: |_, value| Ok([value, b"+"].concat()),
+            value: |_, value| Ok(Some([value, b"+"].concat())),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
-use stripefold_protocol::metadata::{FileLock, NewInode, RenameMode};
+use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 use stripefold_sim_platform::{Machine, World};
 
@@ -194,18 +194,6 @@ impl SimulatedMount {
 
     pub async fn open_for_writing(&self, inode: InodeId) -> Result<OpenHandle> {
         self.open_file(inode, OpenOptions { is_writable: true, should_truncate: false }).await
-    }
-
-    /// `F_SETLKW`. It has no timeout; drop the future to cancel.
-    pub async fn wait_for_lock(&self, handle: FileHandle, lock: FileLock) -> Result<()> {
-        loop {
-            match self.client.set_lock(handle, lock).await {
-                Err(Error::Posix(Errno::WouldBlock)) => {
-                    self.client.wait_until_lockable(handle, lock).await?;
-                }
-                result => return result,
-            }
-        }
     }
 
     /// Creates, writes and closes a file.

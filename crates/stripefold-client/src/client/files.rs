@@ -8,12 +8,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{AttributeChanges, LockClass};
+use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
 
 use super::Client;
 use super::growth::Padding;
-use super::locks::InodeLocks;
 use super::mappings::Mappings;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
@@ -37,7 +36,6 @@ pub(super) struct OpenInode {
     pub has_xattrs: AtomicBool,
     pub padding: Padding,
     pub mappings: Mappings,
-    pub locks: Arc<tokio::sync::Mutex<InodeLocks>>,
 }
 
 /// Each open inode with its number of handles.
@@ -62,19 +60,9 @@ impl OpenInodes {
     fn add_handle(&self, inode: &Inode, min_kernel_size: u64, now: Instant) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
-            let (has_xattrs, locks) = Default::default();
+            let has_xattrs = AtomicBool::default();
             let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
-            (
-                0,
-                Arc::new(OpenInode {
-                    id: inode.id,
-                    open_time: now,
-                    has_xattrs,
-                    padding,
-                    mappings,
-                    locks,
-                }),
-            )
+            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, padding, mappings }))
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -190,34 +178,24 @@ impl Client {
         self.get_handle(handle)?.file.sync().await
     }
 
-    /// The `close` of one descriptor: commits, then releases the POSIX locks of `lock_owner`.
-    pub async fn flush(&self, handle: FileHandle, lock_owner: u64) -> Result<()> {
-        let handle = self.get_handle(handle)?;
-        if !handle.has_locks() {
-            return handle.flush_writes().await;
-        }
-        let client = self.clone();
-        let flush = async move {
-            let result = handle.flush_writes().await;
-            let owner = (LockClass::Range, lock_owner);
-            let release = client.release_locks(&handle, move |held| held.get_owner() == owner);
-            result.and(release.await)
-        };
-        Continuation::new(self.get_runtime(), flush, drop).await
+    /// The `close` of one descriptor: releases the POSIX locks of `lock_owner`, and commits.
+    pub async fn flush(&self, id: FileHandle, lock_owner: u64) -> Result<()> {
+        let handle = self.get_handle(id)?;
+        self.flush_locks(handle.inode.id, id, lock_owner);
+        handle.flush_writes().await
     }
 
-    /// Commits, releases the remaining locks that were taken through `handle`, and frees it.
+    /// Releases the remaining locks that were taken through the handle, commits, and frees it.
     pub async fn release(&self, id: FileHandle) -> Result<()> {
         let handle = self.0.file_handles.remove(id.0)?;
-        if !handle.is_writable && !handle.has_locks() {
+        self.release_locks(handle.inode.id, id);
+        if !handle.is_writable {
             self.free_handle(&handle);
             return Ok(());
         }
         let client = self.clone();
         let release = async move {
             let result = handle.flush_writes().await;
-            let result =
-                result.and(client.release_locks(&handle, move |held| held.handle == id).await);
             client.free_handle(&handle);
             result
         };
@@ -241,10 +219,5 @@ impl Client {
 impl OpenHandle {
     async fn flush_writes(&self) -> Result<()> {
         if self.is_writable { self.file.flush().await } else { Ok(()) }
-    }
-
-    /// True if the inode has locks or a lock call in progress.
-    pub fn has_locks(&self) -> bool {
-        !self.inode.locks.try_lock().is_ok_and(|locks| locks.is_empty())
     }
 }

@@ -1,313 +1,123 @@
 //! `flock`, POSIX and open file description locks.
-//!
-//! The locks of an inode belong to one session, and only that session commits the file's changes
-//! while they are held. A client that has lost its locks therefore cannot write (fencing).
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{
-    FileLock, FindLockConflict, LONG_POLL_DURATION, LockClass, LockMode, Operation,
-};
+use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, LockRequestKind};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
-use tokio::sync::OwnedMutexGuard;
 
 use super::Client;
-use super::attributes::take_changed_inode;
-use super::files::OpenHandle;
-use crate::FileHandle;
-use crate::continuation::Continuation;
-use crate::metadata::{Backoff, Metadata, Session};
+use crate::{FileHandle, KernelFiles};
 
-/// The limit of ranges, which the client does not merge, per inode.
-const MAX_HELD_RANGE_COUNT: usize = 16_384;
-
-#[derive(Clone, Copy)]
-pub(super) struct HeldLock {
-    lock: FileLock,
-    /// The handle through which it was taken.
-    pub handle: FileHandle,
-}
-
-impl HeldLock {
-    pub fn get_owner(&self) -> (LockClass, u64) {
-        (self.lock.class, self.lock.owner)
-    }
-
-    fn clip(self, start: u64, end: u64) -> Option<Self> {
-        let (start, end) = (start.max(self.lock.start), end.min(self.lock.end));
-        (start <= end).then_some(Self { lock: FileLock { start, end, ..self.lock }, ..self })
-    }
-}
-
-/// This client's locks on one inode.
-#[derive(Default)]
-pub(super) struct InodeLocks {
-    /// Set while `held` is not empty.
-    session: Option<Arc<Session>>,
-    held: Vec<HeldLock>,
-}
-
-impl InodeLocks {
-    pub fn is_empty(&self) -> bool {
-        self.held.is_empty()
-    }
-
-    /// Applies `request`, and returns the parts of earlier locks that it replaced.
-    fn replace_range(&mut self, request: HeldLock) -> Vec<HeldLock> {
-        let FileLock { start, end, mode, .. } = request.lock;
-        let (mut replaced, mut remainders) = (Vec::new(), Vec::new());
-        self.held.retain(|held| {
-            let is_same_owner = held.get_owner() == request.get_owner();
-            let Some(overlap) = held.clip(start, end).filter(|_| is_same_owner) else {
-                return true;
-            };
-            replaced.push(overlap);
-            remainders.extend(start.checked_sub(1).and_then(|end| held.clip(0, end)));
-            remainders.extend(end.checked_add(1).and_then(|start| held.clip(start, u64::MAX)));
-            false
-        });
-        self.held.extend(remainders);
-        self.held.extend((mode != LockMode::Unlocked).then_some(request));
-        replaced
-    }
-}
-
-/// Exclusive access to the locks of one inode.
-struct LockUpdate {
-    metadata: Arc<Metadata>,
-    handle: Arc<OpenHandle>,
-    locks: OwnedMutexGuard<InodeLocks>,
-}
-
-/// A lock that is or may be set, and that its caller does not know of yet.
-struct Acquisition {
-    update: LockUpdate,
-    request: HeldLock,
-    replaced: Vec<HeldLock>,
-}
-
-impl Drop for LockUpdate {
-    fn drop(&mut self) {
-        if self.locks.is_empty() {
-            self.locks.session = None;
-        }
-        self.handle.file.bind_session(self.locks.session.clone());
-    }
-}
-
-impl LockUpdate {
-    async fn send_lock(&self, session: &Arc<Session>, lock: FileLock) -> Result<()> {
-        let inode = self.handle.inode.id;
-        let operation = Operation::SetLock { inode, lock };
-        let effects = self.metadata.mutate_in_session(session, operation, Vec::new()).await?;
-        self.handle.file.revalidate(take_changed_inode(effects, inode)?);
-        Ok(())
-    }
-
-    /// A reply that a pause has delayed can be for a lock that has since ended with its session.
-    async fn take_lock(&self, session: &Arc<Session>, lock: FileLock) -> Result<()> {
-        self.send_lock(session, lock).await?;
-        match self.metadata.verify_session(session, self.metadata.create_deadline()).await {
-            Err(error) if error != Error::SessionExpired => {
-                Err(Error::Unavailable(format!("cannot confirm the lock's session: {error}")))
-            }
-            result => result,
-        }
-    }
-
-    async fn acquire_lock(mut self, request: HeldLock) -> Result<Acquisition> {
-        if self.locks.held.len() >= MAX_HELD_RANGE_COUNT {
-            return Err(Errno::NoLocks.into());
-        }
-        let deadline = self.metadata.create_deadline();
-        let result = loop {
-            let session = match self.locks.session.clone().filter(|_| !self.locks.is_empty()) {
-                Some(session) => session,
-                None => self.metadata.get_session(self.handle.inode.id.get_shard()).await?,
-            };
-            let result = self.take_lock(&session, request.lock).await;
-            self.locks.session = Some(session);
-            let can_reopen = self.locks.is_empty() && self.metadata.get_runtime().now() < deadline;
-            if result != Err(Error::SessionExpired) || !can_reopen {
-                break result;
-            }
-        };
-        match result {
-            Ok(()) => Ok(self.record_acquisition(request)),
-            Err(error @ Error::Unavailable(_)) => {
-                self.record_acquisition(request).revert_in_background();
-                Err(error)
-            }
-            Err(error) => {
-                // As in Linux, a failed conversion drops the old lock.
-                if error == Errno::WouldBlock.into() && request.lock.class == LockClass::Flock {
-                    self.locks.replace_range(create_unlock(request, 0, u64::MAX));
-                }
-                Err(error)
-            }
-        }
-    }
-
-    fn record_acquisition(mut self, request: HeldLock) -> Acquisition {
-        let replaced = self.locks.replace_range(request);
-        Acquisition { update: self, request, replaced }
-    }
-
-    /// Retries as long as the session lives, because nothing else would free the range.
-    async fn weaken_lock(&mut self, request: HeldLock) -> Result<()> {
-        let Some(session) = self.locks.session.clone() else { return Ok(()) };
-        let mut backoff = Backoff::new();
-        loop {
-            match self.send_lock(&session, request.lock).await {
-                Ok(()) | Err(Error::SessionExpired | Error::Posix(Errno::Stale)) => break,
-                Err(error @ Error::Posix(_)) => return Err(error),
-                Err(error) if self.metadata.is_stopped() => return Err(error),
-                Err(_) => backoff.wait(self.metadata.get_runtime()).await,
-            }
-        }
-        self.locks.replace_range(request);
-        Ok(())
-    }
-}
-
-impl Acquisition {
-    /// Restores the locks that the owner had before.
-    fn revert_in_background(self) {
-        let Self { mut update, request, mut replaced } = self;
-        update.metadata.clone().spawn_background(async move {
-            replaced.sort_by_key(|held| held.lock.start);
-            let mut requests = Vec::new();
-            let mut gap_start = Some(request.lock.start);
-            for held in replaced {
-                if let Some(start) = gap_start.filter(|start| *start < held.lock.start) {
-                    requests.push(create_unlock(request, start, held.lock.start - 1));
-                }
-                requests.push(held);
-                gap_start = held.lock.end.checked_add(1);
-            }
-            let last_gap_start = gap_start.filter(|start| *start <= request.lock.end);
-            requests.extend(
-                last_gap_start.map(|start| create_unlock(request, start, request.lock.end)),
-            );
-            for request in requests {
-                // Only the reversal of a downgrade can be refused.
-                drop(update.weaken_lock(request).await);
-            }
-        });
-    }
-}
-
-fn create_unlock(held: HeldLock, start: u64, end: u64) -> HeldLock {
-    HeldLock { lock: FileLock { mode: LockMode::Unlocked, start, end, ..held.lock }, ..held }
-}
+const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
 
 impl Client {
-    /// Fails with `WouldBlock` on a conflict, whose end [`Self::wait_until_lockable`] waits for.
+    /// Only the first call has an effect.
+    pub fn set_kernel_files(&self, kernel: Arc<dyn KernelFiles>) {
+        self.0.locks.kernel.get_or_init(|| kernel);
+    }
+
+    /// Fails with `WouldBlock` on a conflict.
     pub async fn set_lock(&self, id: FileHandle, lock: FileLock) -> Result<()> {
+        let result = self.change_lock(id, lock, LockRequestKind::Try).await;
+        // As in Linux, a failed conversion drops the old lock, so two upgrades cannot deadlock.
+        if result == WOULD_BLOCK && lock.class == LockClass::Flock {
+            self.change_lock(id, lock.with_mode(LockMode::Unlocked), LockRequestKind::Try).await?;
+        }
+        result
+    }
+
+    /// Waits in a queue, without a timeout. If the future is dropped, no lock is added.
+    pub async fn wait_for_lock(&self, id: FileHandle, lock: FileLock) -> Result<()> {
+        let inode = self.0.locks.find_inode(self.get_handle(id)?.inode.id);
+        if lock.class == LockClass::Flock && inode.is_some_and(|inode| inode.has_owner(&lock)) {
+            let result = self.set_lock(id, lock).await;
+            if result != WOULD_BLOCK {
+                return result;
+            }
+        }
+        self.change_lock(id, lock, LockRequestKind::Wait).await
+    }
+
+    async fn change_lock(
+        &self,
+        id: FileHandle,
+        lock: FileLock,
+        kind: LockRequestKind,
+    ) -> Result<()> {
         if lock.start > lock.end {
             return Err(Errno::InvalidArgument.into());
         }
-        let (handle, request) = (self.get_handle(id)?, HeldLock { lock, handle: id });
-        if lock.mode == LockMode::Unlocked {
-            let is_affected = move |held: &HeldLock| {
-                held.get_owner() == request.get_owner() && held.clip(lock.start, lock.end).is_some()
-            };
-            return self.unlock_range(&handle, is_affected, lock.start, lock.end).await;
+        let (handle, locks) = (self.get_handle(id)?, &self.0.locks);
+        let inode = handle.inode.id;
+        if lock.mode != LockMode::Unlocked {
+            let is_open = || self.0.file_handles.get(id.0).is_ok();
+            return locks
+                .get_inode(inode)
+                .acquire_lock((id, &handle.file), lock, kind, is_open)
+                .await;
         }
-        self.try_lock(&handle, request).await
-    }
-
-    /// Has no timeout. Another client can still take the lock first.
-    pub async fn wait_until_lockable(&self, handle: FileHandle, lock: FileLock) -> Result<()> {
-        let inode = self.get_handle(handle)?.inode.id;
-        while self.query_conflict(inode, lock, true).await?.is_some() {}
-        Ok(())
+        match locks.find_inode(inode).is_some_and(|inode| inode.unlock_range(id, lock)) {
+            true => self.0.files.commit(inode).await,
+            false => Ok(()),
+        }
     }
 
     pub async fn find_lock_conflict(
         &self,
-        handle: FileHandle,
+        id: FileHandle,
         lock: FileLock,
     ) -> Result<Option<FileLock>> {
-        self.query_conflict(self.get_handle(handle)?.inode.id, lock, false).await
+        self.0.locks.get_inode(self.get_handle(id)?.inode.id).test_lock(lock).await
     }
 
-    async fn query_conflict(
+    /// Call after taking a lock. Runs `refresh`, which drops the kernel's pages and attributes,
+    /// unless they are current.
+    pub async fn revalidate_kernel_file(
         &self,
-        inode: InodeId,
-        lock: FileLock,
-        should_wait: bool,
-    ) -> Result<Option<FileLock>> {
-        let (metadata, shard) = (&self.0.metadata, inode.get_shard());
-        let session = metadata.get_session(shard).await?;
-        let request = FindLockConflict { session: session.get_handle(), inode, lock, should_wait };
-        let deadline = metadata.create_deadline() + LONG_POLL_DURATION * u32::from(should_wait);
-        match self.get_cluster().call_leader(shard, &request, deadline).await {
-            // The next attempt to lock opens a new session, or reports the lost locks.
-            Err(Error::SessionExpired) if should_wait => Ok(None),
-            result => result,
-        }
-    }
-
-    async fn begin_lock_update(&self, handle: &Arc<OpenHandle>) -> LockUpdate {
-        let locks = handle.inode.locks.clone().lock_owned().await;
-        LockUpdate { metadata: self.0.metadata.clone(), handle: handle.clone(), locks }
-    }
-
-    async fn try_lock(&self, handle: &Arc<OpenHandle>, request: HeldLock) -> Result<()> {
-        // A downgrade admits readers, and a failed conversion admits any waiter.
-        self.0.files.commit(handle.inode.id).await?;
-        let deadline = self.0.metadata.create_deadline();
-        let update = self.get_runtime().run_until(deadline, self.begin_lock_update(handle)).await?;
-        let revert = |result: Result<Acquisition>| {
-            if let Ok(acquisition) = result {
-                acquisition.revert_in_background();
-            }
-        };
-        Continuation::new(self.get_runtime(), update.acquire_lock(request), revert).await.map(drop)
-    }
-
-    /// Releases the locks that `is_selected` accepts.
-    pub(super) async fn release_locks(
-        &self,
-        handle: &Arc<OpenHandle>,
-        is_selected: impl Fn(&HeldLock) -> bool + Send + Sync + 'static,
+        id: FileHandle,
+        refresh: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        self.unlock_range(handle, is_selected, 0, u64::MAX).await
+        let (handle, page_cache) = (self.get_handle(id)?, &self.0.metadata.page_cache);
+        let (inode, is_dirty) = handle.file.get_overlaid_inode();
+        if handle.file.has_lost_writes() {
+            page_cache.discard_version(inode.id);
+        }
+        let kernel = page_cache.record_open(&inode);
+        if !kernel.is_page_cache_current
+            || !kernel.is_size_current && !is_dirty
+            || self.has_grown(inode.id)
+        {
+            refresh.await?;
+            page_cache.confirm_open(inode.id, inode.data_version);
+        }
+        Ok(())
     }
 
-    /// Commits the file, then unlocks the selected locks within `start..=end`.
-    async fn unlock_range(
-        &self,
-        handle: &Arc<OpenHandle>,
-        is_selected: impl Fn(&HeldLock) -> bool + Send + Sync + 'static,
-        start: u64,
-        end: u64,
-    ) -> Result<()> {
-        if !handle.has_locks() {
-            return Ok(());
-        }
-        let (client, handle) = (self.clone(), handle.clone());
-        let unlock = async move {
-            let mut update = client.begin_lock_update(&handle).await;
-            let mut commit_result = Ok(());
-            while let Some(held) = update.locks.held.iter().copied().find(&is_selected) {
-                commit_result = commit_result.and(client.0.files.commit(handle.inode.id).await);
-                // A release arrives late, so the owner can have new locks through another handle.
-                let has_other_locks = update.locks.held.iter().any(|other| {
-                    other.get_owner() == held.get_owner()
-                        && !is_selected(other)
-                        && other.clip(start, end).is_some()
-                });
-                let (start, end) = match has_other_locks {
-                    true => (start.max(held.lock.start), end.min(held.lock.end)),
-                    false => (start, end),
-                };
-                update.weaken_lock(create_unlock(held, start, end)).await?;
-            }
-            commit_result
-        };
-        let unlock = Continuation::new(self.get_runtime(), unlock, drop);
-        self.get_runtime().run_until(self.0.metadata.create_deadline(), unlock).await?
+    /// Call before the write-back of `length` bytes of a shared mapping. Fails if another client
+    /// has modified them through its own mapping, under a lock that did not exclude this one.
+    pub async fn check_mapped_write(&self, inode: InodeId, offset: u64, length: u64) -> Result<()> {
+        let Some(locks) = self.0.locks.find_inode(inode) else { return Ok(()) };
+        let result = locks.claim_mapped_range(offset, offset + length.saturating_sub(1)).await;
+        result.inspect_err(|_| self.0.metadata.page_cache.discard_version(inode))
+    }
+
+    /// True while a call on the handle is running.
+    pub fn is_handle_busy(&self, id: FileHandle) -> bool {
+        self.0.file_handles.get(id.0).is_ok_and(|handle| Arc::strong_count(&handle) > 2)
+    }
+
+    /// Releases the POSIX locks of the process that closes a descriptor of `id`.
+    pub(super) fn flush_locks(&self, inode: InodeId, id: FileHandle, lock_owner: u64) {
+        let Some(locks) = self.0.locks.find_inode(inode) else { return };
+        locks.retain_locks(|held| {
+            held.is_flushed |= held.handle == id;
+            (held.lock.class, held.lock.owner) != (LockClass::Range, lock_owner)
+        });
+    }
+
+    /// Releases the locks that were taken through `id`.
+    pub(super) fn release_locks(&self, inode: InodeId, id: FileHandle) {
+        let Some(locks) = self.0.locks.find_inode(inode) else { return };
+        locks.retain_locks(|held| held.handle != id);
     }
 }

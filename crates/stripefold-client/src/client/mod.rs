@@ -24,6 +24,7 @@ use self::files::{OpenHandle, OpenInodes};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::statistics::RecentStatistics;
 use crate::data::Files;
+use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
 use crate::{ChangeGuard, KernelCache};
@@ -36,6 +37,7 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     metadata: Arc<Metadata>,
     files: Files,
+    locks: Arc<Locks>,
     file_handles: HandleTable<OpenHandle>,
     directory_handles: HandleTable<tokio::sync::Mutex<DirectoryStream>>,
     open_inodes: Arc<OpenInodes>,
@@ -58,8 +60,10 @@ impl Client {
         let metadata = Metadata::start(ClusterClient::new(runtime, network, config));
         let open_inodes = Arc::<OpenInodes>::default();
         metadata.spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
+        let files = Files::new(metadata.clone());
         let client = Self(Arc::new(ClientState {
-            files: Files::new(metadata.clone()),
+            locks: Locks::new(metadata.clone(), files.clone()),
+            files,
             metadata,
             file_handles: HandleTable::default(),
             directory_handles: HandleTable::default(),

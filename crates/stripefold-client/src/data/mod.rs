@@ -42,6 +42,7 @@ use crate::striped::Striped;
 const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
 
 /// The regular files that are open or have uncommitted changes.
+#[derive(Clone)]
 pub(crate) struct Files(Arc<Context>);
 
 /// What all files of a client share.

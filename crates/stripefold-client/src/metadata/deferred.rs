@@ -153,7 +153,7 @@ impl Metadata {
     }
 
     /// Like `flush_inode_creates`, but leaves the creates in directories alone.
-    pub(super) async fn flush_file_creates(self: &Arc<Self>, shard: ShardId, ids: &[InodeId]) {
+    pub async fn flush_file_creates(self: &Arc<Self>, shard: ShardId, ids: &[InodeId]) {
         let list_creates = |cache: &ShardCache| -> Vec<_> {
             ids.iter().filter_map(|id| cache.find_deferred_by_inode(*id)).collect()
         };
@@ -204,7 +204,7 @@ impl Metadata {
                     drop(self.flush_directory_creates(Some(*inode)).await);
                 }
             }
-            Operation::SetXattr { inode, .. } | Operation::SetLock { inode, .. } => {
+            Operation::SetXattr { inode, .. } => {
                 self.flush_file_creates(shard, &[*inode]).await;
             }
             Operation::SetPinned { inodes, .. } => self.flush_file_creates(shard, inodes).await,

@@ -48,8 +48,19 @@ impl Metadata {
         .await
     }
 
+    /// Returns once the shard refuses each mutation of `session` whose outcome is unknown.
+    pub async fn fence_abandoned_mutations(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
+        let mut backoff = Backoff::new();
+        while session.has_unfenced_mutation() {
+            self.mutate_in_session(session, Operation::AdvanceWatermarks, Vec::new()).await?;
+            // An older mutation that is still pending holds the watermark back.
+            backoff.wait(self.get_runtime()).await;
+        }
+        Ok(())
+    }
+
     /// A mutation can wait a whole lease term for a dead holder.
-    fn create_mutation_deadline(&self) -> Instant {
+    pub fn create_mutation_deadline(&self) -> Instant {
         let lease_term = self.cluster.get_settings().get_effective_lease_term();
         self.create_deadline().max(self.get_runtime().now() + 2 * lease_term)
     }
@@ -171,10 +182,8 @@ impl Metadata {
         operation: &Operation,
         error: &Error,
     ) -> Error {
-        let is_cache_affected = !matches!(
-            operation,
-            Operation::SetLock { .. } | Operation::SetPinned { .. } | Operation::AdvanceWatermarks
-        );
+        let is_cache_affected =
+            !matches!(operation, Operation::SetPinned { .. } | Operation::AdvanceWatermarks);
         if is_cache_affected {
             tracing::warn!(%shard, %error, "abandoned a mutation whose outcome is unknown");
             // The mutation can still take effect, and would not revoke the leases of this cache id.

@@ -146,6 +146,12 @@ impl Session {
         }
     }
 
+    /// True if the shard can still apply a mutation whose outcome is unknown.
+    pub(super) fn has_unfenced_mutation(&self) -> bool {
+        let mutations = &self.state.lock().mutations;
+        mutations.logged_watermark < mutations.abandoned_end
+    }
+
     /// True if a mutation without an effect would let the shard sweep abandoned stripes or refuse a
     /// mutation that was abandoned, and none was sent since `idle_since`.
     pub(super) fn should_advance_watermarks(&self, idle_since: Instant) -> bool {
@@ -218,7 +224,7 @@ impl Metadata {
         retention.unwrap_or(self.cluster.get_settings().garbage_retention)
     }
 
-    pub(super) fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
+    pub fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
         let session = self.get_shard(handle.shard).session.get_session();
         session.filter(|session| session.get_handle() == handle)
     }
@@ -238,7 +244,7 @@ impl Metadata {
         })
     }
 
-    pub(super) fn record_session_expiry(self: &Arc<Self>, handle: SessionHandle) {
+    pub fn record_session_expiry(self: &Arc<Self>, handle: SessionHandle) {
         if self.end_session(handle.shard, |session, _| session.get_handle() == handle).is_some() {
             tracing::warn!(shard = %handle.shard, session = %handle.id, "session expired");
             metrics::counter!("stripefold_client_expired_sessions_total").increment(1);

@@ -40,6 +40,7 @@ impl Leader {
             self.maintain_sessions(stall).await;
             drop(self.clear_volatile_inodes(&mut volatile_clock).await);
             self.contention.lock().remove_idle_keys(self.runtime.now());
+            self.lock_queues.lock().recalls.remove_idle_polls();
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;
             let has_new_shards = async {

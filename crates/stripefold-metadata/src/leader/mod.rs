@@ -5,6 +5,8 @@ mod contention;
 mod exclusive;
 mod garbage;
 mod index_clock;
+mod lock_queues;
+mod lock_recalls;
 mod maintenance;
 mod sessions;
 mod transactions;
@@ -15,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
-use stripefold_protocol::metadata::{FileLock, FindLockConflict, LONG_POLL_DURATION, Versioned};
+use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp, encode};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
@@ -24,6 +26,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
+use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
 use crate::state::{Command, LogEntry, Output, Reader, RecordStore, Reply, ShardState};
@@ -54,7 +57,7 @@ pub struct Leader {
     recalls: Mutex<BTreeSet<InodeId>>,
     /// Also signals the end of a recall.
     entry_unlocked: Notify,
-    file_lock_released: Notify,
+    lock_queues: Mutex<LockQueues>,
 }
 
 impl Leader {
@@ -79,7 +82,7 @@ impl Leader {
             drivers: Mutex::default(),
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
-            file_lock_released: Notify::new(),
+            lock_queues: Mutex::default(),
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
         leader.spawn(leader.clone().run_maintenance());
@@ -182,31 +185,6 @@ impl Leader {
         result
     }
 
-    pub async fn find_lock_conflict(&self, request: &FindLockConflict) -> Result<Option<FileLock>> {
-        self.confirm_leadership().await?;
-        let deadline = self.runtime.now() + LONG_POLL_DURATION;
-        loop {
-            let released = self.file_lock_released.notified();
-            let conflict = self.read(|reader| {
-                reader.state.get_session(request.session.id)?;
-                Ok::<_, Error>(reader.state.find_lock_conflict(
-                    request.session.id,
-                    request.inode,
-                    request.lock,
-                ))
-            })?;
-            if conflict.is_none()
-                || !request.should_wait
-                || self
-                    .run_while_leading(self.runtime.run_until(deadline, released))
-                    .await?
-                    .is_err()
-            {
-                return Ok(conflict);
-            }
-        }
-    }
-
     /// Appends `command` to the log in call order. The caller has to await the result, because the
     /// events of the entry are handled there.
     pub fn propose(
@@ -254,9 +232,6 @@ impl Leader {
         }
         if events.has_unlocked_entry {
             self.entry_unlocked.notify_waiters();
-        }
-        if events.has_released_file_lock {
-            self.file_lock_released.notify_waiters();
         }
         for directory in events.recalled_directories {
             self.start_recall(directory);

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, Mutate, Revocation};
+use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, LockGrant, Mutate, Revocation};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, Timestamp};
 
-use super::{ExtentRange, GarbageItem, PartitionSummary, StepOutput, StepValue};
+use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, StepValue};
 use crate::requests::ExecuteStep;
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
@@ -61,6 +61,11 @@ pub enum Command {
     FinishDeletions(Vec<(GarbageItem<stripefold_protocol::Stripe>, bool)>),
     ReserveInodeNumbers,
     RecallExclusiveLease(InodeId),
+    ChangeLocks {
+        session: SessionId,
+        inode: InodeId,
+        change: LockChange,
+    },
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -102,6 +107,7 @@ pub enum Reply {
     Grants(Vec<Option<Grant>>),
     Progress(Progress),
     InodeNumbers(Range<u64>),
+    LockGrant(LockGrant),
 }
 
 #[derive(Debug)]
@@ -122,7 +128,6 @@ pub struct Events {
     /// Directories whose exclusive lease has to end.
     pub recalled_directories: Vec<InodeId>,
     pub has_unlocked_entry: bool,
-    pub has_released_file_lock: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,155 +1,181 @@
-//! `flock`, POSIX and open file description locks.
+//! The lock grants of sessions, and their claims on mapped ranges.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
+use stripefold_protocol::metadata::{
+    FileLock, LockClass, LockGrant, LockMode, MAX_GRANTED_LOCK_COUNT,
+};
 use stripefold_protocol::{Errno, InodeId, Result, SessionId};
 
 use super::{Applier, ShardState};
 
-const MAX_LOCKS_PER_INODE: usize = 8192;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HeldLock {
-    session: SessionId,
-    lock: FileLock,
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SessionLocks {
+    grant: LockGrant,
+    /// Exclusive ranges. Each lasts, also beyond its session, while any grant overlaps it: the other
+    /// holders would continue with shared memory that lacks the last stores.
+    claims: Vec<FileLock>,
 }
 
-impl HeldLock {
-    fn has_same_owner(&self, other: &Self) -> bool {
-        (self.session, self.lock.owner, self.lock.class)
-            == (other.session, other.lock.owner, other.lock.class)
-    }
-
-    fn conflicts_with(&self, request: &Self) -> bool {
-        let (held, requested) = (self.lock, request.lock);
-        !self.has_same_owner(request)
-            && held.class == requested.class
-            && held.start <= requested.end
-            && requested.start <= held.end
-            && requested.mode != LockMode::Unlocked
-            && (held.mode == LockMode::Exclusive || requested.mode == LockMode::Exclusive)
-    }
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LockChange {
+    /// With `can_widen`, a session that has a range lock already gets the whole file if it is free.
+    Grant {
+        lock: FileLock,
+        can_widen: bool,
+    },
+    Return {
+        index: u64,
+        kept: Vec<FileLock>,
+    },
+    Claim {
+        start: u64,
+        end: u64,
+    },
 }
 
-/// Replaces the owner's locks in the range of `request`, and merges adjacent locks of its mode.
-fn replace_range(locks: &[HeldLock], mut request: HeldLock) -> Vec<HeldLock> {
-    let FileLock { start, end, mode, .. } = request.lock;
-    let mut result = Vec::with_capacity(locks.len() + 2);
-    for &held in locks {
-        let lock = held.lock;
-        let is_touching =
-            lock.start <= end.saturating_add(1) && start <= lock.end.saturating_add(1);
-        if !held.has_same_owner(&request) || !is_touching {
-            result.push(held);
-        } else if lock.mode == mode {
-            request.lock.start = request.lock.start.min(lock.start);
-            request.lock.end = request.lock.end.max(lock.end);
-        } else {
-            if lock.start < start {
-                result.push(HeldLock { lock: FileLock { end: start - 1, ..lock }, ..held });
-            }
-            if lock.end > end {
-                result.push(HeldLock { lock: FileLock { start: end + 1, ..lock }, ..held });
-            }
-        }
-    }
-    if mode != LockMode::Unlocked {
-        result.push(request);
-    }
-    result
+#[derive(Clone, Copy)]
+pub struct LockConflict {
+    pub lock: FileLock,
+    pub is_claim: bool,
 }
 
 impl ShardState {
+    fn list_lock_rows(&self, inode: InodeId) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
+        let rows = self.lock_grants.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX)));
+        rows.map(|((_, session), row)| (*session, row))
+    }
+
+    pub fn has_lock_grant(&self, session: SessionId, inode: InodeId) -> bool {
+        self.lock_grants.contains_key(&(inode, session))
+    }
+
+    /// Each session whose grant conflicts with `lock`, with the grant's index and that lock.
+    pub fn list_lock_holders(
+        &self,
+        inode: InodeId,
+        lock: FileLock,
+    ) -> impl Iterator<Item = (SessionId, u64, FileLock)> {
+        self.list_lock_rows(inode).filter_map(move |(session, SessionLocks { grant, .. })| {
+            let conflict = grant.locks.iter().find(|granted| granted.conflicts_with(&lock))?;
+            Some((session, grant.index, *conflict))
+        })
+    }
+
+    /// A claim or grant of another session that conflicts with `lock`.
     pub fn find_lock_conflict(
         &self,
         session: SessionId,
         inode: InodeId,
         lock: FileLock,
-    ) -> Option<FileLock> {
-        let request = HeldLock { session, lock };
-        let conflict =
-            self.file_locks.get(&inode)?.iter().find(|held| held.conflicts_with(&request))?;
-        // A process id has no meaning on another machine.
-        let pid = if conflict.session == session { conflict.lock.pid } else { 0 };
-        Some(FileLock { pid, ..conflict.lock })
+    ) -> Option<LockConflict> {
+        if let Some(lock) = self.find_other_claim(session, inode, lock) {
+            return Some(LockConflict { lock, is_claim: true });
+        }
+        let (.., lock) = self.list_lock_holders(inode, lock).find(|holder| holder.0 != session)?;
+        Some(LockConflict { lock, is_claim: false })
     }
+
+    fn find_other_claim(
+        &self,
+        session: SessionId,
+        inode: InodeId,
+        lock: FileLock,
+    ) -> Option<FileLock> {
+        if lock.class != LockClass::Range {
+            return None;
+        }
+        let rows = self.list_lock_rows(inode).filter(|(holder, _)| *holder != session);
+        rows.flat_map(|(_, row)| &row.claims).find(|claim| claim.overlaps(&lock)).copied()
+    }
+}
+
+/// Adds `lock` to the sorted `locks`, and removes those that it makes redundant.
+fn add_lock(locks: &mut Vec<FileLock>, lock: FileLock) -> Result<()> {
+    if !lock.is_covered_by(&*locks) {
+        locks.retain(|other| !other.is_covered_by([&lock]));
+        locks.insert(locks.partition_point(|other| *other < lock), lock);
+    }
+    if locks.len() > MAX_GRANTED_LOCK_COUNT { Err(Errno::NoLocks.into()) } else { Ok(()) }
 }
 
 impl Applier<'_> {
-    pub(super) fn set_lock(
+    pub(super) fn change_locks(
         &mut self,
         session: SessionId,
         inode: InodeId,
-        mut lock: FileLock,
-    ) -> Result<()> {
-        if lock.start > lock.end {
-            return Err(Errno::InvalidArgument.into());
+        change: LockChange,
+    ) -> Result<LockGrant> {
+        self.state.get_session(session)?;
+        let absent_row = || SessionLocks {
+            grant: LockGrant { index: self.index, ..LockGrant::default() },
+            claims: Vec::new(),
+        };
+        let mut row =
+            self.state.lock_grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
+        let mut result = Ok(());
+        match change {
+            LockChange::Grant { lock, can_widen } => {
+                row.grant.inode_version = self.get_reader().get_inode(inode)?.inode.version;
+                let is_free = |lock| self.state.find_lock_conflict(session, inode, lock).is_none();
+                let whole_file = FileLock::for_range(lock.mode, 0, u64::MAX);
+                let should_widen = can_widen
+                    && lock.class == LockClass::Range
+                    && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
+                    && is_free(whole_file);
+                if !is_free(lock) {
+                    return Err(Errno::WouldBlock.into());
+                }
+                add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
+                row.grant.index = self.index;
+            }
+            LockChange::Return { index, .. } if index != row.grant.index => return Ok(row.grant),
+            LockChange::Return { kept, .. } => {
+                row.grant = LockGrant { index: self.index, locks: kept, ..row.grant };
+            }
+            LockChange::Claim { start, end } => {
+                let claim = FileLock::for_range(LockMode::Exclusive, start, end);
+                add_lock(&mut row.claims, claim)?;
+                if self.state.find_other_claim(session, inode, claim).is_some() {
+                    result = Err(Errno::Io.into());
+                }
+            }
         }
-        let record = self.get_reader().get_inode(inode)?;
-        let has_conflict = self.state.find_lock_conflict(session, inode, lock).is_some();
-        match (has_conflict, lock.class) {
-            (true, LockClass::Range) => return Err(Errno::WouldBlock.into()),
-            // As in Linux, a failed conversion drops the old lock, so two upgrades cannot deadlock.
-            (true, LockClass::Flock) => lock.mode = LockMode::Unlocked,
-            (false, _) => {}
-        }
-        let previous_locks = self.state.file_locks.get(&inode).map_or(&[][..], Vec::as_slice);
-        let request = HeldLock { session, lock };
-        let can_release = previous_locks.iter().any(|held| held.has_same_owner(&request));
-        let locks = replace_range(previous_locks, request);
-        if locks.len() > MAX_LOCKS_PER_INODE {
-            return Err(Errno::NoLocks.into());
-        }
-        self.events.has_released_file_lock |= can_release;
-        self.write_locks(inode, locks);
-        self.effects.inodes.push(record.inode);
-        if has_conflict { Err(Errno::WouldBlock.into()) } else { Ok(()) }
+        let grant = row.grant.clone();
+        self.write_lock_row(inode, session, row);
+        self.remove_ended_claims(inode);
+        result.map(|()| grant)
     }
 
     pub(super) fn release_session_locks(&mut self, session: SessionId) {
-        let is_own = |held: &HeldLock| held.session == session;
-        for inode in self.state.file_locks.find_keys(|_, locks| locks.iter().any(is_own)) {
-            let locks = self.state.file_locks[&inode].iter().copied().filter(|held| !is_own(held));
-            self.write_locks(inode, locks.collect());
+        for key in self.state.lock_grants.find_keys(|(_, holder), _| *holder == session) {
+            let claims = self.state.lock_grants[&key].claims.clone();
+            self.write_lock_row(key.0, session, SessionLocks { claims, ..SessionLocks::default() });
+            self.remove_ended_claims(key.0);
         }
-        self.events.has_released_file_lock = true;
     }
 
-    fn write_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
-        if locks.is_empty() {
-            self.state.file_locks.remove(self.store, inode);
+    pub(super) fn remove_inode_locks(&mut self, inode: InodeId) {
+        let keys = (inode, SessionId(0))..(inode, SessionId(u64::MAX));
+        self.state.lock_grants.remove_range(self.store, keys);
+    }
+
+    fn remove_ended_claims(&mut self, inode: InodeId) {
+        let is_active =
+            |claim: &FileLock| self.state.list_lock_holders(inode, *claim).next().is_some();
+        let rows =
+            self.state.list_lock_rows(inode).filter(|(_, row)| !row.claims.iter().all(is_active));
+        let rows = Vec::from_iter(rows.map(|(session, row)| {
+            let claims = row.claims.iter().copied().filter(is_active).collect();
+            (session, SessionLocks { claims, grant: row.grant.clone() })
+        }));
+        rows.into_iter().for_each(|(session, row)| self.write_lock_row(inode, session, row));
+    }
+
+    fn write_lock_row(&mut self, inode: InodeId, session: SessionId, row: SessionLocks) {
+        if row.grant.locks.is_empty() && row.claims.is_empty() {
+            self.state.lock_grants.remove(self.store, (inode, session));
         } else {
-            self.state.file_locks.insert(self.store, inode, locks);
+            self.state.lock_grants.insert(self.store, (inode, session), row);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use LockMode::{Exclusive, Shared, Unlocked};
-
-    use super::*;
-
-    fn apply_requests(requests: &[(LockMode, u64, u64)]) -> Vec<(LockMode, u64, u64)> {
-        let mut locks = Vec::new();
-        for &(mode, start, end) in requests {
-            let lock = FileLock { class: LockClass::Range, mode, owner: 1, pid: 1, start, end };
-            locks = replace_range(&locks, HeldLock { session: SessionId(1), lock });
-        }
-        locks.sort_by_key(|held| held.lock.start);
-        locks.iter().map(|held| (held.lock.mode, held.lock.start, held.lock.end)).collect()
-    }
-
-    #[test]
-    fn ranges_split_and_merge() {
-        assert_eq!(
-            apply_requests(&[(Shared, 0, u64::MAX), (Exclusive, 10, 19), (Unlocked, 0, 4)]),
-            [(Shared, 5, 9), (Exclusive, 10, 19), (Shared, 20, u64::MAX)]
-        );
-        assert_eq!(
-            apply_requests(&[(Shared, 0, 9), (Shared, 20, 29), (Shared, 10, 19)]),
-            [(Shared, 0, 29)]
-        );
-        assert_eq!(apply_requests(&[(Exclusive, 3, 7), (Unlocked, 0, u64::MAX)]), []);
     }
 }

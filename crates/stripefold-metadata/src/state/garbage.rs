@@ -151,7 +151,7 @@ impl Applier<'_> {
         let Some(record) = self.get_reader().find_inode(id)? else { return Ok(()) };
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
-        self.state.file_locks.remove(self.store, id);
+        self.remove_inode_locks(id);
         if record.inode.has_xattrs {
             self.store.delete(build_xattrs_key(id));
         }

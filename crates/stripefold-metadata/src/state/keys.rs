@@ -21,7 +21,6 @@ pub enum Prefix {
     Sessions = 32,
     Leases = 33,
     Revocations = 34,
-    Locks = 35,
     Pins = 36,
     Transactions = 37,
     StepResults = 38,
@@ -29,6 +28,7 @@ pub enum Prefix {
     DirtyPartitions = 40,
     VolatileInodes = 41,
     RecentStripes = 42,
+    LockGrants = 50,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

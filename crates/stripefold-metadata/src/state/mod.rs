@@ -40,7 +40,7 @@ use stripefold_raft::{CacheMisses, GroupStore, StateMachine, Upgrade};
 
 pub use self::command::*;
 pub use self::extent_generations::ExtentRange;
-use self::file_locks::HeldLock;
+pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
 use self::keys::Prefix;
 use self::leases::Leases;
@@ -74,7 +74,7 @@ pub struct ShardState {
     /// commit with this table saves a store lookup per stripe.
     recent_stripes: Table<(SessionId, u64), ()>,
     pub leases: Leases,
-    file_locks: Table<InodeId, Vec<HeldLock>>,
+    lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
     pins: Table<(InodeId, SessionId), ()>,
     pub transactions: Table<u64, Transaction>,
     step_results: Table<StepId, Outcome>,
@@ -126,7 +126,7 @@ impl StateMachine for ShardState {
             sessions: Table::load(Prefix::Sessions, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             leases: Leases::load(store, applied_index)?,
-            file_locks: Table::load(Prefix::Locks, store)?,
+            lock_grants: Table::load(Prefix::LockGrants, store)?,
             pins: Table::load(Prefix::Pins, store)?,
             transactions: Table::load(Prefix::Transactions, store)?,
             step_results: Table::load(Prefix::StepResults, store)?,
@@ -198,6 +198,9 @@ impl Applier<'_> {
                 return Ok(Reply::InodeNumbers(self.reserve_inode_numbers()));
             }
             Command::RecallExclusiveLease(directory) => self.recall_exclusive_lease(directory),
+            Command::ChangeLocks { session, inode, change } => {
+                return self.change_locks(session, inode, change).map(Reply::LockGrant);
+            }
         }
         Ok(Reply::Done)
     }

@@ -93,7 +93,6 @@ impl Applier<'_> {
             Operation::SetXattr { inode, name, value, condition } => {
                 self.set_xattr(inode, name, value, condition)?
             }
-            Operation::SetLock { inode, lock } => self.set_lock(session, inode, lock)?,
             Operation::SetPinned { inodes, is_pinned } => {
                 self.set_pinned(session, inodes, is_pinned)?
             }

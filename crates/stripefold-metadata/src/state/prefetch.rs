@@ -21,6 +21,7 @@ impl Prefetch {
             Command::Mutate { request, .. } => Self::list_for_operation(&request.operation),
             Command::ExecuteStep(request) => Self::list_for_step(&request.step),
             Command::GrantLeases { keys, .. } => Self::list_for_grants(keys),
+            Command::ChangeLocks { inode, .. } => vec![Self::Inode(*inode)],
             Command::PurgeInodes(items) => Self::list_for_purge(items),
             _ => Vec::new(),
         }
@@ -43,8 +44,7 @@ impl Prefetch {
             ],
             Operation::Commit { inode, .. }
             | Operation::Compact { inode, .. }
-            | Operation::SetXattr { inode, .. }
-            | Operation::SetLock { inode, .. } => vec![Self::Inode(*inode)],
+            | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
             Operation::SetPinned { .. } | Operation::AdvanceWatermarks => Vec::new(),
         }
     }

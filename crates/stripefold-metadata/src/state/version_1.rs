@@ -4,16 +4,28 @@ use bytes::Bytes;
 use stripefold_protocol::version_1::{
     Error, Extent, ExtentData, FileKind, Stripe, Timestamp, upgrade_bytes,
 };
-use stripefold_protocol::{CacheId, define_frozen_types};
+use stripefold_protocol::{CacheId, decode, define_frozen_types, encode};
 use stripefold_raft::Upgrade;
 
 use super::keys::Prefix;
 
-pub const UPGRADE: Upgrade =
-    Upgrade { command: upgrade_bytes::<LogEntry, super::LogEntry>, value: upgrade_value };
+pub const UPGRADE: Upgrade = Upgrade { command: upgrade_command, value: upgrade_value };
 
-fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Vec<u8>> {
-    use super::{directories, extents, file_locks, inodes, leases, sessions};
+/// The prefix of format 1's locks, which ended with the mounts that held them.
+const LOCKS_PREFIX: u8 = 35;
+
+fn upgrade_command(command: &[u8]) -> stripefold_protocol::Result<Vec<u8>> {
+    let mut entry: LogEntry = decode(command)?;
+    if let Command::Mutate { request, .. } = &mut entry.command
+        && let Operation::SetLock { .. } = request.operation
+    {
+        request.operation = Operation::AdvanceWatermarks;
+    }
+    upgrade_bytes::<LogEntry, super::LogEntry>(&encode(&entry))
+}
+
+fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
+    use super::{directories, extents, inodes, leases, sessions};
     type Conversion = fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>;
     type CurrentStripe = stripefold_protocol::Stripe;
     const CONVERSIONS: &[(Prefix, Conversion)] = &[
@@ -29,15 +41,14 @@ fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Vec<u8
         (Prefix::Sessions, upgrade_bytes::<Session, sessions::Session>),
         (Prefix::Leases, upgrade_bytes::<Holder, leases::Holder>),
         (Prefix::Revocations, upgrade_bytes::<u64, CacheId>),
-        (Prefix::Locks, upgrade_bytes::<Vec<HeldLock>, Vec<file_locks::HeldLock>>),
         (Prefix::Transactions, upgrade_bytes::<Transaction, super::Transaction>),
         (Prefix::StepResults, upgrade_bytes::<Outcome, super::Outcome>),
         (Prefix::DirtyPartitions, upgrade_bytes::<PartitionSummary, super::PartitionSummary>),
     ];
     // The other values are integers and byte strings.
     match CONVERSIONS.iter().find(|(prefix, _)| key.first() == Some(&(*prefix as u8))) {
-        Some((_, convert)) => convert(value),
-        None => Ok(value.to_vec()),
+        Some((_, convert)) => convert(value).map(Some),
+        None => Ok((key.first() != Some(&LOCKS_PREFIX)).then(|| value.to_vec())),
     }
 }
 
@@ -91,7 +102,6 @@ define_frozen_types! {
     enum LockClass { Flock, Range }
     enum LockMode { Shared, Exclusive, Unlocked }
     struct FileLock { class: LockClass, mode: LockMode, owner: u64, pid: u32, start: u64, end: u64 }
-    struct HeldLock { session: u64, lock: FileLock }
 
     struct NewInode {
         kind: FileKind, mode: u16, uid: u32, gid: u32, device: u32, symlink_target: Bytes,
@@ -217,7 +227,9 @@ define_frozen_types! {
 #[test]
 fn every_value_and_command_of_format_1_is_convertible() {
     use stripefold_sim_platform::samples::check_upgrade;
-    let select = |prefix: Prefix| move |value: &[u8]| upgrade_value(&[prefix as u8], value);
+    let select = |prefix: Prefix| {
+        move |value: &[u8]| upgrade_value(&[prefix as u8], value).map(Option::unwrap)
+    };
     check_upgrade::<LogEntry>(UPGRADE.command);
     check_upgrade::<Header>(select(Prefix::Header));
     check_upgrade::<InodeRecord>(select(Prefix::Inode));
@@ -229,7 +241,6 @@ fn every_value_and_command_of_format_1_is_convertible() {
     check_upgrade::<ExtentRange>(select(Prefix::HiddenExtents));
     check_upgrade::<Session>(select(Prefix::Sessions));
     check_upgrade::<Holder>(select(Prefix::Leases));
-    check_upgrade::<Vec<HeldLock>>(select(Prefix::Locks));
     check_upgrade::<Transaction>(select(Prefix::Transactions));
     check_upgrade::<Outcome>(select(Prefix::StepResults));
     check_upgrade::<PartitionSummary>(select(Prefix::DirtyPartitions));

@@ -1,9 +1,11 @@
 //! Requests to the leader of a metadata shard.
 
+mod lock;
 mod mutation;
 mod query;
 mod session;
 
+pub use lock::*;
 pub use mutation::*;
 pub use query::*;
 pub use session::*;

@@ -82,11 +82,6 @@ pub enum Operation {
         value: Option<Bytes>,
         condition: XattrCondition,
     },
-    /// Fails with `WouldBlock` on a conflict. Returns the inode, for revalidation.
-    SetLock {
-        inode: InodeId,
-        lock: FileLock,
-    },
     /// Keeps an inode after its last unlink, until it is unpinned or the session ends.
     SetPinned {
         inodes: Vec<InodeId>,
@@ -220,33 +215,6 @@ pub enum XattrCondition {
     None,
     MustBeAbsent,
     MustExist,
-}
-
-/// A lock of `owner` in the requesting session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileLock {
-    pub class: LockClass,
-    pub mode: LockMode,
-    pub owner: u64,
-    pub pid: u32,
-    pub start: u64,
-    /// Inclusive.
-    pub end: u64,
-}
-
-/// Locks of different classes do not conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LockClass {
-    Flock,
-    /// POSIX and open file description locks.
-    Range,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LockMode {
-    Shared,
-    Exclusive,
-    Unlocked,
 }
 
 /// Everything that a mutation changed, so that the caller can update the cache that it keeps.

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{FileLock, SessionHandle};
 use crate::{
     CacheId, Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, define_request,
 };
@@ -111,17 +110,6 @@ pub struct GetXattrs {
     pub inode: InodeId,
 }
 define_request!(114, GetXattrs => Versioned<Vec<(Bytes, Bytes)>>, Role::ANY);
-
-/// Returns a lock that conflicts with `lock`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindLockConflict {
-    pub session: SessionHandle,
-    pub inode: InodeId,
-    pub lock: FileLock,
-    /// Long poll: waits until there is no conflict.
-    pub should_wait: bool,
-}
-define_request!(115, FindLockConflict => Option<FileLock>, Role::ANY);
 
 /// Returns the state of each stripe, all owned by `shard`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

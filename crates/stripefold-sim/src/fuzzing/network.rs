@@ -99,7 +99,8 @@ pub fn decode_response(mut input: &[u8]) -> bool {
     }
     decode_as!(GetClusterMap, GetClusterStatus, OpenSession, KeepAlive, PollRevocations);
     decode_as!(AcquireLeases, Lookup, GetInodes, GetExtents, ReadDirectory, GetXattrs, Mutate);
-    decode_as!(FindLockConflict, GetStripeStates, ScanInodes, GetShardStatistics);
+    decode_as!(RequestLock, ReturnLocks, ClaimMappedRange, PollLockRecalls, AcknowledgeLockRecall);
+    decode_as!(GetStripeStates, ScanInodes, GetShardStatistics);
     postcard::take_from_bytes::<(Stripe, u8)>(input).is_ok_and(|((stripe, index), payload)| {
         let blocks = FragmentBlocks::parse_whole(&stripe, index, Bytes::copy_from_slice(payload));
         blocks.is_ok_and(|blocks| blocks.verify().is_ok())

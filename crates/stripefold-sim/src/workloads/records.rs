@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
-use stripefold_protocol::{FileKind, InodeId, Result};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result};
 
 use super::{Workload, generate_content, generate_length};
 use crate::{OpenHandle, SimulatedMount, create_location};
@@ -51,46 +51,86 @@ impl Records {
         let file = mount.open_for_writing(self.inode).await?;
         let (index, bytes) = self.begin_record(mount);
         mount.client.append(file.handle, &bytes).await?;
-        self.close_file(mount, file, index).await
+        self.close_file(mount, file, &[index]).await
     }
 
-    /// A lock that fails to exclude, flush or revalidate makes two records overwrite each other.
-    async fn write_record_under_lock(
+    /// A lock that fails to exclude, flush or revalidate makes two records overwrite each other. Only
+    /// the close saves the records, so the rounds before it depend on recalls.
+    async fn write_records_under_locks(
         &self,
         mount: &SimulatedMount,
         class: LockClass,
     ) -> Result<()> {
         let (world, client) = (&mount.world, &mount.client);
         let file = mount.open_for_writing(self.inode).await?;
-        let (owner, mode) = (file.handle.0, LockMode::Exclusive);
-        let lock = FileLock { class, mode, owner, pid: 1, start: 0, end: i64::MAX as u64 };
-        let timeout = world.generate_duration(Duration::ZERO..=Duration::from_secs(2));
-        let locking = mount.wait_for_lock(file.handle, lock);
-        let Ok(result) = client.get_runtime().run_with_timeout(timeout, locking).await else {
-            return Ok(());
+        let sleep = |max_milliseconds| {
+            world.sleep(
+                world.generate_duration(Duration::ZERO..=Duration::from_millis(max_milliseconds)),
+            )
         };
-        result?;
-        let start = world.now();
-        let content = mount.read_to_end(&file).await?;
-        self.check_content(&content, start);
-        let (index, bytes) = self.begin_record(mount);
-        client.write(file.handle, content.len() as u64, &bytes).await?;
-        world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(50))).await;
-        if world.generate_bool(0.5) {
-            client.set_lock(file.handle, FileLock { mode: LockMode::Unlocked, ..lock }).await?;
+        let mut indexes = Vec::new();
+        for remaining_count in (0..world.generate_in_range(1..=4)).rev() {
+            let mode =
+                if world.generate_bool(0.8) { LockMode::Exclusive } else { LockMode::Shared };
+            // All ranges share byte 10.
+            let (start, end) = match class {
+                LockClass::Flock => (0, u64::MAX),
+                LockClass::Range => {
+                    (world.generate_in_range(8..=10), world.generate_in_range(10..=12))
+                }
+            };
+            let lock = FileLock { class, mode, owner: file.handle.0, pid: 1, start, end };
+            if !Self::try_to_lock(mount, &file, lock).await? {
+                break;
+            }
+            let start = world.now();
+            let content = mount.read_to_end(&file).await?;
+            self.check_content(&content, start);
+            if mode == LockMode::Exclusive {
+                let (index, bytes) = self.begin_record(mount);
+                client.write(file.handle, content.len() as u64, &bytes).await?;
+                indexes.push(index);
+            }
+            sleep(20).await;
+            if remaining_count > 0 || world.generate_bool(0.5) {
+                client.set_lock(file.handle, lock.with_mode(LockMode::Unlocked)).await?;
+                sleep(*world.choose_item(&[0, 0, 20, 1200])).await;
+            }
         }
-        self.close_file(mount, file, index).await
+        self.close_file(mount, file, &indexes).await
+    }
+
+    /// Returns false after a conflict or a cancelled wait.
+    async fn try_to_lock(
+        mount: &SimulatedMount,
+        file: &OpenHandle,
+        lock: FileLock,
+    ) -> Result<bool> {
+        let (world, client) = (&mount.world, &mount.client);
+        let timeout = world.generate_duration(Duration::ZERO..=Duration::from_secs(2));
+        let locking = async {
+            match world.generate_bool(0.8) {
+                true => client.wait_for_lock(file.handle, lock).await,
+                false => client.set_lock(file.handle, lock).await,
+            }
+        };
+        match client.get_runtime().run_with_timeout(timeout, locking).await {
+            Err(_) | Ok(Err(Error::Posix(Errno::WouldBlock))) => Ok(false),
+            Ok(result) => result.map(|()| true),
+        }
     }
 
     async fn close_file(
         &self,
         mount: &SimulatedMount,
         file: OpenHandle,
-        index: usize,
+        indexes: &[usize],
     ) -> Result<()> {
         file.close().await?;
-        tracing::debug!(inode = %self.inode, index, "added record");
-        self.records.lock()[index].acknowledgement = Some(mount.world.now());
+        for &index in indexes {
+            tracing::debug!(inode = %self.inode, index, "added record");
+            self.records.lock()[index].acknowledgement = Some(mount.world.now());
+        }
         Ok(())
     }
 
@@ -129,7 +169,7 @@ impl Workload for Records {
     fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             match self.lock_class {
-                Some(class) => self.write_record_under_lock(mount, class).await,
+                Some(class) => self.write_records_under_locks(mount, class).await,
                 None if mount.world.generate_bool(0.8) => self.append_record(mount).await,
                 None => self.verify_state(mount).await,
             }

@@ -10,20 +10,20 @@ use stripefold_sim::OpenHandle;
 
 use crate::*;
 
-fn create_lock(file: &OpenHandle, class: LockClass, mode: LockMode) -> FileLock {
+pub fn create_lock(file: &OpenHandle, class: LockClass, mode: LockMode) -> FileLock {
     FileLock { class, mode, owner: file.handle.0, pid: 1, start: 0, end: u64::MAX }
 }
 
-async fn set_lock(
+pub async fn set_lock(
     mount: &SimulatedMount,
     file: &OpenHandle,
     class: LockClass,
     mode: LockMode,
 ) -> Result<()> {
-    mount.wait_for_lock(file.handle, create_lock(file, class, mode)).await
+    mount.client.wait_for_lock(file.handle, create_lock(file, class, mode)).await
 }
 
-async fn open_on_both(scenario: &Scenario) -> (OpenHandle, OpenHandle) {
+pub async fn open_on_both(scenario: &Scenario) -> (OpenHandle, OpenHandle) {
     let Scenario { a, b, .. } = scenario;
     let inode = a.write_file(&create_location(ROOT, "file"), &[0]).await.unwrap();
     (a.open_for_writing(inode).await.unwrap(), b.open_for_writing(inode).await.unwrap())
@@ -99,7 +99,7 @@ fn cancelled_request_restores_the_previous_locks() {
 }
 
 #[test]
-fn unlock_that_times_out_still_frees_the_lock() {
+fn unlock_during_a_partition_frees_the_lock_afterwards() {
     let configure = |settings: &mut Settings| settings.request_timeout = Duration::from_secs(2);
     run_scenario(1, configure, async |scenario| {
         let Scenario { cluster, a, b } = scenario;
@@ -108,7 +108,7 @@ fn unlock_that_times_out_still_frees_the_lock() {
         let network = cluster.get_world().get_network();
         network.isolate_machine(&a.machine);
         network.reset_connections(&a.machine);
-        assert!(set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.is_err());
+        set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
         scenario.sleep(3 * LEASE_TERM).await;
         network.heal_partitions();
         let (result, delay) = scenario
@@ -172,7 +172,7 @@ fn lock_whose_reply_outlasts_its_session_is_taken_again() {
         let lock = create_lock(&other, LockClass::Flock, LockMode::Exclusive);
         assert_eq!(b.client.set_lock(other.handle, lock).await, Err(Errno::WouldBlock.into()));
 
-        b.wait_for_lock(other.handle, lock).await.unwrap();
+        b.client.wait_for_lock(other.handle, lock).await.unwrap();
         b.client.write(other.handle, 0, &[7]).await.unwrap();
         other.close().await.unwrap();
         a.machine.resume();

@@ -6,6 +6,7 @@ mod failover;
 mod kernel;
 mod lapsed_terms;
 mod leases;
+mod lock_grants;
 mod locks;
 mod races;
 mod sessions;

@@ -16,7 +16,7 @@ use super::support::*;
 use crate::harness::{TestCluster, create_directory, wait_until};
 
 /// Returns the structure as `fcntl` left it.
-fn control_lock(
+pub fn control_lock(
     file: &File,
     command: i32,
     lock_type: i32,
@@ -96,7 +96,7 @@ fn close_releases_locks() {
     // In its own process, because the children of parallel tests inherit this one's descriptors.
     let script = "for i in {1..50}; do exec 9< file; flock --nonblock 9; exec 9<&-; done";
     run_script(&cluster.get_mountpoint(0), script);
-    wait_until("the other mount's flock is released", || second.try_lock().is_ok());
+    second.try_lock().unwrap();
 }
 
 #[test]

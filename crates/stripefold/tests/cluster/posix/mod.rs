@@ -6,6 +6,7 @@ mod delayed_reply;
 mod directory_lock;
 mod faults;
 mod features;
+mod lock_sharing;
 mod locks;
 mod moved_directories;
 mod signals;

@@ -1,0 +1,184 @@
+//! File locks from cached grants. See docs/design/locks.md.
+//!
+//! Only the session of a grant commits the file's changes while that grant lasts. A client that has
+//! lost its locks therefore cannot write (fencing).
+
+mod acquisition;
+mod held;
+mod recalls;
+mod state;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::metadata::{ClaimMappedRange, FileLock, LockMode, SessionHandle};
+use stripefold_protocol::{Errno, Error, InodeId, Request, Result};
+
+pub(crate) use self::held::HeldLock;
+use self::held::{has_same_owner, replace_range};
+use self::state::LockState;
+use crate::FileHandle;
+use crate::data::Files;
+use crate::metadata::Metadata;
+use crate::striped::Striped;
+
+/// What locks need from the layer above the client, which is the kernel in a mount.
+pub trait KernelFiles: Send + Sync + 'static {
+    /// Completes once the client has received the earlier stores to shared mappings of `inode`.
+    fn write_back_pages(&self, inode: InodeId) -> BoxFuture<'static, ()>;
+
+    /// Completes once the client has received the release of each of `handles` whose last
+    /// descriptor is closed by now.
+    fn wait_for_releases(&self, handles: Vec<FileHandle>) -> BoxFuture<'static, ()>;
+}
+
+pub(crate) struct Locks {
+    metadata: Arc<Metadata>,
+    files: Files,
+    pub kernel: OnceLock<Arc<dyn KernelFiles>>,
+    /// An entry lasts while a request or its reply can refer to it, so its grant never goes back.
+    inodes: Striped<FxHashMap<InodeId, Weak<InodeLocks>>>,
+    polled_sessions: Mutex<BTreeSet<SessionHandle>>,
+}
+
+pub(crate) struct InodeLocks {
+    id: InodeId,
+    locks: Arc<Locks>,
+    state: Mutex<LockState>,
+    /// Serializes the returns of the grant.
+    returning: tokio::sync::Mutex<()>,
+}
+
+impl Locks {
+    pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
+        let (kernel, inodes, polled_sessions) = Default::default();
+        Arc::new(Self { metadata, files, kernel, inodes, polled_sessions })
+    }
+
+    /// `None` if the inode has no locks and no grant.
+    pub fn find_inode(&self, id: InodeId) -> Option<Arc<InodeLocks>> {
+        self.inodes.lock(id.0).get(&id)?.upgrade()
+    }
+
+    pub fn get_inode(self: &Arc<Self>, id: InodeId) -> Arc<InodeLocks> {
+        let mut inodes = self.inodes.lock(id.0);
+        let entry = inodes.entry(id).or_default();
+        if let Some(inode) = entry.upgrade() {
+            return inode;
+        }
+        let (state, returning) = Default::default();
+        let inode = Arc::new(InodeLocks { id, locks: self.clone(), state, returning });
+        *entry = Arc::downgrade(&inode);
+        drop(inodes);
+        self.metadata.spawn_background(inode.clone().return_idle_grants());
+        inode
+    }
+
+    /// `poll_duration` is how long the shard may hold the request.
+    async fn call_shard<R: Request>(
+        &self,
+        session: SessionHandle,
+        request: &R,
+        poll_duration: Duration,
+    ) -> Result<R::Response> {
+        let deadline = self.metadata.create_deadline() + poll_duration;
+        let result =
+            self.metadata.get_cluster().call_leader(session.shard, request, deadline).await;
+        if let Err(Error::SessionExpired) = result {
+            self.metadata.record_session_expiry(session);
+        }
+        result
+    }
+}
+
+impl InodeLocks {
+    /// Every change of the state goes through here.
+    fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut LockState) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        if state.advance(self.locks.metadata.get_runtime().now()) {
+            self.locks.metadata.spawn_background(self.clone().run_return());
+        }
+        if state.is_unused()
+            && std::mem::take(&mut state.is_fenced)
+            && let Some(file) = self.locks.files.reopen(self.id)
+        {
+            file.bind_session(None);
+        }
+        result
+    }
+
+    /// True if the owner of `lock` holds any lock.
+    pub fn has_owner(&self, lock: &FileLock) -> bool {
+        self.state.lock().held.iter().any(|held| has_same_owner(&held.lock, lock))
+    }
+
+    /// Returns true if the caller has to commit the file. Otherwise each lock that another client
+    /// can take on the range recalls the grant, which commits it.
+    pub fn unlock_range(self: &Arc<Self>, handle: FileHandle, lock: FileLock) -> bool {
+        self.update(|state| {
+            let needs_commit = state.held.iter().any(|held| {
+                held.lock.overlaps(&lock)
+                    && held.lock.owner == lock.owner
+                    && !state.is_granted(&held.lock.with_mode(LockMode::Exclusive))
+            });
+            replace_range(&mut state.held, HeldLock { lock, handle, is_flushed: false });
+            needs_commit
+        })
+    }
+
+    /// Releases the locks for which `should_keep` returns false.
+    pub fn retain_locks(self: &Arc<Self>, should_keep: impl FnMut(&mut HeldLock) -> bool) {
+        self.update(|state| state.held.retain_mut(should_keep));
+    }
+
+    /// Call before a write-back of `start..=end` from a shared mapping is accepted.
+    pub async fn claim_mapped_range(&self, start: u64, end: u64) -> Result<()> {
+        let (session, claim, index) = {
+            let state = self.state.lock();
+            let Some((session, claim)) =
+                state.session.clone().zip(state.find_required_claim(start, end))
+            else {
+                return Ok(());
+            };
+            (session, claim, state.grant.index)
+        };
+        let FileLock { start, end, .. } = claim;
+        let request =
+            ClaimMappedRange { session: session.get_handle(), inode: self.id, start, end };
+        let result = self.locks.call_shard(request.session, &request, Duration::ZERO).await;
+        if result == Err(Errno::Io.into()) {
+            tracing::error!(inode = %self.id, start, end, "two mounts have modified one shared mapping");
+        }
+        let mut state = self.state.lock();
+        if result.is_ok() && state.grant.index == index {
+            state.claims.push(claim);
+        }
+        result
+    }
+
+    /// Completes once no lock that `is_selected` accepts belongs to a handle that is closed by now.
+    async fn wait_for_releases(&self, is_selected: impl Fn(&FileLock) -> bool) {
+        let Some(kernel) = self.locks.kernel.get() else { return };
+        let mut handles = Vec::new();
+        let is_closing = |held: &&HeldLock| held.is_flushed && is_selected(&held.lock);
+        handles.extend(self.state.lock().held.iter().filter(is_closing).map(|held| held.handle));
+        if !handles.is_empty() {
+            kernel.wait_for_releases(handles).await;
+        }
+    }
+}
+
+impl Drop for InodeLocks {
+    fn drop(&mut self) {
+        let mut inodes = self.locks.inodes.lock(self.id.0);
+        // The entry can already belong to a newer value.
+        if inodes.get(&self.id).is_some_and(|inode| inode.strong_count() == 0) {
+            inodes.remove(&self.id);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Returns the unused part of a grant when another client asks for it, or when it is idle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_protocol::metadata::{
+    AcknowledgeLockRecall, FileLock, LONG_POLL_DURATION, LockGrant, LockRecall, LockRecallId,
+    PollLockRecalls, ReturnLocks, SessionHandle,
+};
+use stripefold_protocol::{Error, Result};
+
+use super::{InodeLocks, Locks};
+use crate::metadata::{Backoff, Session};
+
+/// A grant is returned after one to two of these without a request. If this client dies, others
+/// cannot tell an unused grant from a held lock, and wait for `session_timeout`.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a recall waits for the first store after [`super::LockState::has_downgraded_lock`].
+/// A second user that is refused at its first lock reports that at once; later it would retry.
+const INITIALIZATION_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Locks {
+    /// Polls until the session ends, since a lost reply leaves a grant that only a recall reveals.
+    pub(super) fn start_polling(self: &Arc<Self>, session: SessionHandle) {
+        if self.polled_sessions.lock().insert(session) {
+            self.metadata.spawn_background(self.clone().poll_recalls(session));
+        }
+    }
+
+    async fn poll_recalls(self: Arc<Self>, session: SessionHandle) {
+        let (mut cursor, mut backoff) = (LockRecallId::default(), Backoff::new());
+        while self.metadata.find_session(session).is_some() {
+            let request = PollLockRecalls { session, cursor };
+            let Ok(recalls) = self.call_shard(session, &request, LONG_POLL_DURATION).await else {
+                backoff.wait(self.metadata.get_runtime()).await;
+                continue;
+            };
+            for recall in recalls {
+                cursor = recall.id;
+                let inode = self.get_inode(recall.inode);
+                self.metadata.spawn_background(inode.answer_recall(session, recall));
+            }
+        }
+        self.polled_sessions.lock().remove(&session);
+    }
+}
+
+impl InodeLocks {
+    pub(super) fn adopt_grant(self: &Arc<Self>, session: &Arc<Session>, grant: LockGrant) {
+        let now = self.locks.metadata.get_runtime().now();
+        self.update(|state| state.adopt_grant(session, grant, now));
+    }
+
+    async fn answer_recall(self: Arc<Self>, handle: SessionHandle, recall: LockRecall) {
+        let Some(session) = self.locks.metadata.find_session(handle) else { return };
+        let runtime = self.locks.metadata.get_runtime();
+        let is_initializing = || {
+            let state = self.state.lock();
+            runtime.now() - state.grant_time < INITIALIZATION_TIMEOUT && state.has_downgraded_lock()
+        };
+        let (start, mut backoff) = (runtime.now(), Backoff::new());
+        while is_initializing() && runtime.now() - start < INITIALIZATION_TIMEOUT {
+            backoff.wait(runtime).await;
+        }
+        if recall.demand.is_none() {
+            self.wait_for_releases(|_| true).await;
+        }
+        self.update(|state| {
+            state.join_session(session);
+            state.return_count += 1;
+        });
+        self.return_grant(recall.index).await;
+        self.update(|state| {
+            recall.demand.into_iter().for_each(|lock| state.add_demand(lock, runtime.now()));
+            state.return_count -= 1;
+        });
+        let request = AcknowledgeLockRecall { session: handle, id: recall.id };
+        // After a failure the other client's next long poll recalls again.
+        drop(self.locks.call_shard(handle, &request, Duration::ZERO).await);
+    }
+
+    /// Owns the inode's state while it has locks or a grant.
+    pub(super) async fn return_idle_grants(self: Arc<Self>) {
+        loop {
+            let last_request_id = self.state.lock().last_request_id;
+            self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL).await;
+            let is_idle = self.update(|state| {
+                let is_idle = state.last_request_id == last_request_id;
+                state.return_count += usize::from(is_idle);
+                is_idle
+            });
+            if is_idle {
+                self.clone().run_return().await;
+            }
+            let mut inodes = self.locks.inodes.lock(self.id.0);
+            if Arc::strong_count(&self) == 1 && self.state.lock().is_unused() {
+                inodes.remove(&self.id);
+                return;
+            }
+        }
+    }
+
+    /// Runs a return that is counted in the state.
+    pub(super) async fn run_return(self: Arc<Self>) {
+        self.return_grant(0).await;
+        self.update(|state| state.return_count -= 1);
+    }
+
+    /// Reduces the grant, whose index is at least `min_index`, to the locks that are in use. Retries
+    /// as long as the session lives, because nothing else would free the rest.
+    async fn return_grant(self: &Arc<Self>, mut min_index: u64) {
+        let _returning = self.returning.lock().await;
+        let (metadata, mut backoff) = (&self.locks.metadata, Backoff::new());
+        // The shard can have applied a failed attempt, so the known grant is no longer usable.
+        let mut is_in_doubt = false;
+        loop {
+            let (session, request, has_exclusive_lock) = {
+                let state = self.state.lock();
+                let Some(session) = state.session.clone().filter(|s| !s.is_expired()) else {
+                    return;
+                };
+                let (kept, LockGrant { index, locks, .. }) =
+                    (state.list_kept_locks(), &state.grant);
+                if kept == *locks && *index >= min_index && !is_in_doubt {
+                    return;
+                }
+                let request = ReturnLocks {
+                    session: session.get_handle(),
+                    inode: self.id,
+                    index: *index,
+                    kept,
+                };
+                (session, request, locks.iter().any(FileLock::is_exclusive))
+            };
+            match self.send_return(&session, &request, has_exclusive_lock).await {
+                Ok(grant) => {
+                    let is_applied = grant.locks == request.kept;
+                    self.adopt_grant(&session, grant);
+                    if is_applied {
+                        return;
+                    }
+                    (min_index, is_in_doubt) = (0, false);
+                }
+                Err(Error::SessionExpired) => return,
+                Err(_) => {
+                    is_in_doubt = true;
+                    backoff.wait(metadata.get_runtime()).await;
+                }
+            }
+        }
+    }
+
+    /// The next holder sees all writes so far, and none that this client sends later.
+    async fn send_return(
+        &self,
+        session: &Arc<Session>,
+        request: &ReturnLocks,
+        has_exclusive_lock: bool,
+    ) -> Result<LockGrant> {
+        let locks = &self.locks;
+        if let Some(kernel) = locks.kernel.get().filter(|_| has_exclusive_lock) {
+            kernel.write_back_pages(self.id).await;
+        }
+        // The handles of the file report a failure.
+        drop(locks.files.commit(self.id).await);
+        locks.metadata.fence_abandoned_mutations(session).await?;
+        locks.call_shard(request.session, request, Duration::ZERO).await
+    }
+}

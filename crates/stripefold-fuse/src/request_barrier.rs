@@ -1,0 +1,50 @@
+//! Finds out when each request that the kernel has queued so far has been through its handler.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use crate::readers::Readers;
+
+/// How long a thread is given to reach its handler if `/proc` does not show its state.
+const UNOBSERVED_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct RequestBarrier {
+    /// Set once the kernel's queue was empty: that time, and the handler count of each thread that
+    /// can still have a request from before it.
+    threads: Option<(Instant, Vec<(usize, u64)>)>,
+}
+
+/// The index of one of fuser's reader threads.
+pub fn parse_thread_index(name: &str) -> Option<usize> {
+    name.strip_prefix("fuser-")?.parse().ok()
+}
+
+/// Each reader thread, and whether it is sleeping. A thread that the kernel has given a request is not.
+fn list_thread_states() -> Vec<(usize, bool)> {
+    let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let states = tasks.filter_map(|task| {
+        let status = fs::read_to_string(task.path().join("stat")).ok()?;
+        let (name, fields) = status.split_once('(')?.1.rsplit_once(") ")?;
+        Some((parse_thread_index(name)?, fields.starts_with('S')))
+    });
+    states.collect()
+}
+
+impl RequestBarrier {
+    /// Call repeatedly until it returns true.
+    pub fn has_passed(&mut self, readers: &Readers) -> bool {
+        if self.threads.is_none() && readers.has_request() {
+            return false;
+        }
+        let handler_counts = readers.get_handler_counts();
+        let (start, threads) = (self.threads).get_or_insert_with(|| {
+            (Instant::now(), handler_counts.iter().copied().enumerate().collect())
+        });
+        let states = list_thread_states();
+        threads.retain(|&(index, count)| {
+            handler_counts[index] == count && !states.contains(&(index, true))
+        });
+        threads.is_empty() || states.is_empty() && start.elapsed() >= UNOBSERVED_DELAY
+    }
+}

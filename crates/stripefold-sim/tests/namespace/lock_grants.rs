@@ -1,0 +1,192 @@
+//! Cached lock grants, their recalls, and the order of waiters.
+
+use std::cell::{Cell, RefCell};
+
+use stripefold_protocol::Errno;
+use stripefold_protocol::metadata::LockClass::{Flock, Range};
+use stripefold_protocol::metadata::LockMode::{Exclusive, Shared, Unlocked};
+use stripefold_protocol::metadata::{FileLock, MAX_LOCK_DEFERRAL};
+
+use crate::locks::{create_lock, open_on_both, set_lock};
+use crate::*;
+
+#[test]
+fn uncontended_locks_send_no_message_and_their_writes_reach_the_next_holder() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (file, other) = open_on_both(scenario).await;
+        let create_byte_lock =
+            |start| FileLock { start, end: start, ..create_lock(&file, Range, Exclusive) };
+        scenario.warm_name(&a.client, &create_location(ROOT, "file")).await;
+        for start in 0..2 {
+            a.client.set_lock(file.handle, create_byte_lock(start)).await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+        }
+        for value in 0..100 {
+            let lock = create_byte_lock(value.into());
+            a.client.set_lock(file.handle, lock).now_or_never().unwrap().unwrap();
+            a.client.write(file.handle, 0, &[value]).await.unwrap();
+            a.client
+                .set_lock(file.handle, lock.with_mode(Unlocked))
+                .now_or_never()
+                .unwrap()
+                .unwrap();
+        }
+        b.client.set_lock(other.handle, create_lock(&other, Range, Shared)).await.unwrap();
+        assert_eq!(b.client.read(other.handle, 0, 1).await.unwrap(), [99].as_slice());
+    });
+}
+
+#[test]
+fn cached_lock_sees_a_commit_that_took_no_lock() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (file, other) = open_on_both(scenario).await;
+        for value in 1..10 {
+            set_lock(a, &file, Flock, Exclusive).await.unwrap();
+            assert_eq!(a.client.read(file.handle, 0, 1).await.unwrap(), [value - 1].as_slice());
+            set_lock(a, &file, Flock, Unlocked).await.unwrap();
+            b.client.write(other.handle, 0, &[value]).await.unwrap();
+            b.client.fsync(other.handle).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn waiters_are_served_in_order_and_in_linear_time() {
+    let measure_wait = |waiter_count: usize| {
+        let result = Cell::default();
+        run_default_scenario(async |scenario| {
+            let Scenario { cluster, a, b } = scenario;
+            let (holder, _) = open_on_both(scenario).await;
+            let mounts = [a, b, &cluster.add_mount("c").await];
+            set_lock(a, &holder, Flock, Exclusive).await.unwrap();
+            let order = RefCell::new(Vec::new());
+            let waiters = (0..waiter_count).map(async |index| {
+                scenario.sleep(Duration::from_millis(10) * index as u32).await;
+                let mount = mounts[(index + 1) % 3];
+                let file = mount.open_for_writing(holder.inode).await.unwrap();
+                set_lock(mount, &file, Flock, Exclusive).await.unwrap();
+                order.borrow_mut().push(index);
+                scenario.sleep(Duration::from_millis(2)).await;
+                set_lock(mount, &file, Flock, Unlocked).await.unwrap();
+            });
+            let release = async {
+                // Longer than a long poll.
+                scenario.sleep(Duration::from_secs(15)).await;
+                set_lock(a, &holder, Flock, Unlocked).await.unwrap();
+                scenario.now()
+            };
+            let (_, start) = futures::join!(join_all(waiters), release);
+            result.set(scenario.now() - start);
+            for (position, index) in order.take().into_iter().enumerate() {
+                assert!(
+                    position.abs_diff(index) <= 6,
+                    "waiter {index} was served at position {position}"
+                );
+            }
+        });
+        result.get()
+    };
+    let (short, long) = (measure_wait(30), measure_wait(300));
+    assert!(long < 15 * short, "30 waiters took {short:?} and 300 took {long:?}");
+}
+
+#[test]
+fn overlapping_readers_do_not_starve_a_writer() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (_, writer) = open_on_both(scenario).await;
+        let (c, is_done) = (&cluster.add_mount("c").await, Cell::new(false));
+        let readers = [(a, 0), (a, 30), (b, 50), (c, 70)].map(async |(mount, delay)| {
+            let file = mount.open_for_writing(writer.inode).await.unwrap();
+            scenario.sleep(Duration::from_millis(delay)).await;
+            let deadline = scenario.now() + Duration::from_secs(20);
+            while !is_done.get() && scenario.now() < deadline {
+                set_lock(mount, &file, Flock, Shared).await.unwrap();
+                scenario.sleep(Duration::from_millis(100)).await;
+                set_lock(mount, &file, Flock, Unlocked).await.unwrap();
+            }
+        });
+        let write = async {
+            scenario.sleep(Duration::from_secs(1)).await;
+            let (result, delay) =
+                scenario.measure_duration(set_lock(b, &writer, Flock, Exclusive)).await;
+            assert!(result.is_ok() && delay < PROPAGATION_DELAY, "{delay:?}");
+            is_done.set(true);
+            set_lock(b, &writer, Flock, Unlocked).await.unwrap();
+        };
+        futures::join!(join_all(readers), write);
+    });
+}
+
+#[test]
+fn reader_that_a_holder_waits_for_passes_a_waiting_writer() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (holder, writer) = open_on_both(scenario).await;
+        let c = &cluster.add_mount("c").await;
+        set_lock(a, &holder, Flock, Shared).await.unwrap();
+        let read = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            for mount in [a, b, c] {
+                let file = mount.open_for_writing(holder.inode).await.unwrap();
+                let (result, delay) =
+                    scenario.measure_duration(set_lock(mount, &file, Flock, Shared)).await;
+                assert!(result.is_ok() && delay < 3 * MAX_LOCK_DEFERRAL, "{delay:?}");
+                file.close().await.unwrap();
+            }
+            set_lock(a, &holder, Flock, Unlocked).await.unwrap();
+        };
+        futures::join!(set_lock(b, &writer, Flock, Exclusive), read).0.unwrap();
+    });
+}
+
+#[test]
+fn dead_client_blocks_no_lock_that_it_has_unlocked_or_waited_for() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (file, other) = open_on_both(scenario).await;
+        set_lock(a, &file, Range, Exclusive).await.unwrap();
+        set_lock(a, &file, Range, Unlocked).await.unwrap();
+        set_lock(b, &other, Flock, Exclusive).await.unwrap();
+        let wait = set_lock(a, &file, Flock, Exclusive);
+        cluster
+            .get_world()
+            .get_runtime()
+            .run_with_timeout(Duration::from_secs(2), wait)
+            .await
+            .unwrap_err();
+        a.machine.kill();
+        set_lock(b, &other, Flock, Unlocked).await.unwrap();
+
+        let c = &cluster.add_mount("c").await;
+        let successor = c.open_for_writing(file.inode).await.unwrap();
+        for class in [Flock, Range] {
+            let (result, delay) =
+                scenario.measure_duration(set_lock(c, &successor, class, Exclusive)).await;
+            assert!(result.is_ok() && delay < Duration::from_secs(1), "{class:?}: {delay:?}");
+        }
+    });
+}
+
+#[test]
+fn shared_memory_of_a_dead_client_is_locked_until_its_other_users_leave() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (file, other) = open_on_both(scenario).await;
+        let [presence, mutex] = [(Shared, 128), (Exclusive, 120)]
+            .map(|(mode, byte)| FileLock::for_range(mode, byte, byte));
+        a.client.set_lock(file.handle, presence).await.unwrap();
+        b.client.set_lock(other.handle, presence).await.unwrap();
+        a.client.check_mapped_write(file.inode, 0, 4096).await.unwrap();
+        a.client.set_lock(file.handle, mutex).await.unwrap();
+        assert_eq!(b.client.set_lock(other.handle, mutex).await, Err(Errno::NoLocks.into()));
+        a.machine.kill();
+        scenario.sleep(Duration::from_secs(40)).await;
+        assert_eq!(b.client.wait_for_lock(other.handle, mutex).await, Err(Errno::NoLocks.into()));
+        assert_eq!(b.client.check_mapped_write(file.inode, 0, 4096).await, Err(Errno::Io.into()));
+        b.client.set_lock(other.handle, presence.with_mode(Unlocked)).await.unwrap();
+        b.client.set_lock(other.handle, mutex).await.unwrap();
+    });
+}

@@ -10,7 +10,7 @@ use stripefold_protocol::{Error, FORMAT_VERSION, Result, decode, encode};
 
 const MAX_FILE_LENGTH: u64 = 16 << 20;
 
-/// Returns `None` if the file is absent, and `Corrupt` if its checksum is wrong.
+/// Returns `None` if the file is absent, and `Corrupt` if it is unreadable or its checksum is wrong.
 pub fn read_record_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
     read_versioned_file(disk, name, |version, value| {
         check_format_version(name, version, FORMAT_VERSION..=FORMAT_VERSION)?;
@@ -39,7 +39,9 @@ fn read_versioned_file<T>(
         return Ok(None);
     }
     let file = disk.open_file(name)?;
-    let content = file.read_at(0, file.get_length()?.min(MAX_FILE_LENGTH) as usize)?;
+    let content = file.read_at(0, file.get_length()?.min(MAX_FILE_LENGTH) as usize);
+    let content =
+        content.map_err(|error| Error::Corrupt(format!("cannot read {name}: {error}")))?;
     let (version, value) = content
         .split_last_chunk()
         .filter(|(body, checksum)| crc_fast::crc32_iscsi(body).to_le_bytes() == **checksum)

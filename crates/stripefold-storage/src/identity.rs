@@ -20,14 +20,27 @@ struct IdentityVersion1 {
     node: u64,
 }
 
+fn read_copies(platform: &NodePlatform) -> [Result<Option<Identity>>; 2] {
+    let disk = &*platform.disk;
+    FILE_NAMES.map(|name| read_upgraded_record_file::<IdentityVersion1, Identity>(disk, name))
+}
+
 /// Creates a new identity on an empty disk (I8). Blocks on the disk.
 pub async fn load_identity(platform: &NodePlatform, cluster: ClusterId) -> Result<NodeId> {
-    let copies = FILE_NAMES
-        .map(|name| read_upgraded_record_file::<IdentityVersion1, Identity>(&*platform.disk, name));
-    let identity = match &copies {
-        [Ok(Some(identity)), _] | [_, Ok(Some(identity))] => *identity,
+    let identity = match read_copies(platform) {
+        [Ok(Some(first)), Ok(Some(second))] if first != second => {
+            return Err(Error::Corrupt(format!(
+                "the files {FILE_NAMES:?} name the nodes {} and {}; delete the one that was copied \
+                 from elsewhere",
+                first.node, second.node
+            )));
+        }
+        [Ok(Some(identity)), _] | [_, Ok(Some(identity))] => identity,
         [Ok(None), Ok(None)] => {
-            Identity { cluster, node: NodeId(platform.runtime.generate_u64().max(1)) }
+            let identity =
+                Identity { cluster, node: NodeId(platform.runtime.generate_u64().max(1)) };
+            write_record_file(&*platform.disk, FILE_NAMES[0], &identity).await?;
+            identity
         }
         [Err(error), _] | [_, Err(error)] => {
             return Err(Error::Corrupt(format!(
@@ -42,10 +55,18 @@ pub async fn load_identity(platform: &NodePlatform, cluster: ClusterId) -> Resul
             identity.cluster
         )));
     }
-    for (name, copy) in FILE_NAMES.iter().zip(copies) {
-        if copy != Ok(Some(identity)) {
-            write_record_file(&*platform.disk, name, &identity).await?;
+    restore_identity(platform, cluster, identity.node).await;
+    Ok(identity.node)
+}
+
+/// Writes the copies that are absent or damaged. Blocks on the disk.
+pub async fn restore_identity(platform: &NodePlatform, cluster: ClusterId, node: NodeId) {
+    let identity = Identity { cluster, node };
+    for (name, copy) in FILE_NAMES.iter().zip(read_copies(platform)) {
+        if copy != Ok(Some(identity))
+            && let Err(error) = write_record_file(&*platform.disk, name, &identity).await
+        {
+            tracing::warn!(name, %error, "cannot write a copy of the node identity");
         }
     }
-    Ok(identity.node)
 }

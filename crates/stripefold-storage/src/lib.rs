@@ -86,6 +86,10 @@ impl Launcher {
         // Only a map says which certificates are revoked.
         let _server =
             Server::start_in_cluster(&self.cluster, &*network, address, router, 1).await?;
+        let disk_tasks = futures::future::join(
+            maintenance::compact_log(node.clone()),
+            maintenance::check_files(node.clone(), self.platform.clone()),
+        );
         let tasks = vec![
             runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone())),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
@@ -93,11 +97,7 @@ impl Launcher {
             runtime.spawn_scoped(maintenance::sweep_orphans(node.clone())),
             runtime.spawn_scoped(maintenance::scrub_fragments(node.clone())),
             runtime.spawn_scoped(maintenance::release_slots(node.clone())),
-            spawn_scoped_thread(
-                &runtime,
-                "storage-compact",
-                maintenance::compact_log(node.clone()),
-            ),
+            spawn_scoped_thread(&runtime, "storage-compact", disk_tasks.map(drop)),
         ];
         Ok(Instance { node, _server, _tasks: tasks })
     }

@@ -1,8 +1,10 @@
 //! Sequential reading of one segment.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use stripefold_platform::DiskFile;
 use stripefold_protocol::Result;
 
@@ -10,6 +12,9 @@ use super::format::{MAGIC, RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
 use super::{LogEvent, LogPosition};
 
 const READ_LENGTH: u32 = 1 << 20;
+const BLOCK_LENGTH: u32 = 4096;
+/// More unreadable blocks in one segment mean a failed device, whose data can return.
+const MAX_BAD_BLOCK_COUNT: usize = 64;
 
 /// Reads the records of a segment in order and continues behind damage.
 pub struct SegmentScanner {
@@ -20,6 +25,8 @@ pub struct SegmentScanner {
     is_last: bool,
     buffer: Bytes,
     buffer_offset: u32,
+    /// The offsets of the blocks that gave `EIO`. They count as zeros.
+    bad_blocks: BTreeSet<u32>,
     is_finished: bool,
     /// The next record, or the end of the valid records.
     pub(super) offset: u32,
@@ -41,6 +48,7 @@ impl SegmentScanner {
             is_last,
             buffer: Bytes::new(),
             buffer_offset: 0,
+            bad_blocks: BTreeSet::new(),
             is_finished: false,
             offset,
             synced_offset: offset,
@@ -61,7 +69,7 @@ impl SegmentScanner {
             self.is_finished = header.is_seal();
             return Ok((!header.is_seal()).then_some(LogEvent::Record { position, payload }));
         }
-        if self.is_last && !self.is_synced(self.offset)? {
+        if self.is_last && !self.may_be_synced(self.offset)? {
             self.is_finished = true;
             return Ok(None);
         }
@@ -84,8 +92,8 @@ impl SegmentScanner {
         Ok(bytes.and_then(|bytes| RecordHeader::decode(&bytes, self.identity, offset)))
     }
 
-    /// True if the byte at `offset` is known to have been durable.
-    fn is_synced(&mut self, offset: u32) -> Result<bool> {
+    /// True if the byte at `offset` was durable, or if a bad block can hide the evidence for that.
+    fn may_be_synced(&mut self, offset: u32) -> Result<bool> {
         if offset > self.file_length {
             return Ok(true);
         }
@@ -96,7 +104,7 @@ impl SegmentScanner {
             }
             search_offset = header_offset + RECORD_HEADER_LENGTH + header.get_payload_length();
         }
-        Ok(false)
+        Ok(self.bad_blocks.last().is_some_and(|start| start + BLOCK_LENGTH > offset))
     }
 
     fn find_header(&mut self, mut offset: u32) -> Result<Option<(u32, RecordHeader)>> {
@@ -115,6 +123,28 @@ impl SegmentScanner {
         Ok(None)
     }
 
+    /// A bad block costs only the records that it holds.
+    pub(super) fn read_file(&mut self, offset: u32, length: u32) -> Result<Bytes> {
+        let is_bad = |error: &_| Errno::from_io_error(error) == Some(Errno::IO);
+        match self.file.read_at(offset.into(), length as usize) {
+            Err(error) if is_bad(&error) => {}
+            result => return Ok(result?),
+        }
+        let (mut bytes, end) = (Vec::with_capacity(length as usize), offset + length);
+        for block in (offset - offset % BLOCK_LENGTH..end).step_by(BLOCK_LENGTH as usize) {
+            let start = block.max(offset);
+            let part_length = (end.min(block + BLOCK_LENGTH) - start) as usize;
+            match self.file.read_at(start.into(), part_length) {
+                Err(error) if is_bad(&error) && self.bad_blocks.len() < MAX_BAD_BLOCK_COUNT => {
+                    self.bad_blocks.insert(block);
+                    bytes.resize(bytes.len() + part_length, 0);
+                }
+                result => bytes.extend(result?),
+            }
+        }
+        Ok(bytes.into())
+    }
+
     /// Returns `None` if the file ends within the range.
     fn read_range(&mut self, offset: u32, length: u32) -> Result<Option<Bytes>> {
         if offset.saturating_add(length) > self.file_length {
@@ -126,10 +156,75 @@ impl SegmentScanner {
             let read_length =
                 if length > READ_LENGTH / 4 { length + RECORD_HEADER_LENGTH } else { READ_LENGTH };
             let read_length = read_length.min(self.file_length - offset);
-            self.buffer = self.file.read_at(offset.into(), read_length as usize)?;
+            self.buffer = self.read_file(offset, read_length)?;
             self.buffer_offset = offset;
         }
         let start = (offset - self.buffer_offset) as usize;
         Ok(Some(self.buffer.slice(start..start + length as usize)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::ops::Range;
+
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    const IDENTITY: SegmentIdentity = SegmentIdentity { number: 1, salt: 2 };
+
+    struct FileWithBadRange(Bytes, Range<u64>);
+
+    impl DiskFile for FileWithBadRange {
+        fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+            if offset < self.1.end && self.1.start < offset + length as u64 {
+                return Err(Errno::IO.into());
+            }
+            Ok(self.0.slice(offset as usize..offset as usize + length))
+        }
+
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(self.0.len() as u64)
+        }
+
+        fn write_at(&self, _: u64, _: &[Bytes]) -> io::Result<()> {
+            Err(Errno::ROFS.into())
+        }
+
+        fn allocate(&self, _: u64) -> io::Result<()> {
+            Err(Errno::ROFS.into())
+        }
+
+        fn truncate(&self, _: u64) -> io::Result<()> {
+            Err(Errno::ROFS.into())
+        }
+
+        fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+            Box::pin(async { Ok(()) })
+        }
+    }
+
+    /// Scans a last segment with 100 records of one block each, all of one sync.
+    fn count_records_and_corruptions(bad_blocks: Range<u64>) -> Result<(usize, usize)> {
+        let payload = [Bytes::from(vec![1; (BLOCK_LENGTH - RECORD_HEADER_LENGTH) as usize])];
+        let header = RecordHeader::describe_payload(&payload, 0);
+        let encode_record =
+            |index| [header.encode(IDENTITY, index * BLOCK_LENGTH), payload[0].clone()];
+        let content = (0..100).flat_map(encode_record).flatten().collect();
+        let file = FileWithBadRange(content, bad_blocks.start * 4096..bad_blocks.end * 4096);
+        let mut scanner = SegmentScanner::new(Arc::new(file), IDENTITY, 0, true)?;
+        let events: Vec<_> =
+            std::iter::from_fn(|| scanner.read_event().transpose()).collect::<Result<_>>()?;
+        let count = events.iter().filter(|event| matches!(event, LogEvent::Record { .. })).count();
+        Ok((count, events.len() - count))
+    }
+
+    #[test]
+    fn bad_block_costs_its_record_and_is_never_a_torn_write() {
+        assert_eq!(count_records_and_corruptions(7..8), Ok((99, 1)));
+        assert_eq!(count_records_and_corruptions(99..100), Ok((99, 1)));
+        assert!(count_records_and_corruptions(0..100).is_err());
     }
 }

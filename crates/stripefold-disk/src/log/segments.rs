@@ -64,6 +64,21 @@ impl Segments {
         self.table.lock().segments.keys().copied().collect()
     }
 
+    /// Fails with `Corrupt` if another program has deleted a segment's file.
+    pub fn check_presence(&self) -> Result<()> {
+        let identities =
+            Vec::from_iter(self.table.lock().segments.values().map(|item| item.identity));
+        let names = self.disk.list_files()?;
+        for identity in identities {
+            if names.binary_search(&identity.format_file_name(self.options)).is_err()
+                && self.table.lock().segments.contains_key(&identity.number)
+            {
+                return Err(describe_absence(identity.number));
+            }
+        }
+        Ok(())
+    }
+
     pub fn get_file_length(&self, number: u64) -> Result<u64> {
         Ok(self.open_segment(number)?.1.get_length()?)
     }

@@ -77,7 +77,7 @@ impl SegmentLog {
                 visitor(event)?;
             }
             if is_last {
-                active = Some(ActiveSegment::recover(identity, file, &scanner).await?);
+                active = Some(ActiveSegment::recover(identity, file, &mut scanner).await?);
             }
         }
         let active = match active {
@@ -284,14 +284,14 @@ impl ActiveSegment {
     async fn recover(
         identity: SegmentIdentity,
         file: Arc<dyn DiskFile>,
-        scanner: &SegmentScanner,
+        scanner: &mut SegmentScanner,
     ) -> Result<Self> {
         let end_offset = scanner.offset;
         file.truncate(end_offset.into())?;
         // After a failed sync the page cache holds clean pages that are not on the disk, so
         // records of unknown durability are written again.
         for offset in (scanner.synced_offset..end_offset).step_by(1 << 20) {
-            let bytes = file.read_at(offset.into(), (end_offset - offset).min(1 << 20) as usize)?;
+            let bytes = scanner.read_file(offset, (end_offset - offset).min(1 << 20))?;
             file.write_at(offset.into(), &[bytes])?;
         }
         file.sync().await?;

@@ -189,7 +189,7 @@ impl Engine {
     pub fn flush_memtables(&self) -> io::Result<()> {
         if self.get_view().get_backlog().memtable_count > 0 {
             let flush = || self.tree.flush(&self.tree.get_flush_lock(), GARBAGE_WATERMARK);
-            self.change_tables(|| flush().map(drop).map_err(convert_error))?;
+            self.change_tables(|| flush().map(drop).map_err(tree::convert_write_error))?;
         }
         let numbers = self.segments.list_numbers();
         if numbers.len() > 1 {

@@ -78,20 +78,20 @@ pub fn ingest_changes(
     tree: &AnyTree,
     changes: impl Iterator<Item = io::Result<Change>>,
 ) -> io::Result<()> {
-    let mut ingestion = tree.ingestion().map_err(convert_error)?;
+    let mut ingestion = tree.ingestion().map_err(convert_write_error)?;
     for change in changes {
         match change? {
             (key, Some(value)) => ingestion.write(&*key, &*value),
             (key, None) => ingestion.write_tombstone(&*key),
         }
-        .map_err(convert_error)?;
+        .map_err(convert_write_error)?;
     }
-    ingestion.finish().map_err(convert_error)
+    ingestion.finish().map_err(convert_write_error)
 }
 
 /// For a tree with a single run, which is not rewritten.
 pub fn move_to_last_level(tree: &AnyTree) -> io::Result<()> {
-    tree.compact(Arc::new(Leveled::default()), GARBAGE_WATERMARK).map_err(convert_error)
+    tree.compact(Arc::new(Leveled::default()), GARBAGE_WATERMARK).map_err(convert_write_error)
 }
 
 /// Does not take the tree's lock, which a compaction holds while it syncs.
@@ -124,15 +124,22 @@ pub fn check_key(key: &[u8]) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::InvalidInput, message))
 }
 
+/// For an operation that reads no old file, so that no error means damage.
+pub fn convert_write_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) if error.kind() != ErrorKind::InvalidData => error,
+        error => convert_error(error),
+    }
+}
+
 pub fn describe_damage(description: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, description.into())
 }
 
-/// Damaged content has the kind `InvalidData`. `lsm-tree` reports some damage with unrelated codes,
+/// Damaged or unreadable content has the kind `InvalidData`. `lsm-tree` reports some damage with unrelated codes,
 /// such as `EINVAL` for a seek to a corrupt offset, so only the errors of the environment are listed.
 pub fn convert_error(error: impl Into<lsm_tree::Error>) -> io::Error {
-    const ENVIRONMENT_ERRORS: [Errno; 11] = [
-        Errno::IO,
+    const ENVIRONMENT_ERRORS: [Errno; 10] = [
         Errno::NOSPC,
         Errno::DQUOT,
         Errno::ROFS,

@@ -280,7 +280,8 @@ impl Index {
         Ok(())
     }
 
-    fn fail(&self, error: Error) -> Error {
+    /// Ends the node's use of the index. After `Corrupt` it is rebuilt.
+    pub fn fail(&self, error: Error) -> Error {
         self.failure.send_modify(|failure| _ = failure.get_or_insert(error.clone()));
         error
     }

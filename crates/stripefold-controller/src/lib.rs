@@ -8,6 +8,7 @@ mod leader;
 mod member;
 mod messages;
 mod planning;
+pub mod recovery;
 mod state;
 mod version_1;
 

@@ -111,6 +111,13 @@ pub struct ConfirmRemoval {
 }
 define_request!(14, ConfirmRemoval => bool, Role::NODE);
 
+/// Asks the group's leader to commit an entry. Returns the version of the leader's map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmQuorum {
+    pub group: RaftGroupId,
+}
+define_request!(43, ConfirmQuorum => u64, Role::NODE);
+
 /// Sent to every metadata node that the sender knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceNode {

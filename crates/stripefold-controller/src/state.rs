@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{
     ClusterMap, Membership, Node, NodeId, NodeKind, PlacementGroup, RaftGroupId, ReplicaPlan,
     Result, decode, encode,
@@ -232,10 +233,11 @@ impl StateMachine for ControllerMachine {
     /// False if the change was based on another state.
     type Output = bool;
 
-    fn load(_: RaftGroupId, _: u64, store: &GroupStore) -> Result<Self> {
+    fn load(_: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self> {
         let mut state = ClusterState::default();
         (state.sequence, state.map.version) =
             load_values(store, SEQUENCE_PREFIX)?.pop().unwrap_or_default();
+        state.map.version = state.map.version.max(get_timeline_start(applied_index));
         if let Some(header) = load_values(store, HEADER_PREFIX)?.pop() {
             state.set_header(header);
         }

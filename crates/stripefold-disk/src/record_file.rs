@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stripefold_platform::Disk;
+use stripefold_platform::{Disk, DiskFile};
 use stripefold_protocol::version_1::upgrade;
 use stripefold_protocol::{Error, FORMAT_VERSION, Result, decode, encode};
 
@@ -50,15 +50,22 @@ fn read_versioned_file<T>(
     decode_value(u32::from_le_bytes(*version), value).map(Some)
 }
 
-/// Atomic, and durable on return.
-pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
+/// Neither atomic nor durable: after a power loss the file can be `Corrupt`.
+pub fn overwrite_record_file<T: Serialize>(file: &dyn DiskFile, value: &T) -> Result<()> {
     let mut content = FORMAT_VERSION.to_le_bytes().to_vec();
     content.extend(encode(value));
     content.extend(crc_fast::crc32_iscsi(&content).to_le_bytes());
+    if file.get_length()? > content.len() as u64 {
+        file.truncate(content.len() as u64)?;
+    }
+    Ok(file.write_at(0, &[content.into()])?)
+}
+
+/// Atomic, and durable on return.
+pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
     let temporary_name = format!("{name}.tmp");
     let file = disk.open_file(&temporary_name)?;
-    file.truncate(0)?;
-    file.write_at(0, &[content.into()])?;
+    overwrite_record_file(&*file, value)?;
     file.sync().await?;
     disk.rename_file(&temporary_name, name)?;
     Ok(disk.sync_directory().await?)

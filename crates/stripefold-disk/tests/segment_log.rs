@@ -190,14 +190,15 @@ fn full_disk_refuses_an_append_and_keeps_the_log_usable() {
 }
 
 #[test]
-fn failed_sync_ends_the_process() {
+fn failed_sync_fails_every_later_call() {
     Simulation::new(1).run(|world| async move {
         let machine = world.add_machine("node");
         let mut log = reopen_log(&machine).await.0;
         log.append(&[create_record(0, 0)]).await.unwrap();
         machine.get_disk().fail_next_sync();
         assert!(log.sync().await.is_err());
-        assert!(machine.get_exit_reason().unwrap().contains("cannot write log test"));
+        assert!(log.sync().await.unwrap_err().to_string().contains("cannot write log test"));
+        assert!(log.append(&[create_record(1, 0)]).await.is_err());
     });
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
+use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Error, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
@@ -104,6 +105,8 @@ fn add_session_routes(routes: &mut Routes<'_>) {
         },
     );
     let shards = routes.shards.clone();
+    routes.router.route(move |_, request| find_leader(shards.clone(), request));
+    let shards = routes.shards.clone();
     routes.router.route(move |_, request| poll_leadership(shards.clone(), request));
     let shards = routes.shards.clone();
     routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
@@ -125,6 +128,11 @@ async fn renew_sessions(
         renewals.push(renew_session(session));
     }
     Ok(join_all(renewals).await)
+}
+
+async fn find_leader(shards: Arc<Shards>, request: FindLeader) -> Result<Versioned<()>> {
+    shards.member.get_shard(request.shard)?.record_client_index(request.seen_index);
+    shards.wait_for_election(request.shard).await?.query(|_| Ok(())).await
 }
 
 async fn poll_leadership(shards: Arc<Shards>, request: PollLeadership) -> Result<Vec<ShardId>> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::controller::ClusterMapUpdate;
+use crate::history::get_timeline;
 use crate::{ErasureCode, NodeId, PlacementGroupId, RaftGroupId};
 
 /// `host:port`.
@@ -130,6 +131,9 @@ impl ClusterMap {
 
     /// Returns the update that turns any map from `known_version` onwards into this one.
     pub fn create_update(&self, known_version: u64) -> ClusterMapUpdate {
+        // A map of an abandoned timeline is replaced as a whole.
+        let is_same_timeline = get_timeline(known_version) == get_timeline(self.version);
+        let known_version = if is_same_timeline { known_version } else { 0 };
         let nodes = self.nodes.values().filter(|node| node.version > known_version);
         let groups = self.placement_groups.iter().filter(|group| group.version > known_version);
         let are_replicas_known = (1..=known_version).contains(&self.replica_plan.version);
@@ -153,6 +157,9 @@ impl ClusterMap {
             self.version > 0 && changes.replica_plan.founding_id != self.replica_plan.founding_id;
         if changes.version <= self.version || is_foreign {
             return;
+        }
+        if get_timeline(changes.version) > get_timeline(self.version) {
+            *self = Self::default();
         }
         self.version = changes.version;
         self.nodes.extend(changes.nodes);

@@ -4,6 +4,7 @@
 //! fields and variants, so a reordering is a format change.
 
 pub mod controller;
+pub mod history;
 pub mod metadata;
 pub mod storage;
 pub mod version_1;

@@ -3,29 +3,11 @@
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
+pub(crate) use stripefold_protocol::history::{EntryId, MAX_NUMBER};
 use stripefold_protocol::{decode, encode};
 
 use crate::MembershipChange;
 use crate::comparison::ComparisonStep;
-
-/// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
-pub(crate) const MAX_NUMBER: u64 = 1 << 62;
-
-/// Identifies an entry. The order is Raft's "more up to date".
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EntryId {
-    pub term: u64,
-    pub index: u64,
-}
-
-impl EntryId {
-    /// The state of a newly founded group. Term 0 is unusable: raft-rs returns it for absent entries.
-    pub const FOUNDING: Self = Self { term: 1, index: 1 };
-
-    pub fn is_valid(self, max_term: u64) -> bool {
-        (1..=max_term).contains(&self.term) && (1..MAX_NUMBER).contains(&self.index)
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {

@@ -214,8 +214,24 @@ impl<M: StateMachine> Group<M> {
         }
         // The next entry stores the commit index on a quorum. Without it, replicas that restart
         // could wait forever for a node that has deleted its replica.
+        self.confirm_quorum().await
+    }
+
+    /// Leader only. Returns once a quorum has stored an entry that was appended after the call began.
+    pub async fn confirm_quorum(&self) -> Result<()> {
+        let (node, core) = (&self.node, &self.core);
         let receiver = core.update(node, |replica| replica.propose_command(node, Bytes::new()))?;
         receive_result(receiver).await.map(drop)
+    }
+
+    /// Takes a client's word that `index` is committed, until the replica has had a leader.
+    pub fn record_client_index(&self, index: u64) {
+        self.core.replica.lock().record_client_index(index);
+    }
+
+    /// Stops the host, or the process unless [`crate::is_damage`] holds for `error`.
+    pub fn report_failure(&self, error: &Error) {
+        self.node.lifecycle.report_failure(error);
     }
 
     /// Starts a transfer. `Busy` unless `target` is a voter that has caught up.

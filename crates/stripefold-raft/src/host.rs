@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_disk::{LogOptions, LogPosition, SegmentLog};
@@ -25,7 +26,7 @@ use crate::node::{Counters, Node, Timing};
 use crate::replica::Replica;
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
-use crate::witness::WitnessTable;
+use crate::witness::{ROLLBACK_FILE, WitnessTable, check_recorded_rollback, record_rollback};
 use crate::{Group, GroupMembers, ProposalTotals, StateMachine};
 
 const LOG_NAME: &str = "raft-log";
@@ -53,7 +54,7 @@ impl Drop for HostState {
 }
 
 impl RaftHost {
-    /// Replays the log. `Error::Corrupt` means that the node needs a new identity.
+    /// Replays the log. An error for which [`crate::is_damage`] holds leaves the data as it is.
     pub async fn open(
         platform: NodePlatform,
         rpc: RpcClient,
@@ -64,16 +65,22 @@ impl RaftHost {
         let recovery = recover_node(platform, rpc, node, settings.clone());
         let node = runtime.run_on_thread("raft-recovery", recovery).await?;
         let state = HostState { node, peer_tasks: Mutex::default(), group_locks: Mutex::default() };
-        let log_queue = &state.node.log_queue;
-        log_queue.wait_until_durable(log_queue.request_batch()).await;
+        let Node { log_queue, lifecycle, .. } = &*state.node;
+        let first_batch = log_queue.wait_until_durable(log_queue.request_batch());
+        lifecycle.run_until_stopped(first_batch.map(Ok)).await?;
         Ok(Self(Arc::new(state)))
+    }
+
+    pub(crate) fn get_node(&self) -> &Arc<Node> {
+        &self.0.node
     }
 
     /// Deletes the log and the store. No host may be open on `disk`.
     pub fn erase(disk: &dyn Disk) -> Result<()> {
         disk.remove_store(STORE_NAME)?;
         let names = disk.list_files()?;
-        let mut names = names.iter().filter(|name| name.starts_with(LOG_NAME));
+        let is_own = |name: &&String| name.starts_with(LOG_NAME) || name.starts_with(ROLLBACK_FILE);
+        let mut names = names.iter().filter(is_own);
         Ok(names.try_for_each(|name| disk.remove_file(name))?)
     }
 
@@ -161,7 +168,10 @@ impl RaftHost {
     }
 
     /// Runs `change` to completion even if the caller leaves, and after earlier ones of the group.
-    async fn change_group<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub(crate) async fn change_group<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
         &self,
         id: RaftGroupId,
         change: impl FnOnce(Arc<Node>) -> F,
@@ -170,8 +180,9 @@ impl RaftHost {
         node.lifecycle.check_running()?;
         let lock = self.0.group_locks.lock().entry(id).or_default().clone();
         let guard = lock.lock_owned().await;
-        let change = change(node.clone());
-        node.runtime.run_on_thread("raft-group", async move { (change.await, guard).0 }).await
+        let (change, lifecycle) = (change(node.clone()), node.lifecycle.clone());
+        let change = async move { (lifecycle.run_until_stopped(change).await, guard).0 };
+        node.runtime.run_on_thread("raft-group", change).await
     }
 }
 
@@ -205,11 +216,19 @@ async fn recover_node(
     let options = get_log_options(&settings);
     let mut replayed = ReplayedLog::default();
     let replay = |event| replayed.replay_event(event);
-    let log =
-        SegmentLog::open(runtime.clone(), disk, options, LogPosition::default(), replay).await?;
-    if replayed.own_counter.is_none() && !checkpoints.is_empty() {
-        return Err(Error::Corrupt("the state store has groups, but the Raft log is empty".into()));
+    // Opening an absent log would create files that get in the way of restoring it.
+    let has_log = disk.list_files()?.iter().any(|name| name.starts_with(LOG_NAME));
+    let missing_log_error =
+        || Error::Corrupt("the state store has groups, but the Raft log is empty".into());
+    if !has_log && !checkpoints.is_empty() {
+        return Err(missing_log_error());
     }
+    let start = LogPosition::default();
+    let log = SegmentLog::open(runtime.clone(), disk.clone(), options, start, replay).await?;
+    if replayed.own_counter.is_none() && !checkpoints.is_empty() {
+        return Err(missing_log_error());
+    }
+    check_recorded_rollback(&*disk, replayed.own_counter.unwrap_or(0))?;
 
     let (apply_queues, apply_receivers) = ApplyQueues::new();
     let node = Arc::new(Node {
@@ -230,6 +249,7 @@ async fn recover_node(
         group_count: Default::default(),
         peers: Default::default(),
         timer_wakeup: Notify::new(),
+        commit_advanced: Notify::new(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
         counters: Counters::register(),
         proposal_totals: Mutex::default(),
@@ -252,14 +272,17 @@ async fn recover_node(
         node.runtime.spawn_inline_or_on_thread("raft-apply", applier);
     }
     node.spawn_task(node.clone().run_timer());
-    node.runtime.spawn(close_when_stopped(node.clone()));
+    node.runtime.spawn(close_when_stopped(node.clone(), disk));
     Ok(node)
 }
 
-async fn close_when_stopped(node: Arc<Node>) {
+async fn close_when_stopped(node: Arc<Node>, disk: Arc<dyn Disk>) {
     node.lifecycle.wait_until_stopped().await;
     for group in node.list_groups() {
         group.replica.lock().close();
+    }
+    if let Some(rollback) = node.witnesses.lock().own_rollback {
+        node.runtime.spawn_thread("raft-rollback", record_rollback(disk, rollback));
     }
 }
 

@@ -22,6 +22,7 @@ mod message;
 mod migration;
 mod node;
 mod replica;
+mod rollback;
 mod snapshot;
 mod state_store;
 #[cfg(test)]
@@ -37,5 +38,6 @@ pub use group::{
 };
 pub use group_store::GroupStore;
 pub use host::RaftHost;
+pub use lifecycle::is_damage;
 pub use members::{GroupMembers, MembershipChange};
 pub use migration::Upgrade;

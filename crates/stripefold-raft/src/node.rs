@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// Signals an election deadline that is earlier than the next tick.
     pub timer_wakeup: Notify,
+    /// Signals a new commit index in a group that this node leads.
+    pub commit_advanced: Notify,
     pub snapshot_permits: Semaphore,
     pub counters: Counters,
     pub proposal_totals: Mutex<ProposalTotals>,
@@ -145,7 +147,7 @@ impl Node {
     ) -> Result<T> {
         let node = self.clone();
         let result = self.runtime.run_blocking(move || job(&node)).await;
-        result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
+        result.inspect_err(|error| self.lifecycle.report_failure(error))
     }
 
     pub async fn run_timer(self: Arc<Self>) -> Result<()> {

@@ -13,13 +13,14 @@ use metrics::counter;
 use stripefold_platform::KeyValueReader;
 use stripefold_protocol::{Error, NodeId, Result};
 
-use crate::GroupStore;
 use crate::checkpoint::write_checkpoint;
+use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::message::{SnapshotAnswer, SnapshotChunk, is_valid_term};
 use crate::node::Node;
 use crate::state_store::{Checkpoint, KeySpace};
 use crate::transport::{Peer, WRITE_TIMEOUT};
+use crate::{GroupMembers, GroupStore};
 
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
 /// Keeps each sync of the store short, since the checkpoints of all groups wait for it.
@@ -209,7 +210,7 @@ pub(crate) async fn receive_chunk(
     })?;
     *incoming = None;
     let unused_key_space = match is_needed {
-        true => install_snapshot(&node, &group, key_space, chunk).await?,
+        true => install_snapshot(&node, &group, key_space, chunk.applied, chunk.members).await?,
         false => key_space,
     };
     node.store.delete_key_space(unused_key_space);
@@ -217,17 +218,17 @@ pub(crate) async fn receive_chunk(
 }
 
 /// Returns the key space of the replaced state.
-async fn install_snapshot(
+pub(crate) async fn install_snapshot(
     node: &Arc<Node>,
     group: &Arc<GroupCore>,
     key_space: KeySpace,
-    chunk: SnapshotChunk,
+    applied: EntryId,
+    members: GroupMembers,
 ) -> Result<KeySpace> {
     let job_group = group.clone();
     let switch_state = move |node: &Node| {
         let _guard = job_group.checkpoint_lock.lock();
         let state = &mut *job_group.applied.write();
-        let (applied, members) = (chunk.applied, chunk.members);
         let checkpoint = Checkpoint { key_space, applied, members, ..state.checkpoint.clone() };
         node.store.write_checkpoint(job_group.id, &checkpoint, Vec::new())?;
         node.checkpoints.release_memory(state.store.get_active_size());

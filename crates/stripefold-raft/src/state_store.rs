@@ -127,7 +127,7 @@ impl StateStore {
     pub async fn sync(&self) -> Result<()> {
         // A later sync could succeed without the writes that this one lost.
         let result = self.convert_result(self.store.sync().await);
-        result.inspect_err(|error| self.lifecycle.exit_unless_stopped(error))
+        result.inspect_err(|error| self.lifecycle.report_failure(error))
     }
 
     pub async fn sync_on_thread(self: &Arc<Self>) -> Result<()> {

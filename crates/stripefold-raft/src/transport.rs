@@ -17,6 +17,7 @@ use crate::log_writer::BatchNumber;
 use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, Message};
 use crate::node::Node;
 use crate::replica::{Answers, HeartbeatOutcome};
+use crate::witness::Rollback;
 use crate::{comparison, snapshot};
 
 /// One request waits for the peer's sync while the next travels. More only cost CPU time.
@@ -262,10 +263,11 @@ fn check_header(node: &Node, header: &Header) -> Result<()> {
     if let Some(witnessed) = header.receiver_counter
         && own_counter.is_rolled_back(witnessed)
     {
-        return Err(node.lifecycle.report_damage(format!(
-            "the Raft log started at counter {}, but node {sender} has witnessed {}",
-            own_counter.at_start, witnessed.current
-        )));
+        let (witnessed_counter, own_counter) = (witnessed.current, own_counter.at_start);
+        let rollback = Rollback { witness: sender, witnessed_counter, own_counter };
+        node.witnesses.lock().own_rollback = Some(rollback);
+        node.lifecycle.stop(rollback.to_error());
+        return Err(rollback.to_error());
     }
     if !node.witnesses.lock().record_counter(sender, header.sender_counter) {
         return Err(Error::Unavailable(format!("the disk of node {sender} is rolled back")));

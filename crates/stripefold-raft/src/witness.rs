@@ -1,10 +1,15 @@
 //! Detects a node that restarts with an older disk than its peers have seen (I8).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::NodeId;
+use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_platform::Disk;
+use stripefold_protocol::{Error, NodeId, Result};
 
+/// Holds a [`Rollback`], so that the node stays out of its groups while the witness is down.
+pub(crate) const ROLLBACK_FILE: &str = "raft-rollback";
 /// Bounds the table. A cluster has far fewer metadata nodes, and retired ones are dropped.
 const MAX_WITNESSED_COUNT: usize = 1024;
 
@@ -24,16 +29,50 @@ impl LogCounter {
     }
 }
 
+/// The proof that this node's own log has lost durable batches.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Rollback {
+    pub witness: NodeId,
+    pub witnessed_counter: u64,
+    /// The log counter from which the rolled-back process started.
+    pub own_counter: u64,
+}
+
+impl Rollback {
+    pub fn to_error(self) -> Error {
+        let Self { witness, witnessed_counter, own_counter } = self;
+        Error::Corrupt(format!(
+            "the disk is rolled back: its Raft log started at counter {own_counter}, but node \
+             {witness} has witnessed {witnessed_counter}"
+        ))
+    }
+}
+
+pub(crate) async fn record_rollback(disk: Arc<dyn Disk>, rollback: Rollback) {
+    if let Err(error) = write_record_file(&*disk, ROLLBACK_FILE, &rollback).await {
+        tracing::warn!(%error, "cannot record the rollback");
+    }
+}
+
+/// Fails if a rollback was recorded and the lost batches have not been restored.
+pub(crate) fn check_recorded_rollback(disk: &dyn Disk, own_counter: u64) -> Result<()> {
+    match read_record_file::<Rollback>(disk, ROLLBACK_FILE)? {
+        Some(rollback) if own_counter < rollback.witnessed_counter => Err(rollback.to_error()),
+        _ => Ok(()),
+    }
+}
+
 /// The highest counter that each peer has reported.
 #[derive(Default)]
 pub(crate) struct WitnessTable {
     counters: BTreeMap<NodeId, LogCounter>,
     unwritten: BTreeSet<NodeId>,
+    pub own_rollback: Option<Rollback>,
 }
 
 impl WitnessTable {
     pub fn new(counters: BTreeMap<NodeId, LogCounter>) -> Self {
-        Self { counters, unwritten: BTreeSet::new() }
+        Self { counters, ..Self::default() }
     }
 
     pub fn get_counter(&self, node: NodeId) -> Option<LogCounter> {

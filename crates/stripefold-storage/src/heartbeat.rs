@@ -15,10 +15,13 @@ use tokio::sync::Notify;
 
 use crate::node::{Node, find_slot};
 use crate::store::SlotId;
+use crate::witness::Witness;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Also collects the slots that complete at nearly the same time in one heartbeat.
 const MIN_HEARTBEAT_GAP: Duration = Duration::from_millis(50);
+/// A heartbeat that takes this long suggests that the metadata nodes are starting.
+const PROGRESS_REPORT_DELAY: Duration = Duration::from_millis(200);
 
 /// What the background tasks have to tell the controller.
 #[derive(Default)]
@@ -64,11 +67,21 @@ impl Reports {
     }
 }
 
-pub async fn send_heartbeats(node: Arc<Node>) {
+pub async fn send_heartbeats(node: Arc<Node>, witness: Arc<Witness>) {
     let mut is_starting = true;
     loop {
         let next_time = node.runtime.now() + HEARTBEAT_INTERVAL;
-        let fatal_reason = match send_heartbeat(&node, is_starting).await {
+        let report_progress = async {
+            node.runtime.sleep(PROGRESS_REPORT_DELAY).await;
+            witness.report_progress(&node.cluster).await;
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = send_heartbeat(&node, is_starting) => result,
+            result = report_progress => result,
+        };
+        let fatal_reason = match result {
             Ok(HeartbeatVerdict::Accepted { map_version, .. }) => {
                 is_starting = false;
                 let map = node.cluster.wait_for_map_version(map_version);

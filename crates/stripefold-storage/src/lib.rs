@@ -9,6 +9,7 @@ mod node;
 mod repair;
 mod service;
 mod store;
+mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use stripefold_rpc::{ClusterClient, Server};
 
 use crate::node::Node;
 use crate::store::Store;
+use crate::witness::Witness;
 
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -74,14 +76,16 @@ impl Launcher {
         let cluster_id = config.cluster_id;
         let recovery = spawn_scoped_thread(&runtime, "storage-recovery", async move {
             let id = identity::load_identity(&platform, cluster_id).await?;
-            Ok::<_, Error>((id, Store::open(&platform, &config.settings, is_index_corrupt).await?))
+            let store = Store::open(&platform, &config.settings, is_index_corrupt).await?;
+            Ok::<_, Error>((id, store, Witness::load(&*platform.disk, id)))
         });
-        let (id, store) = recovery.await?;
+        let (id, store, witness) = recovery.await?;
         let usage = store.index.lock_summary().total;
         tracing::info!(node = %id, usage.fragment_count, usage.stored_bytes, "opened fragment store");
 
         let node = Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store));
-        let router = service::create_router(&node);
+        let mut router = service::create_router(&node);
+        witness.add_route(&mut router);
         let address = &self.config.listen_address;
         // Only a map says which certificates are revoked.
         let _server =
@@ -91,7 +95,12 @@ impl Launcher {
             maintenance::check_files(node.clone(), self.platform.clone()),
         );
         let tasks = vec![
-            runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone())),
+            runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone(), witness.clone())),
+            spawn_scoped_thread(
+                &runtime,
+                "storage-witness",
+                witness.persist_progress(self.platform.clone()),
+            ),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
             runtime.spawn_scoped(repair::repair_fragments(node.clone())),
             runtime.spawn_scoped(maintenance::sweep_orphans(node.clone())),

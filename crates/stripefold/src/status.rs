@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
+use stripefold_controller::recovery::Survey;
 use stripefold_protocol::controller::{ClusterStatus, GetClusterStatus, Health, NodeStatus};
 use stripefold_protocol::{Error, Membership, RaftGroupId, Role};
 use stripefold_rpc::ClusterClient;
@@ -100,10 +101,16 @@ pub(crate) async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatu
 }
 
 pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {
-    match fetch_status(cluster).await {
+    let mut report = match fetch_status(cluster).await {
         Ok(status) => StatusReport::from_status(status, cluster.get_map().shard_count),
         Err(error) => StatusReport::create_unavailable(format!("no controller: {error}")),
+    };
+    // Each node that is down would delay the survey.
+    let are_all_up = report.nodes.iter().all(|node| node.is_up || node.role != "metadata");
+    if report.health == Health::Unavailable || (report.health == Health::Degraded && are_all_up) {
+        report.problems.extend(Survey::collect(cluster).await.list_problems());
     }
+    report
 }
 
 pub(crate) fn format_lowercase(value: impl fmt::Debug) -> String {

@@ -37,6 +37,7 @@ impl Metadata {
         }
         for change in &effects.entries {
             self.observe_time(change.time);
+            self.observe_index(change.shard, change.index);
             if !effects.inodes.iter().any(|inode| inode.id == change.directory) {
                 let link_change = compute_link_change(effects, change);
                 self.access_cache(change.directory.get_shard(), |cache| {

@@ -1,7 +1,6 @@
 //! The messages that acquire and release leases and acknowledge revocations.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -67,7 +66,7 @@ impl Metadata {
         let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
         let cache = self.get_cache_id();
         let request = AcquireLeases { session, cache, keys: keys.to_vec(), urgent_keys };
-        let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
+        let seen_index = self.get_seen_index(shard);
         let result = self.cluster.call_leader(shard, &request, deadline).await;
         if result == Err(Error::SessionExpired) {
             self.record_session_expiry(session);

@@ -3,6 +3,7 @@
 mod deferred;
 mod effects;
 mod exposure;
+mod history;
 mod kernel_names;
 mod leases;
 mod maintenance;
@@ -21,7 +22,7 @@ use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{CacheId, ShardId, Timestamp};
+use stripefold_protocol::{CacheId, Error, ShardId, Timestamp};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Notify;
 
@@ -49,6 +50,8 @@ pub(crate) struct Metadata {
     exposures: Exposures,
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
+    /// Set once a shard has lost changes that this client has seen.
+    rollback: OnceLock<Error>,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
     stopped: Shared<oneshot::Receiver<()>>,
 }
@@ -96,6 +99,7 @@ impl Metadata {
             exposures: Exposures::default(),
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
+            rollback: OnceLock::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stopped: stopped.shared(),
         });
@@ -217,10 +221,6 @@ impl Metadata {
         if time > self.observed_time.load(Ordering::Relaxed) {
             self.observed_time.fetch_max(time, Ordering::Relaxed);
         }
-    }
-
-    fn observe_index(&self, shard: ShardId, index: u64) {
-        self.get_shard(shard).seen_index.fetch_max(index, Ordering::Relaxed);
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use stripefold_platform::Instant;
@@ -28,27 +27,20 @@ impl Metadata {
     where
         R: Request<Response = Versioned<T>>,
     {
-        let (deadline, mut backoff) = (self.create_deadline(), Backoff::new());
-        let seen_index = self.get_shard(shard).seen_index.load(Ordering::Relaxed);
-        loop {
-            let request_time = self.get_runtime().now();
-            let result = self.cluster.call_leader(shard, request, deadline).await;
-            if let Err(Error::DirectorySplit { directory, partitions }) = &result {
-                self.record_split(*directory, partitions);
-            }
-            let reply = result?;
-            if reply.index >= seen_index {
-                self.observe_index(shard, reply.index);
-                return Ok((reply, request_time));
-            }
-            backoff.wait(self.get_runtime()).await;
-            if self.get_runtime().now() >= deadline {
-                return Err(Error::Unavailable(format!(
-                    "shard {shard} is at log index {}, but was at {seen_index} before",
-                    reply.index
-                )));
-            }
+        self.check_no_rollback()?;
+        let (deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
+        let request_time = self.get_runtime().now();
+        let result = self.cluster.call_leader(shard, request, deadline).await;
+        // A refusal has no index that would show a rollback.
+        if let Err(Error::Posix(_)) = &result {
+            self.wait_for_leader(shard, deadline).await?;
         }
+        if let Err(Error::DirectorySplit { directory, partitions }) = &result {
+            self.record_split(*directory, partitions);
+        }
+        let reply = result?;
+        self.check_index(shard, seen_index, reply.index)?;
+        Ok((reply, request_time))
     }
 
     pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {

@@ -9,8 +9,7 @@ use futures::future::join3;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    GetInodes, KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Revocation,
-    SessionHandle,
+    KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Revocation, SessionHandle,
 };
 use stripefold_protocol::{Error, NodeId, Request, Result};
 use tokio::sync::Notify;
@@ -138,20 +137,22 @@ impl Metadata {
         });
     }
 
-    /// The errors of a `KeepAlive` are per session, so an empty read does the search for it.
-    async fn wait_for_leader(&self, session: SessionHandle, deadline: Instant) -> Result<()> {
-        let request = GetInodes { shard: session.shard, inodes: Vec::new() };
-        self.cluster.call_leader(session.shard, &request, deadline).await.map(drop)
-    }
-
     /// Can fail before `deadline`, because a concurrent call can clear the leader hint.
-    async fn find_leader(&self, session: SessionHandle, deadline: Instant) -> Result<NodeId> {
-        self.wait_for_leader(session, deadline).await?;
+    async fn find_leader(
+        self: &Arc<Self>,
+        session: SessionHandle,
+        deadline: Instant,
+    ) -> Result<NodeId> {
+        self.wait_for_leader(session.shard, deadline).await?;
         self.cluster.get_leader_hint(session.shard.into()).ok_or(Error::NotLeader { leader: None })
     }
 
     /// Notices a silent node early. Its successor's revocations wait until the sessions have moved.
-    async fn wait_for_other_leader(&self, node: NodeId, session: SessionHandle) -> NodeId {
+    async fn wait_for_other_leader(
+        self: &Arc<Self>,
+        node: NodeId,
+        session: SessionHandle,
+    ) -> NodeId {
         loop {
             self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL).await;
             if self.cluster.is_node_suspected(node)
@@ -182,7 +183,7 @@ impl Metadata {
     ) -> Result<()> {
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
         while !session.is_expired() && session.get_term_end() <= time {
-            self.wait_for_leader(handle, deadline).await?;
+            self.wait_for_leader(handle.shard, deadline).await?;
             let (request, request_time) =
                 (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
             let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;

@@ -202,8 +202,10 @@ impl Metadata {
         if self.is_stopped() {
             return Err(Error::Unavailable("the client is shut down".into()));
         }
-        let request_time = self.get_runtime().now();
+        self.check_no_rollback()?;
+        let (request_time, seen_index) = (self.get_runtime().now(), self.get_seen_index(shard));
         let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
+        self.check_index(shard, seen_index, terms.session.id.0)?;
         self.record_shard_time(terms.time);
         let state = SessionState { last_mutation_time: request_time, ..SessionState::default() };
         let session =
@@ -230,7 +232,7 @@ impl Metadata {
     }
 
     /// Stops using the session of `shard` if `should_end` accepts it.
-    fn end_session(
+    pub(super) fn end_session(
         self: &Arc<Self>,
         shard: ShardId,
         should_end: impl FnOnce(&Arc<Session>, bool) -> bool,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ClusterStatus;
+use stripefold_protocol::history::TIMELINE_LENGTH;
 use stripefold_protocol::{Error, NodeId, Result, encode};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
@@ -24,6 +25,7 @@ use tokio::sync::{MutexGuard, Notify};
 use self::admission::Refusals;
 use self::observations::Observations;
 use self::slow_nodes::SlowNodes;
+use crate::planning::slots::move_epochs_to_timeline;
 use crate::state::{ClusterState, ControllerMachine};
 
 /// Bounds the number of requests that wait to change the state.
@@ -159,6 +161,13 @@ impl Leader {
                 self.cluster.get_runtime().sleep(control_loop::TICK_INTERVAL).await;
             }
         }
+        let move_epochs = |draft: &mut ClusterState| {
+            move_epochs_to_timeline(draft);
+            Ok(())
+        };
+        while self.edit_state(move_epochs).await.is_err() {
+            self.cluster.get_runtime().sleep(control_loop::TICK_INTERVAL).await;
+        }
         self.publish_map();
     }
 
@@ -217,8 +226,11 @@ fn log_changes(state: &ClusterState, draft: &ClusterState) {
         let group_count = groups.len() - old_groups.len();
         tracing::info!(group_count, code = %group.code, "created placement groups");
     }
-    let epoch_count: u64 =
-        groups.iter().zip(old_groups).map(|(new, old)| new.epoch - old.epoch).sum();
+    let epoch_count: u64 = groups
+        .iter()
+        .zip(old_groups)
+        .map(|(new, old)| (new.epoch - old.epoch) % TIMELINE_LENGTH)
+        .sum();
     if epoch_count > 0 {
         tracing::info!(slot_count = epoch_count, "assigned slots");
         metrics::counter!("stripefold_controller_slot_assignments_total").increment(epoch_count);

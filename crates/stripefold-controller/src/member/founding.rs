@@ -48,7 +48,7 @@ impl Founding {
             }
             Ok(None) if node.is_cluster_founded => Progress::WithoutMap,
             Ok(None) => Progress::Unfounded(None),
-            Err(error @ Error::Corrupt(_)) => {
+            Err(error @ (Error::Corrupt(_) | Error::Disk(_))) => {
                 tracing::error!(%error, "cached map is unreadable");
                 Progress::WithoutMap
             }
@@ -130,15 +130,28 @@ impl Founding {
                 }
             };
             if let Some(map) = map.filter(|_| self.commit_to_map(progress)) {
-                let map = Arc::new(map);
-                write_map(platform, map.clone()).await?;
-                tracing::info!(map.version, "joined the cluster");
-                cluster.install_map(map);
-                *self.0.lock() = Progress::Founded;
-                return Ok(());
+                return self.adopt_map(platform, cluster, map).await;
             }
             runtime.sleep(POLL_INTERVAL).await;
         }
+    }
+
+    pub fn has_map(&self) -> bool {
+        *self.0.lock() == Progress::Founded
+    }
+
+    pub async fn adopt_map(
+        &self,
+        platform: &NodePlatform,
+        cluster: &ClusterClient,
+        map: ClusterMap,
+    ) -> Result<()> {
+        let map = Arc::new(map);
+        write_map(platform, map.clone()).await?;
+        tracing::info!(map.version, "joined the cluster");
+        cluster.install_map(map);
+        *self.0.lock() = Progress::Founded;
+        Ok(())
     }
 
     /// Fails if this node told a new coordinator during the poll that it is unfounded: the map may

@@ -9,7 +9,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stripefold_disk::{read_upgraded_record_file, write_record_file};
 use stripefold_platform::{BoxFuture, Disk, DiskFile, DiskSpace, KeyValueStore, NodePlatform};
-use stripefold_protocol::{ClusterId, Error, NodeId, Result};
+use stripefold_protocol::{ClusterId, Error, Membership, NodeId, Result};
+use stripefold_raft::is_damage;
+
+use super::map_cache::read_map;
 
 use crate::version_1;
 
@@ -33,7 +36,7 @@ where
     platform.runtime.run_on_thread("controller-disk", job(platform.disk.clone())).await
 }
 
-/// Creates an identity if the disk has no readable one.
+/// Creates an identity if the disk has neither an identity file nor Raft files.
 pub async fn load_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
     let read = |disk: Arc<dyn Disk>| async move {
         read_upgraded_record_file::<version_1::Identity, Identity>(&*disk, IDENTITY_FILE)
@@ -44,23 +47,46 @@ pub async fn load_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Re
             "the data directory belongs to cluster {}, not to cluster {cluster_id}",
             identity.cluster_id
         ))),
-        Ok(None) => create_identity(platform, cluster_id).await,
-        Err(error @ Error::Corrupt(_)) => {
+        Ok(None) => recover_identity(platform, cluster_id).await,
+        Err(error) if is_damage(&error) => {
             tracing::error!(%error, "identity is unreadable");
-            create_identity(platform, cluster_id).await
+            recover_identity(platform, cluster_id).await
         }
         Err(error) => Err(error),
     }
 }
 
+/// Takes the id from the names of the Raft files. Any id with files is safe to resume, as after a
+/// long pause, and the map tells the current one from those that were set aside.
+async fn recover_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
+    let names = run_disk_job(platform, |disk| async move { Ok(disk.list_files()?) }).await?;
+    let parse_id = |name: &String| u64::from_str_radix(name.split_once("-raft-")?.0, 16).ok();
+    let map = read_map(platform).await.ok().flatten().unwrap_or_default();
+    let is_current = |id: &NodeId| {
+        let membership = map.nodes.get(id).map(|node| node.membership);
+        !matches!(membership, Some(Membership::Out | Membership::Removed))
+    };
+    match names.iter().filter_map(parse_id).map(NodeId).max_by_key(is_current) {
+        Some(node_id) => write_identity(platform, cluster_id, node_id).await,
+        None => create_identity(platform, cluster_id).await,
+    }
+}
+
 pub async fn create_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Result<NodeId> {
-    let node_id = NodeId(platform.runtime.generate_u64().max(1));
+    write_identity(platform, cluster_id, NodeId(platform.runtime.generate_u64().max(1))).await
+}
+
+async fn write_identity(
+    platform: &NodePlatform,
+    cluster_id: ClusterId,
+    node_id: NodeId,
+) -> Result<NodeId> {
     let identity = Identity { cluster_id, node_id };
     let write = |disk: Arc<dyn Disk>| async move {
         write_record_file(&*disk, IDENTITY_FILE, &identity).await
     };
     run_disk_job(platform, write).await?;
-    tracing::info!(node = %node_id, "created a new identity");
+    tracing::info!(node = %node_id, "wrote the identity file");
     Ok(node_id)
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
+use stripefold_protocol::history::{DescribeReplicas, ExchangeProgress, StartTimeline};
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_raft::{Group, ProposalTotals, RaftHost, StateMachine};
 use stripefold_rpc::Router;
@@ -18,11 +19,13 @@ use super::discovery::Discovery;
 use super::identity::{IdentityDisk, run_disk_job};
 use super::map_cache::{follow_controller, wait_for_map_change, write_map};
 use super::replica::{AnyReplica, Replica};
+use super::witnesses::Witnesses;
 use super::{Member, MemberState};
 use crate::messages::{
-    AnnounceNode, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
+    AnnounceNode, ConfirmQuorum, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
 };
 use crate::planning::replicas::iterate_group_ids;
+use crate::state::ControllerMachine;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,7 +43,8 @@ struct LocalReplica {
 pub struct Incarnation<S> {
     member: Arc<MemberState<S>>,
     node_id: NodeId,
-    host: RaftHost,
+    pub host: RaftHost,
+    pub witnesses: Witnesses,
     discovery: Discovery,
     /// The controller accepted the last heartbeat.
     is_connected: AtomicBool,
@@ -48,11 +52,35 @@ pub struct Incarnation<S> {
     report_changed: Arc<Notify>,
 }
 
+/// The routes that a node also answers while it has no incarnation.
+pub(super) fn add_replica_routes<S: StateMachine>(
+    member: &Arc<MemberState<S>>,
+    router: &mut Router,
+) {
+    let state = member.clone();
+    let find_replica = move |group| {
+        let incarnation = state.incarnation.lock().upgrade();
+        let replica =
+            incarnation.and_then(|open| Some(open.replicas.lock().get(&group)?.replica.clone()));
+        replica.ok_or(Error::NotLeader { leader: None })
+    };
+    let (find_confirming_replica, cluster) = (find_replica.clone(), member.cluster.clone());
+    router.route(move |_, ConfirmQuorum { group }| {
+        let (replica, cluster) = (find_confirming_replica(group), cluster.clone());
+        async move { replica?.confirm_quorum().await.map(|()| cluster.get_map().version) }
+    });
+    router.route(move |_, ConfirmRemoval { group, node }| {
+        let replica = find_replica(group);
+        async move { replica?.confirm_removal(node).await }
+    });
+    let state = member.clone();
+    router.route(move |_, _: DescribeReplicas| std::future::ready(Ok(state.describe_replicas())));
+}
+
 impl<S: StateMachine> Incarnation<S> {
     /// Opens the identity's replicas, which stay passive until [`Self::run`].
-    pub async fn open(member: &Member<S>) -> Result<Arc<Self>> {
+    pub async fn open(member: &Member<S>, disk: Arc<dyn Disk>) -> Result<Arc<Self>> {
         let (node_id, member) = (member.get_node_id(), member.0.clone());
-        let disk = Arc::new(IdentityDisk::new(member.platform.disk.clone(), node_id));
         let platform = NodePlatform { disk, ..member.platform.clone() };
         let config = member.cluster.get_config();
         // Handlers share their connection's task, and a shard's can block. Heartbeats must not wait for them.
@@ -64,11 +92,13 @@ impl<S: StateMachine> Incarnation<S> {
         RaftHost::migrate_version_1(&platform, &config.settings, select_upgrade).await?;
         let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
         let discovery = Discovery::new(member.cluster.clone(), host.clone());
+        let witnesses = Witnesses::new(node_id, member.cluster.clone(), host.clone());
         let (is_connected, replicas, report_changed) = Default::default();
         let incarnation = Arc::new(Self {
             member,
             node_id,
             host,
+            witnesses,
             discovery,
             is_connected,
             replicas,
@@ -77,7 +107,22 @@ impl<S: StateMachine> Incarnation<S> {
         for group in incarnation.host.list_groups() {
             incarnation.open_replica(group, &[]).await?;
         }
+        incarnation.recover_map().await?;
         Ok(incarnation)
+    }
+
+    /// Replaces a lost map file, which can be lost on every node, with the controller replica's map.
+    async fn recover_map(&self) -> Result<()> {
+        let MemberState { platform, cluster, founding, .. } = &*self.member;
+        if founding.has_map() || !self.replicas.lock().contains_key(&RaftGroupId::CONTROLLER) {
+            return Ok(());
+        }
+        let group = self.host.open_group::<ControllerMachine>(RaftGroupId::CONTROLLER, &[]).await?;
+        let map = group.read(|machine, _, _| machine.state.map.clone());
+        if map.version > 0 {
+            founding.adopt_map(platform, cluster, map).await?;
+        }
+        Ok(())
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
@@ -95,14 +140,22 @@ impl<S: StateMachine> Incarnation<S> {
             std::future::ready(Ok((incarnation.node_id, incarnation.build_reports())))
         });
         let incarnation = self.clone();
-        router.route(move |_, ConfirmRemoval { group, node }| {
-            let replica =
-                incarnation.replicas.lock().get(&group).map(|local| local.replica.clone());
-            async move { replica.ok_or(Error::NotLeader { leader: None })?.confirm_removal(node).await }
+        router.route(move |_, request: ExchangeProgress| {
+            std::future::ready(Ok(incarnation.witnesses.handle_exchange(request)))
+        });
+        let incarnation = self.clone();
+        router.route(move |_, StartTimeline { node, group, timeline }| {
+            let incarnation = incarnation.clone();
+            async move {
+                if node != incarnation.node_id {
+                    return Err(Error::WrongNode);
+                }
+                incarnation.host.start_timeline(group, timeline).await
+            }
         });
     }
 
-    /// `Error::Corrupt` means that the node must continue under a new identity.
+    /// Ends with damage of the disk, or with an error that ends the process.
     pub async fn run(&self) -> Result<Infallible> {
         let MemberState { platform, cluster, founding, .. } = &*self.member;
         founding.obtain_map(platform, cluster, self.node_id).await?;
@@ -116,6 +169,8 @@ impl<S: StateMachine> Incarnation<S> {
             result = self.follow_map() => result,
             result = self.send_heartbeats() => result,
             result = self.discovery.send_announcements(self.node_id, address) => result,
+            result = self.witnesses.run() => result,
+            result = self.member.log_refusals() => result,
             result = self.persist_maps() => result,
             result = self.remove_obsolete_data() => result,
             never = follow_controller(cluster) => match never {},

@@ -5,10 +5,12 @@ pub(crate) mod founding;
 mod identity;
 mod incarnation;
 mod map_cache;
+mod refusals;
 mod replica;
+mod supervisor;
+mod witnesses;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,17 +19,16 @@ use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, NodeKind, Result, ShardId};
 use stripefold_raft::{Group, StateMachine};
-use stripefold_rpc::{ClusterClient, Router, Server};
+use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::watch;
 
 use self::founding::Founding;
 use self::incarnation::Incarnation;
 pub(crate) use self::map_cache::wait_for_newer_map;
+use self::supervisor::Supervisor;
 use crate::leader::Controller;
 use crate::messages::{GetFoundingState, NodeDescription, PROBE_TIMEOUT, ProbeAddress};
 
-/// Lets the listener of the previous identity close, and limits the rate of new identities.
-const RESTART_DELAY: Duration = Duration::from_millis(200);
 /// After 2 s the new leaders would hand their groups back to a preferred leader.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,6 +43,8 @@ struct MemberState<S> {
     founding: Founding,
     node_id: Mutex<NodeId>,
     incarnation: Mutex<Weak<Incarnation<S>>>,
+    /// Why the node has no incarnation.
+    damage: Mutex<Option<Error>>,
     shards: watch::Sender<BTreeMap<ShardId, Group<S>>>,
 }
 
@@ -79,6 +82,7 @@ impl<S: StateMachine> Member<S> {
             controller: Controller::new(cluster.clone()),
             node_id: Mutex::new(node_id),
             incarnation: Mutex::default(),
+            damage: Mutex::default(),
             shards: watch::Sender::default(),
             config: node,
             platform,
@@ -86,12 +90,7 @@ impl<S: StateMachine> Member<S> {
         }));
         let mut router = member.build_router();
         add_routes(&member, &mut router);
-        let (incarnation, server) = member.start_incarnation(&router).await?;
-        let supervisor = member.clone();
-        member.0.platform.runtime.spawn(async move {
-            let Err(error) = supervisor.supervise(&router, incarnation, server).await;
-            supervisor.0.platform.runtime.exit_process(&error.to_string());
-        });
+        Supervisor::start(member.clone(), router).await?;
         Ok(member)
     }
 
@@ -127,6 +126,7 @@ impl<S: StateMachine> Member<S> {
     fn build_router(&self) -> Router {
         let mut router = Router::new();
         self.0.controller.add_routes(&mut router);
+        incarnation::add_replica_routes(&self.0, &mut router);
         let state = self.0.clone();
         map_cache::add_map_route(&self.0.cluster, &mut router, move || state.founding.check_map());
         let state = self.0.clone();
@@ -147,53 +147,5 @@ impl<S: StateMachine> Member<S> {
             ))
         });
         router
-    }
-
-    async fn start_incarnation(&self, router: &Router) -> Result<(Arc<Incarnation<S>>, Server)> {
-        let incarnation = match Incarnation::open(self).await {
-            Err(error @ Error::Corrupt(_)) => {
-                self.replace_identity(&error).await?;
-                Incarnation::open(self).await?
-            }
-            result => result?,
-        };
-        *self.0.incarnation.lock() = Arc::downgrade(&incarnation);
-        let mut router = router.clone();
-        incarnation.add_routes(&mut router);
-        let MemberState { platform, cluster, config, .. } = &*self.0;
-        cluster.add_relay_routes(&mut router);
-        // A node without a map takes part in the founding.
-        let (network, address) = (&*platform.network, &config.listen_address);
-        let server = Server::start_in_cluster(cluster, network, address, router, 0).await?;
-        Ok((incarnation, server))
-    }
-
-    async fn supervise(
-        &self,
-        router: &Router,
-        mut incarnation: Arc<Incarnation<S>>,
-        mut server: Server,
-    ) -> Result<Infallible> {
-        loop {
-            let Err(error) = incarnation.run().await;
-            if !matches!(error, Error::Corrupt(_)) {
-                return Err(error);
-            }
-            incarnation.close();
-            drop((incarnation, server));
-            self.replace_identity(&error).await?;
-            self.0.platform.runtime.sleep(RESTART_DELAY).await;
-            (incarnation, server) = self.start_incarnation(router).await?;
-        }
-    }
-
-    async fn replace_identity(&self, error: &Error) -> Result<()> {
-        tracing::error!(node = %self.get_node_id(), %error, "setting the disk's replicas aside");
-        metrics::counter!("stripefold_controller_identity_replacements_total").increment(1);
-        self.0.shards.send_modify(BTreeMap::clear);
-        let cluster_id = self.0.cluster.get_config().cluster_id;
-        let node_id = identity::create_identity(&self.0.platform, cluster_id).await?;
-        *self.0.node_id.lock() = node_id;
-        Ok(())
     }
 }

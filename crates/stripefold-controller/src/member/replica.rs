@@ -31,6 +31,8 @@ pub trait AnyReplica: Send + Sync {
     fn build_report(&self, now: Instant) -> Option<LeaderReport>;
     /// Returns true once a quorum has stored that `node` is no member.
     fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>>;
+    /// Returns once a quorum has stored an entry that was appended after the call began.
+    fn confirm_quorum(&self) -> BoxFuture<'_, Result<()>>;
     /// Starts to transfer the leadership. Returns false once there is nothing left to wait for.
     fn continue_handover(&self) -> bool;
 }
@@ -83,6 +85,10 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
         }
         // The successor can need this node's vote.
         !followers.is_empty() || (leadership.leader.is_none() && !members.voters.is_empty())
+    }
+
+    fn confirm_quorum(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.group.confirm_quorum())
     }
 
     fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>> {

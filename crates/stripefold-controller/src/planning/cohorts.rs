@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{
     ErasureCode, Membership, NodeKind, PlacementGroup, PlacementGroupId, Settings, Slot,
 };
@@ -160,7 +161,8 @@ fn add_cohort(
             domain_queue.push(domain.index, domain.pick_count + 1, weight, random);
         }
         let id = PlacementGroupId(state.map.placement_groups.len() as u32);
-        let group = PlacementGroup { id, epoch: 1, version: 0, code, is_writable: true, slots };
+        let epoch = get_timeline_start(state.map.version) + 1;
+        let group = PlacementGroup { id, epoch, version: 0, code, is_writable: true, slots };
         state.map.placement_groups.push(Arc::new(group));
         state.cohorts.push(layout.cohort_count as u32);
     }

@@ -2,6 +2,7 @@
 
 use stripefold_protocol::NodeId;
 use stripefold_protocol::controller::SlotAssignment;
+use stripefold_protocol::history::{TIMELINE_LENGTH, get_timeline_start};
 
 use crate::state::ClusterState;
 
@@ -31,6 +32,17 @@ pub fn mark_rolled_back(state: &mut ClusterState, node: NodeId) {
         let slot_index = slots.iter().position(|slot| slot.has_source(node));
         if let Some(slot_index) = slot_index {
             mark_damaged(state, group_index, slot_index);
+        }
+    }
+}
+
+/// After an accepted rollback, raises each epoch above the fences of the abandoned timeline.
+pub fn move_epochs_to_timeline(state: &mut ClusterState) {
+    let start = get_timeline_start(state.map.version);
+    for group_index in 0..state.map.placement_groups.len() {
+        let epoch = state.map.placement_groups[group_index].epoch;
+        if epoch < start {
+            state.edit_group(group_index).epoch = start + epoch % TIMELINE_LENGTH;
         }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_controller::Member;
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::*;
+use stripefold_protocol::history::{ExchangeProgress, Progress};
 use stripefold_protocol::*;
 use stripefold_raft::{GroupStore, StateMachine};
 use stripefold_rpc::{ClusterClient, Router, Server};
@@ -288,6 +289,9 @@ async fn run_storage(
     let (id, cluster) =
         (state.lock().id, ClusterClient::new(runtime.clone(), network.clone(), config));
     let mut router = Router::new();
+    let report = ExchangeProgress { sender: id, progress: Progress::default() };
+    let response = report.clone();
+    router.route(move |_, _: ExchangeProgress| std::future::ready(Ok(response.clone())));
     let (identity, probed_state) = (cluster.identify_process(id), state.clone());
     router.route(move |_, _: ProbeNode| {
         let is_unreachable = probed_state.lock().is_unreachable;
@@ -331,6 +335,10 @@ async fn run_storage(
         {
             is_starting &= !matches!(verdict, HeartbeatVerdict::Accepted { .. });
             state.lock().verdict = Some(verdict);
+        } else {
+            for address in &cluster.get_config().metadata_addresses {
+                cluster.get_rpc().call(address, &report, SECOND / 10).await.ok();
+            }
         }
         runtime.sleep_until(deadline).await;
     }

@@ -68,14 +68,20 @@ fn a_corrupt_store_replaces_its_old_identity() {
 }
 
 #[test]
-fn corrupt_identity_and_map_files_replace_the_old_identity() {
-    check_identity_replacement(
-        |_| (),
-        |machine, ()| {
-            machine.get_disk().flip_bit("metadata-identity", 6);
-            machine.get_disk().flip_bit("cluster-map", 6);
-        },
-    );
+fn corrupt_identity_and_map_files_keep_the_identity() {
+    run_scenario(3, 6, async |cluster| {
+        let failed_node = cluster.world.choose_item(&cluster.metadata);
+        let id = cluster.find_id(failed_node).await;
+        cluster.check_and_raise_shards(0).await;
+        failed_node.kill();
+        failed_node.get_disk().flip_bit("metadata-identity", 6);
+        failed_node.get_disk().flip_bit("cluster-map", 6);
+        cluster.start_metadata(failed_node);
+        cluster.world.sleep(5 * SECOND).await;
+        cluster.wait_until_settled(SECOND).await;
+        assert_eq!(cluster.find_id(failed_node).await, id);
+        cluster.check_and_raise_shards(1).await;
+    });
 }
 
 #[test]

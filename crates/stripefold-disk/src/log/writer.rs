@@ -32,7 +32,7 @@ pub struct SegmentLog {
     window_sync_count: u32,
     window_bytes: u64,
     has_small_syncs: bool,
-    has_failed: bool,
+    failure: Option<Error>,
 }
 
 struct ActiveSegment {
@@ -99,7 +99,7 @@ impl SegmentLog {
             window_sync_count: 0,
             window_bytes: 0,
             has_small_syncs: false,
-            has_failed: false,
+            failure: None,
         })
     }
 
@@ -222,17 +222,15 @@ impl SegmentLog {
 
     fn require_success(&mut self, result: io::Result<()>) -> Result<()> {
         if let Err(error) = result {
-            self.has_failed = true;
-            self.runtime.exit_process(&format!("cannot write log {}: {error}", self.options.name));
+            self.failure =
+                Some(Error::Disk(format!("cannot write log {}: {error}", self.options.name)));
         }
         self.check_failure()
     }
 
-    fn check_failure(&self) -> Result<()> {
-        if self.has_failed {
-            return Err(Error::Disk(format!("a write to log {} has failed", self.options.name)));
-        }
-        Ok(())
+    /// After a failed write or sync the log refuses everything: a later sync could succeed without it.
+    pub fn check_failure(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
     }
 }
 

@@ -71,7 +71,7 @@ impl Leader {
                 reader.list_garbage(queue, start_index, last_index + 1, BATCH_LENGTH)
             })
         };
-        let items = self.exit_on_disk_error(self.runtime.run_blocking(list_items).await)?;
+        let items = self.stop_on_disk_error(self.runtime.run_blocking(list_items).await)?;
         cursor.index = items.first().map_or(last_index + 1, |item| item.index);
         Ok(items)
     }

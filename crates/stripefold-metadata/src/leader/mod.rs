@@ -171,15 +171,15 @@ impl Leader {
                     let waiting = self.runtime.run_until(deadline, unlocked);
                     self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;
                 }
-                result => return self.exit_on_disk_error(result),
+                result => return self.stop_on_disk_error(result),
             }
         }
     }
 
     /// A replica that cannot read its store has to make way for one that can.
-    fn exit_on_disk_error<T>(&self, result: Result<T>) -> Result<T> {
+    fn stop_on_disk_error<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(error @ (Error::Disk(_) | Error::Corrupt(_))) = &result {
-            self.runtime.exit_process(&format!("cannot read shard {}: {error}", self.shard));
+            self.group.report_failure(error);
             return Err(Error::NotLeader { leader: None });
         }
         result

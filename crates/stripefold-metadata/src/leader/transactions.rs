@@ -48,7 +48,7 @@ impl Leader {
                 return Err(self.create_not_leader_error());
             }
             let progress = self
-                .exit_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
+                .stop_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
             reply = progress.map_or(Reply::Done, Reply::Progress);
         }
         Ok(self.finish_reply(reply, cache).await??.effects)

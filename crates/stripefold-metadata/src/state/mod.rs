@@ -32,6 +32,7 @@ mod test_cluster;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
@@ -68,6 +69,8 @@ struct Header {
 /// The part of a shard that is kept in memory. Files and directories are only in the store.
 pub struct ShardState {
     id: ShardId,
+    /// The first log index after the last accepted rollback.
+    timeline_start: u64,
     header: Header,
     pub sessions: Table<SessionId, Session>,
     /// The committed stripe sequences at or above their session's watermark. Refusing a second
@@ -120,6 +123,7 @@ impl StateMachine for ShardState {
             .ok_or_else(|| Error::Invalid(format!("Raft group {group} is not a shard")))?;
         Ok(Self {
             id,
+            timeline_start: get_timeline_start(applied_index),
             header: RecordStore::new(store)
                 .get_record(&[Prefix::Header as u8])?
                 .unwrap_or_default(),

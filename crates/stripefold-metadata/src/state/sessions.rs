@@ -25,6 +25,10 @@ impl ShardState {
     }
 
     pub fn authorize_session(&self, id: SessionId, certificate_id: u64) -> Result<Session> {
+        // The client of an older timeline can hold inode numbers that now name other files.
+        if id.0 < self.timeline_start {
+            return Err(Error::SessionExpired);
+        }
         let session = self.get_session(id)?;
         if session.owner != certificate_id {
             return Err(Error::Unauthorized(format!(

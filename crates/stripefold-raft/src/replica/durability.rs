@@ -222,7 +222,7 @@ impl Replica {
         self.applied_index = checkpoint.applied.index;
         self.record_synced_checkpoint(self.applied_index);
         self.trust.reset();
-        if self.phase == Phase::Installing {
+        if self.phase != Phase::Closed {
             self.phase = Phase::Open;
         }
         Ok(())

@@ -62,9 +62,11 @@ impl Replica {
         node.timer_wakeup.notify_one();
     }
 
-    /// Returns false if `term` is over.
+    /// Returns false if `term` is over, or if its leader must not be followed.
     pub(super) fn accept_leader(&mut self, node: &Node, leader: NodeId, term: u64) -> bool {
-        if term < self.raft.term || (term == self.raft.term && self.raft.state == StateRole::Leader)
+        if term < self.raft.term
+            || (term == self.raft.term && self.raft.state == StateRole::Leader)
+            || !self.may_follow(term)
         {
             return false;
         }
@@ -160,6 +162,7 @@ impl Replica {
         self.members.voters.contains(&node.id)
             && log.persisted == log.last_index()
             && !self.trust.is_divergent()
+            && self.may_elect(node, self.get_last_id())
     }
 
     /// Campaigns at once, which also tells the followers that the lease has ended.

@@ -3,6 +3,7 @@
 
 mod durability;
 mod election;
+mod evidence;
 mod leader;
 mod replication;
 mod trust;
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 pub(crate) use self::durability::CommittedEntries;
 use self::durability::WriteState;
 use self::election::ElectionState;
+use self::evidence::Evidence;
 use self::leader::LeaderState;
 pub(crate) use self::replication::HeartbeatOutcome;
 use self::trust::Trust;
@@ -42,6 +44,8 @@ enum Phase {
     Open,
     /// A snapshot is replacing the state, so the log must not change.
     Installing,
+    /// The replica applies the rest of its log before it starts a new timeline.
+    Applying,
 }
 
 /// The answers to one request of a peer.
@@ -68,6 +72,7 @@ pub(crate) struct Replica {
     min_snapshot: EntryId,
     write: WriteState,
     election: ElectionState,
+    evidence: Evidence,
     leader: Option<LeaderState>,
     pub trust: Trust,
     /// `None` once the group is removed.
@@ -94,6 +99,7 @@ impl Replica {
             is_apply_scheduled: false,
             min_snapshot: checkpoint.min_snapshot,
             election: ElectionState::default(),
+            evidence: Evidence::default(),
             leader: None,
             trust: Trust::default(),
             watchers: Some(Watchers {
@@ -187,14 +193,20 @@ impl Replica {
         }
         let (term, mut voter_commit) = (message.term, None);
         let is_accepted = match message.body {
-            Body::Append { .. } => {
+            Body::Append { ref run, .. } => {
+                self.check_append(term, run);
                 self.accept_leader(node, sender, term);
                 let backlog = self.raft.raft_log.committed - self.applied_index;
-                !self.is_empty() && backlog < MAX_APPLY_BACKLOG && !self.is_write_queue_full(node)
+                self.may_follow(term)
+                    && !self.is_empty()
+                    && backlog < MAX_APPLY_BACKLOG
+                    && !self.is_write_queue_full(node)
             }
             Body::RequestVote { kind, last, committed } => {
                 voter_commit = Some(committed);
-                last >= self.min_snapshot && self.admit_candidate(node, sender, term, kind)
+                last >= self.min_snapshot
+                    && self.may_elect(node, last)
+                    && self.admit_candidate(node, sender, term, kind)
             }
             Body::AnswerVote { committed, .. } => {
                 voter_commit = Some(committed);
@@ -234,10 +246,11 @@ impl Replica {
     ) {
         self.apply_committed_changes(node);
         self.update_leader_state(node);
+        self.update_evidence(node);
         // Every committed membership change is in effect, which is all that raft-rs asks of "applied".
         let log = &self.raft.raft_log;
         self.raft.commit_apply(log.committed.min(log.persisted));
-        if self.phase == Phase::Open
+        if matches!(self.phase, Phase::Open | Phase::Applying)
             && !self.is_apply_scheduled
             && !self.trust.is_divergent()
             && self.applied_index < self.raft.raft_log.committed

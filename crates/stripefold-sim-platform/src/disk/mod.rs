@@ -209,9 +209,21 @@ impl SimulatedDisk {
         Some((name, offset))
     }
 
+    /// Call it while no process runs.
+    pub fn remove_files(&self, filter: impl Fn(&str) -> bool) {
+        let mut state = self.state.lock();
+        state.image.directory.retain(|name, _| !filter(name));
+        state.sync_directory_through(u64::MAX);
+    }
+
     /// Makes every existing store fail with `InvalidData` until it is removed.
     pub fn corrupt_stores(&self) {
         self.state.lock().image.stores.values_mut().for_each(|store| store.is_corrupt = true);
+    }
+
+    /// Undoes [`Self::corrupt_stores`].
+    pub fn repair_stores(&self) {
+        self.state.lock().image.stores.values_mut().for_each(|store| store.is_corrupt = false);
     }
 
     /// Lets `edit` change the keys and values of every store, durably and without a later error.

@@ -10,7 +10,7 @@ use super::{FaultInjector, FaultKind, SECOND};
 use crate::SimulatedNode;
 use crate::clients::ClientMachine;
 
-const CRASH_KINDS: [CrashKind; 2] = [CrashKind::Kill, CrashKind::PowerLoss];
+pub(super) const CRASH_KINDS: [CrashKind; 2] = [CrashKind::Kill, CrashKind::PowerLoss];
 
 impl FaultInjector {
     pub(super) async fn inject_client_fault(&self, kind: FaultKind, client: &ClientMachine) {
@@ -218,7 +218,11 @@ impl FaultInjector {
             };
             self.run_exclusively(kind, &node.machine, fault).await;
         };
-        join_all(self.list_all_nodes().into_iter().map(inject_fault)).await;
+        if matches!(kind, FaultKind::TotalPowerLoss | FaultKind::MajorOutage) {
+            join_all(self.list_all_nodes().into_iter().map(inject_fault)).await;
+        } else {
+            self.inject_metadata_disk_faults(kind).await;
+        }
         drop(outage);
         self.sleep_up_to(SECOND * 8).await;
     }

@@ -5,6 +5,7 @@
 
 mod machines;
 mod membership;
+mod metadata_disks;
 mod silent_damage;
 
 use std::collections::BTreeSet;
@@ -56,6 +57,12 @@ pub enum FaultKind {
     TotalPowerLoss,
     /// Beyond promise 4: any number of nodes stop or are cut off, but keep their disks.
     MajorOutage,
+    /// Beyond promise 4: a rolled-back metadata node and outdated ones start before the others.
+    RolledBackQuorum,
+    /// Beyond promise 4: all metadata nodes start on old disks, and later on their own again.
+    MetadataRestore,
+    /// Beyond promise 4: all metadata nodes start on damaged disks, which are later repaired.
+    MetadataDamage,
 }
 
 pub(crate) struct FaultInjector {
@@ -167,13 +174,24 @@ impl FaultInjector {
         machine: &Machine,
         fault: impl Future<Output = ()>,
     ) {
-        let name = machine.get_name();
-        if self.busy_machines.lock().insert(name.to_owned()) {
-            tracing::info!(?kind, machine = name, "fault begins");
+        self.run_exclusively_on_all(kind, &[machine], fault).await;
+    }
+
+    async fn run_exclusively_on_all(
+        &self,
+        kind: FaultKind,
+        machines: &[&Machine],
+        fault: impl Future<Output = ()>,
+    ) {
+        let names: BTreeSet<_> =
+            machines.iter().map(|machine| machine.get_name().to_owned()).collect();
+        if self.busy_machines.lock().is_disjoint(&names) {
+            self.busy_machines.lock().extend(names.clone());
+            tracing::info!(?kind, machines = ?names, "fault begins");
             self.fault_count.fetch_add(1, Relaxed);
             fault.await;
-            tracing::info!(?kind, machine = name, "fault ends");
-            self.busy_machines.lock().remove(name);
+            tracing::info!(?kind, machines = ?names, "fault ends");
+            self.busy_machines.lock().retain(|name| !names.contains(name));
         }
     }
 
@@ -204,7 +222,11 @@ impl FaultInjector {
                 return self.run_exclusively(kind, &client.machine, fault).await;
             }
             FaultKind::Membership => self.change_membership().await,
-            FaultKind::TotalPowerLoss | FaultKind::MajorOutage => {
+            FaultKind::TotalPowerLoss
+            | FaultKind::MajorOutage
+            | FaultKind::RolledBackQuorum
+            | FaultKind::MetadataRestore
+            | FaultKind::MetadataDamage => {
                 return self.inject_outage(kind).await;
             }
             _ => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{ClusterMap, NodeId, Result};
 
 use crate::node::{Node, find_slot};
@@ -30,12 +31,14 @@ pub async fn release_slots(node: Arc<Node>) {
 }
 
 /// A map that is older than the group's fence can predate fragments that this node has accepted.
+/// So can a map that was rolled back since the fence.
 fn is_complete_elsewhere(map: &ClusterMap, index: &Index, node: NodeId, slot: SlotId) -> bool {
     find_slot(map, slot).is_some_and(|(group, assignment)| {
         assignment.is_complete
             && assignment.holder != node
             && map.nodes.get(&assignment.holder).is_some_and(|holder| holder.is_up)
-            && group.epoch >= index.lock_summary().get_fence_epoch(slot.group)
+            && (get_timeline_start(group.epoch)..=group.epoch)
+                .contains(&index.lock_summary().get_fence_epoch(slot.group))
     })
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefold_disk::LogPosition;
 use stripefold_protocol::Result;
+use stripefold_protocol::history::get_timeline;
 
 use super::sweep::delete_dead_stripes;
 use crate::node::Node;
@@ -23,8 +24,11 @@ pub async fn scrub_fragments(node: Arc<Node>) {
     let interval = node.cluster.get_settings().scrub_interval;
     let compare_periodically = async {
         loop {
+            let timeline = get_timeline(node.cluster.get_map().version);
             compare_inventories(&node).await;
-            node.runtime.sleep(interval).await;
+            // A map that was rolled back can list slots that this node has given up since.
+            let rollback = node.cluster.wait_for_map(|map| get_timeline(map.version) > timeline);
+            drop(node.runtime.run_with_timeout(interval, rollback).await);
         }
     };
     let verify_periodically = async {

@@ -80,6 +80,9 @@ impl Writer {
                 Ok(batch) => self.commit_batch(batch).await,
                 Err(error) => Err(error),
             };
+            if let Err(error) = self.log.check_failure() {
+                self.runtime.exit_process(&error.to_string());
+            }
             self.runtime.run_woken_tasks(|| {
                 replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
             });

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use certificates::{find_certificate, issue_certificate, list_certificates};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
+use stripefold_controller::recovery::accept_rollback;
 use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
@@ -56,6 +57,13 @@ enum AdminCommand {
         group: u32,
         /// Name or id
         node: String,
+    },
+    /// Continue from the best surviving metadata after a restore or a lost majority; later changes
+    /// are lost, and mounts must be restarted
+    AcceptRollback {
+        /// Continue without the nodes that do not answer, and discard their data if they return
+        #[arg(long)]
+        ignore_unreachable: bool,
     },
     #[command(flatten)]
     Online(OnlineCommand),
@@ -139,6 +147,19 @@ impl AdminArguments {
                     let group = RaftGroupId(group);
                     call_leader(&cluster, group, &TrustReplica { group, node }).await?;
                     print_line!("Raft group {group} continues with the state of node {node}");
+                    Ok(())
+                })
+            }
+            AdminCommand::AcceptRollback { ignore_unreachable } => {
+                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                    let survivors = accept_rollback(&cluster, ignore_unreachable).await?;
+                    ensure!(!survivors.is_empty(), "every group has a leader; nothing was changed");
+                    for survivor in survivors {
+                        print_line!("{survivor}");
+                    }
+                    print_line!(
+                        "Restart all mounts, wait for health ok, and run `stripefold admin fsck`"
+                    );
                     Ok(())
                 })
             }

@@ -17,3 +17,4 @@ mod operator_mistakes;
 mod posix;
 mod random_writes;
 mod rebuild;
+mod rollback;

@@ -1,0 +1,148 @@
+//! Runs a node's incarnations, and decides what follows when one finds its disk damaged (I10).
+//!
+//! The node sets its data aside only after each of its groups has committed an entry without it.
+//! Until then it keeps its identity and its files, reports the cause, and tries to open them again.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use stripefold_platform::Disk;
+use stripefold_protocol::{Error, RaftGroupId, Result};
+use stripefold_raft::{StateMachine, is_damage};
+use stripefold_rpc::{Router, Server};
+
+use super::identity::{IdentityDisk, create_identity};
+use super::incarnation::Incarnation;
+use super::{Member, MemberState};
+use crate::messages::ConfirmQuorum;
+use crate::planning::replicas::iterate_group_ids;
+
+/// Lets the previous listener close, and limits the rate of new identities.
+const RESTART_DELAY: Duration = Duration::from_millis(200);
+/// The time between two attempts to open damaged data.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct Supervisor<S> {
+    member: Member<S>,
+    /// The routes that outlast an incarnation.
+    router: Router,
+    /// Has strong references while a task of the last incarnation can still write.
+    open_disk: Weak<IdentityDisk>,
+}
+
+/// The damage, if the node has no incarnation.
+type OpenedData<S> = Result<Arc<Incarnation<S>>>;
+
+impl<S: StateMachine> Supervisor<S> {
+    /// Returns once the node listens.
+    pub async fn start(member: Member<S>, router: Router) -> Result<()> {
+        let runtime = member.0.platform.runtime.clone();
+        let mut supervisor = Self { member, router, open_disk: Weak::new() };
+        let data = supervisor.open_data().await?;
+        let server = supervisor.start_server(data.as_ref().ok()).await?;
+        runtime.clone().spawn(async move {
+            let Err(error) = supervisor.run(data, server).await;
+            runtime.exit_process(&error.to_string());
+        });
+        Ok(())
+    }
+
+    async fn run(&mut self, mut data: OpenedData<S>, mut server: Server) -> Result<Infallible> {
+        loop {
+            data = match data {
+                Ok(incarnation) => {
+                    let Err(error) = incarnation.run().await;
+                    incarnation.close();
+                    Err(self.record_failure(error)?)
+                }
+                Err(_) => Ok(self.recover().await?),
+            };
+            drop(server);
+            self.member.0.platform.runtime.sleep(RESTART_DELAY).await;
+            server = self.start_server(data.as_ref().ok()).await?;
+        }
+    }
+
+    async fn open_data(&mut self) -> Result<OpenedData<S>> {
+        let state = &self.member.0;
+        let disk = Arc::new(IdentityDisk::new(state.platform.disk.clone(), *state.node_id.lock()));
+        self.open_disk = Arc::downgrade(&disk);
+        match Incarnation::open(&self.member, disk as Arc<dyn Disk>).await {
+            Ok(incarnation) => {
+                *state.incarnation.lock() = Arc::downgrade(&incarnation);
+                *state.damage.lock() = None;
+                Ok(Ok(incarnation))
+            }
+            Err(error) => self.record_failure(error).map(Err),
+        }
+    }
+
+    /// Returns `Ok` for damage, and `Err` for an error that ends the process.
+    fn record_failure(&self, error: Error) -> Result<Error> {
+        let state = &self.member.0;
+        state.shards.send_modify(|shards| shards.clear());
+        *state.incarnation.lock() = Weak::new();
+        if !is_damage(&error) {
+            return Err(error);
+        }
+        if state.damage.lock().replace(error.clone()).as_ref() != Some(&error) {
+            tracing::error!(
+                node = %self.member.get_node_id(), %error,
+                "cannot use the data directory; keeping it until every group has a majority without this node"
+            );
+        }
+        Ok(error)
+    }
+
+    async fn start_server(&self, incarnation: Option<&Arc<Incarnation<S>>>) -> Result<Server> {
+        let mut router = self.router.clone();
+        incarnation.into_iter().for_each(|incarnation| incarnation.add_routes(&mut router));
+        let MemberState { platform, cluster, config, .. } = &*self.member.0;
+        cluster.add_relay_routes(&mut router);
+        // A node without a map takes part in the founding.
+        Server::start_in_cluster(cluster, &*platform.network, &config.listen_address, router, 0)
+            .await
+    }
+
+    async fn recover(&mut self) -> Result<Arc<Incarnation<S>>> {
+        let runtime = self.member.0.platform.runtime.clone();
+        loop {
+            let deadline = runtime.now() + REOPEN_INTERVAL;
+            if let Ok(Ok(())) = runtime.run_until(deadline, self.confirm_quorums()).await {
+                self.replace_identity().await?;
+                // A disk that fails without any old data is beyond repair.
+                return self.open_data().await?;
+            }
+            runtime.sleep_until(deadline).await;
+            if self.open_disk.strong_count() == 0
+                && let Ok(incarnation) = self.open_data().await?
+            {
+                return Ok(incarnation);
+            }
+        }
+    }
+
+    /// The node has no Raft host during this call, so it is in none of the quorums.
+    async fn confirm_quorums(&self) -> Result<()> {
+        let (cluster, node_id) = (&self.member.0.cluster, self.member.get_node_id());
+        let deadline = cluster.get_runtime().now() + REOPEN_INTERVAL;
+        let confirm_quorum = |group| async move {
+            cluster.call_leader(group, &ConfirmQuorum { group }, deadline).await
+        };
+        let map_version = confirm_quorum(RaftGroupId::CONTROLLER).await?;
+        let map = cluster.wait_for_map_version(map_version).await;
+        let groups = iterate_group_ids(&map).filter(|id| map.get_replicas(*id).contains(&node_id));
+        try_join_all(groups.map(confirm_quorum)).await.map(drop)
+    }
+
+    async fn replace_identity(&self) -> Result<()> {
+        let MemberState { platform, cluster, node_id, .. } = &*self.member.0;
+        tracing::error!(node = %self.member.get_node_id(), "setting the disk's replicas aside");
+        metrics::counter!("stripefold_controller_identity_replacements_total").increment(1);
+        let new_id = create_identity(platform, cluster.get_config().cluster_id).await?;
+        *node_id.lock() = new_id;
+        Ok(())
+    }
+}

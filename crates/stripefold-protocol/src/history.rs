@@ -1,0 +1,123 @@
+//! Evidence of how far the Raft groups have committed, and the recovery from a rollback (I8).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::Versioned;
+use crate::{NodeId, RaftGroupId, Role, ShardId, define_request};
+
+/// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
+pub const MAX_NUMBER: u64 = 1 << 62;
+/// The size of a timeline, in log indexes, terms, map versions or epochs.
+pub const TIMELINE_LENGTH: u64 = 1 << 48;
+const MAX_PROGRESS_LENGTH: usize = 1 << 16;
+
+/// A Raft group starts a new timeline when an operator accepts its rollback. Its numbers continue
+/// above all that the abandoned timeline can have used.
+pub fn get_timeline(number: u64) -> u64 {
+    number / TIMELINE_LENGTH
+}
+
+/// The first number of the timeline that contains `number`.
+pub fn get_timeline_start(number: u64) -> u64 {
+    get_timeline(number) * TIMELINE_LENGTH
+}
+
+/// Identifies a log entry. The order is Raft's "more up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl EntryId {
+    /// The state of a newly founded group. Term 0 is unusable: raft-rs returns it for absent entries.
+    pub const FOUNDING: Self = Self { term: 1, index: 1 };
+
+    pub fn is_valid(self, max_term: u64) -> bool {
+        (1..=max_term).contains(&self.term) && (1..MAX_NUMBER).contains(&self.index)
+    }
+}
+
+/// The last entry that is known to be committed, by founding id and Raft group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress(pub BTreeMap<(u64, RaftGroupId), EntryId>);
+
+impl Progress {
+    /// Keeps the higher index, whatever its term: a rolled-back group that elects a leader has a
+    /// higher term too. Returns true after a change.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let mut has_changed = false;
+        for (key, entry) in other.0.iter().filter(|(_, entry)| entry.is_valid(MAX_NUMBER)) {
+            let has_space = self.0.len() < MAX_PROGRESS_LENGTH;
+            if self.0.get(key).map_or(has_space, |known| known.index < entry.index) {
+                self.0.insert(*key, *entry);
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+}
+
+/// Sent between a metadata node and any other node. The response holds what the receiver knew before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeProgress {
+    pub sender: NodeId,
+    pub progress: Progress,
+}
+define_request!(40, ExchangeProgress => ExchangeProgress, Role::NODE);
+
+/// A client's search for a shard's leader. Each replica that it reaches learns that `seen_index` was
+/// committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLeader {
+    pub shard: ShardId,
+    pub seen_index: u64,
+}
+define_request!(140, FindLeader => Versioned<()>, Role::ANY);
+
+/// Answered by any metadata node, without a leader and even if its disk is damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeReplicas;
+define_request!(41, DescribeReplicas => ReplicaReport, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub node: NodeId,
+    pub name: String,
+    /// Why the node, or some of its replicas, refuse to serve.
+    pub problems: Vec<String>,
+    /// The node has not heard from enough storage nodes to vote.
+    pub is_waiting_for_witnesses: bool,
+    /// Only the replicas that hold state.
+    pub replicas: BTreeMap<RaftGroupId, ReplicaSummary>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub last: EntryId,
+    /// The highest index that a node or a client has reported as committed.
+    pub witnessed_index: u64,
+    pub is_leader: bool,
+    pub condition: ReplicaCondition,
+}
+
+/// In ascending order of suitability as the only surviving replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReplicaCondition {
+    /// The replica has committed entries that contradict those of other nodes.
+    Diverged,
+    /// The replica lacks committed entries and has no leader to get them from.
+    Outdated,
+    Current,
+}
+
+/// Makes the node's replica the only member of `group`, with all that its log holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartTimeline {
+    pub node: NodeId,
+    pub group: RaftGroupId,
+    pub timeline: u64,
+}
+define_request!(42, StartTimeline => (), Role::ADMIN);

@@ -1,0 +1,104 @@
+//! Damage is no reason to give up the last copy.
+
+use stripefold_sim_platform::SimulatedDisk;
+
+use crate::*;
+
+#[test]
+fn damaged_majority_keeps_its_identities_and_serves_after_the_repair() {
+    for damaged_count in [2, 3] {
+        run_scenario(async |fixture| {
+            let (node_ids, nodes) = (fixture.list_node_ids(), &fixture.metadata[..damaged_count]);
+            kill_nodes(&fixture.metadata);
+            nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+            start_nodes(&fixture.metadata);
+            fixture.check_refusal("cannot use its data directory").await;
+
+            // No process is restarted.
+            nodes.iter().for_each(|node| node.machine.get_disk().repair_stores());
+            fixture.check_recovery(0..10).await;
+            // A node can be replaced once the others have a majority again.
+            let kept_ids = fixture.list_node_ids().into_iter().filter(|id| node_ids.contains(id));
+            assert!(kept_ids.count() >= 2);
+        });
+    }
+}
+
+#[test]
+fn damaged_node_keeps_its_data_while_another_node_is_down() {
+    run_scenario(async |fixture| {
+        fixture.metadata[2].machine.kill();
+        fixture.write_files(&fixture.writer, 10..20).await;
+        kill_nodes(&fixture.metadata);
+        fixture.metadata[1].machine.get_disk().corrupt_stores();
+        start_nodes(&fixture.metadata[1..]);
+        fixture.check_refusal("cannot use its data directory").await;
+
+        // Node 1 has the only copy of the new files.
+        fixture.metadata[1].machine.get_disk().repair_stores();
+        fixture.metadata[0].machine.get_disk().wipe();
+        fixture.metadata[0].start();
+        fixture.check_recovery(0..20).await;
+    });
+}
+
+#[test]
+fn read_errors_on_all_running_nodes_lose_nothing() {
+    run_scenario(async |fixture| {
+        let set_failing = |is_failing| {
+            fixture
+                .metadata
+                .iter()
+                .for_each(|node| node.machine.get_disk().set_failing(is_failing));
+        };
+        set_failing(true);
+        assert!(fixture.writer.make_directory(InodeId::ROOT, "new").await.is_err());
+        fixture.check_refusal("disk error").await;
+        set_failing(false);
+        fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+fn identity_and_map_files_are_recovered_on_all_nodes_at_once() {
+    const FILE_NAMES: [&str; 2] = ["metadata-identity", "cluster-map"];
+    let damages: [fn(&SimulatedDisk); 2] = [
+        |disk| disk.remove_files(|name| FILE_NAMES.contains(&name)),
+        |disk| FILE_NAMES.iter().for_each(|name| disk.flip_bit(name, 6)),
+    ];
+    for damage in damages {
+        run_scenario(async |fixture| {
+            let node_ids = fixture.list_node_ids();
+            kill_nodes(&fixture.metadata);
+            fixture.metadata.iter().for_each(|node| damage(node.machine.get_disk()));
+            start_nodes(&fixture.metadata);
+            fixture.check_recovery(0..10).await;
+            assert_eq!(fixture.list_node_ids(), node_ids);
+        });
+    }
+}
+
+#[test]
+fn one_damaged_node_heals_without_an_operator() {
+    let damages: [fn(&SimulatedNode); 3] = [
+        |node| node.machine.get_disk().fail_next_sync(),
+        |node| node.machine.get_disk().corrupt_stores(),
+        |node| {
+            node.machine.kill();
+            node.machine.get_disk().remove_files(|name| name.contains("raft-log"));
+            node.start();
+        },
+    ];
+    for damage in damages {
+        run_scenario(async |fixture| {
+            damage(&fixture.metadata[0]);
+            fixture.write_files(&fixture.writer, 10..20).await;
+            fixture.world.sleep(5 * SECOND).await;
+            fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+            fixture.metadata[1].machine.kill();
+            fixture.write_files(&fixture.writer, 20..30).await;
+            fixture.metadata[1].start();
+            fixture.check_recovery(0..30).await;
+        });
+    }
+}

@@ -1,0 +1,225 @@
+//! No state is served that is older than a reachable node or mount has seen.
+
+use stripefold_protocol::Error;
+use stripefold_protocol::controller::Administer;
+
+use crate::*;
+
+const ROLLBACK_CAUSE: &str = "rolled-back data";
+
+impl Fixture {
+    /// Writes the files `10..20`, then stops all metadata nodes and rolls their disks back. Returns
+    /// the current disks.
+    async fn restore_cold_copy(&self) -> Vec<DiskSnapshot> {
+        kill_nodes(&self.metadata);
+        let backup = copy_disks(&self.metadata);
+        start_nodes(&self.metadata);
+        self.write_files(&self.writer, 10..20).await;
+        self.world.sleep(3 * SECOND).await;
+        kill_nodes(&self.metadata);
+        let current_disks = copy_disks(&self.metadata);
+        restore_disks(&self.metadata, &backup);
+        current_disks
+    }
+
+    /// Leaves node 0 with the only copy of the files `10..20`. All metadata nodes are stopped.
+    async fn roll_back_one_of_two_copies(&self) {
+        self.metadata[2].machine.kill();
+        self.world.sleep(2 * SECOND).await;
+        let backup = copy_disks(&self.metadata[1..2]);
+        self.write_files(&self.writer, 10..20).await;
+        kill_nodes(&self.metadata);
+        restore_disks(&self.metadata[1..2], &backup);
+    }
+
+    /// The same as a loss within milliseconds of the commit.
+    fn erase_witnesses(&self) {
+        for node in &self.storage {
+            node.machine.kill();
+            node.machine.get_disk().remove_files(|name| name.starts_with("metadata-progress"));
+            node.start();
+        }
+    }
+
+    async fn check_mount_is_fenced(&self) {
+        for number in [0, 10, 20] {
+            let result = self.read_file(&self.writer, number).await;
+            assert!(matches!(&result, Err(Error::Unavailable(_))), "{number}: {result:?}");
+        }
+        assert!(self.writer.make_directory(self.directories[0], "new").await.is_err());
+    }
+}
+
+#[test]
+fn restored_cluster_refuses_and_deletes_nothing() {
+    run_scenario(async |fixture| {
+        let current_disks = fixture.restore_cold_copy().await;
+        // Only what the storage nodes have on their disks can tell.
+        fixture.writer.machine.kill();
+        fixture.storage.iter().for_each(|node| node.machine.cut_power());
+        start_nodes(&fixture.metadata);
+        fixture.check_refusal("waits for storage nodes").await;
+        start_nodes(&fixture.storage);
+        fixture.check_refusal(ROLLBACK_CAUSE).await;
+
+        restore_disks(&fixture.metadata, &current_disks);
+        start_nodes(&fixture.metadata);
+        fixture.check_recovery(0..20).await;
+    });
+}
+
+#[test]
+fn accepted_rollback_serves_the_copy_and_fences_old_mounts() {
+    run_scenario(async |fixture| {
+        assert_eq!(fixture.accept_rollback(true).await, Ok(0));
+        let stored_bytes = fixture.cluster.get_status().await.unwrap().usage.stored_bytes;
+        fixture.restore_cold_copy().await;
+        // The mount learns nothing until its lost inode numbers name other files.
+        fixture.writer.machine.pause();
+        start_nodes(&fixture.metadata);
+        assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_recovery(0..10).await;
+        let check_usage = || async {
+            let usage = fixture.cluster.get_status().await?.usage;
+            anyhow::ensure!(usage.stored_bytes == stored_bytes, "{usage:?}");
+            Ok(())
+        };
+        fixture.cluster.wait_until_ok("reclamation", 3 * RECOVERY_TIMEOUT, check_usage).await;
+        fixture.write_files(&fixture.start_mount().await.unwrap(), 20..90).await;
+        fixture.writer.machine.resume();
+        fixture.check_mount_is_fenced().await;
+
+        for node in fixture.metadata.iter().chain(&fixture.storage) {
+            node.machine.cut_power();
+            node.start();
+        }
+        fixture.check_recovery((0..10).chain(20..90)).await;
+    });
+}
+
+#[test]
+fn accepted_rollback_replaces_a_newer_map_and_its_epochs() {
+    run_scenario(async |fixture| {
+        let backup = copy_disks(&fixture.metadata);
+        let drained_id = fixture.cluster.find_node_id(&fixture.storage[0]).unwrap();
+        fixture.cluster.administer(Administer::DrainNode(drained_id)).await.unwrap();
+        fixture.world.sleep(20 * SECOND).await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        restore_disks(&fixture.metadata, &backup);
+        start_nodes(&fixture.metadata);
+        assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        let mount = fixture.start_mount().await.unwrap();
+        fixture.write_files(&mount, 20..40).await;
+        let check_fragments = || async {
+            let audit = audit_fragments(&fixture.cluster).await?;
+            anyhow::ensure!(audit.damaged_fragments.is_empty(), "{audit:?}");
+            Ok(())
+        };
+        fixture.cluster.wait_until_ok("repair", RECOVERY_TIMEOUT, check_fragments).await;
+        fixture.check_recovery((0..10).chain(20..40)).await;
+    });
+}
+
+#[test]
+fn rolled_back_quorum_refuses_until_the_intact_node_returns() {
+    run_scenario(async |fixture| {
+        fixture.roll_back_one_of_two_copies().await;
+        fixture.writer.machine.kill();
+        start_nodes(&fixture.metadata[1..]);
+        fixture.check_refusal(ROLLBACK_CAUSE).await;
+        let error = fixture.accept_rollback(false).await.unwrap_err();
+        assert!(error.to_string().contains("metadata-0:7000"), "{error}");
+        fixture.metadata[0].start();
+        fixture.check_recovery(0..20).await;
+    });
+}
+
+#[test]
+fn live_mount_proves_commits_that_no_storage_node_has_seen() {
+    run_scenario(async |fixture| {
+        fixture.roll_back_one_of_two_copies().await;
+        fixture.world.sleep(SECOND).await;
+        fixture.erase_witnesses();
+        start_nodes(&fixture.metadata[1..]);
+        fixture.check_refusal(ROLLBACK_CAUSE).await;
+        fixture.metadata[0].start();
+        fixture.check_recovery(0..20).await;
+        assert_eq!(fixture.read_file(&fixture.writer, 19).await, Ok(true));
+    });
+}
+
+#[test]
+fn history_that_forked_unnoticed_is_kept_until_the_operator_decides() {
+    run_scenario(async |fixture| {
+        fixture.roll_back_one_of_two_copies().await;
+        fixture.writer.machine.kill();
+        fixture.world.sleep(SECOND).await;
+        fixture.erase_witnesses();
+        start_nodes(&fixture.metadata[1..]);
+        fixture.write_files(&fixture.start_mount().await.unwrap(), 20..23).await;
+
+        let intact_id = fixture.list_node_ids()[0];
+        fixture.metadata[0].start();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let problems = Survey::collect(fixture.cluster.get_admin()).await.list_problems();
+        assert!(
+            problems.iter().any(|problem| problem.contains("entries that differ")),
+            "{problems:?}"
+        );
+        assert_eq!(fixture.list_node_ids()[0], intact_id);
+        assert!(fixture.accept_rollback(false).await.unwrap() > 0);
+        fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        let mount = fixture.start_mount().await.unwrap();
+        for number in 0..10 {
+            assert_eq!(fixture.read_file(&mount, number).await, Ok(true));
+        }
+    });
+}
+
+#[test]
+fn lost_majority_continues_from_the_survivor() {
+    run_scenario(async |fixture| {
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.world.sleep(SECOND).await;
+        kill_nodes(&fixture.metadata[..2]);
+        let old_disks = copy_disks(&fixture.metadata[..2]);
+        assert!(fixture.accept_rollback(false).await.is_err());
+        assert_eq!(fixture.accept_rollback(true).await, Ok(7));
+        fixture.write_files(&fixture.start_mount().await.unwrap(), 20..30).await;
+
+        // The lost nodes return as a majority of the abandoned timeline.
+        fixture.world.sleep(SECOND).await;
+        fixture.metadata[2].machine.kill();
+        restore_disks(&fixture.metadata[..2], &old_disks);
+        start_nodes(&fixture.metadata[..2]);
+        fixture.check_refusal(ROLLBACK_CAUSE).await;
+        fixture.metadata[2].start();
+        fixture.check_recovery(0..30).await;
+    });
+}
+
+#[test]
+fn majority_on_empty_disks_is_recovered_from_the_survivor() {
+    run_scenario(async |fixture| {
+        kill_nodes(&fixture.metadata[..2]);
+        fixture.metadata[..2].iter().for_each(|node| node.machine.get_disk().wipe());
+        start_nodes(&fixture.metadata[..2]);
+        assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+fn intact_node_is_recovered_after_a_rollback_of_the_majority() {
+    run_scenario(async |fixture| {
+        let backup = copy_disks(&fixture.metadata[1..]);
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.world.sleep(SECOND).await;
+        restore_disks(&fixture.metadata[1..], &backup);
+        start_nodes(&fixture.metadata[1..]);
+        fixture.check_refusal("the disk is rolled back").await;
+        assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_recovery(0..20).await;
+    });
+}

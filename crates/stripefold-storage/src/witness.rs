@@ -1,0 +1,102 @@
+//! Remembers how far the metadata tier has committed, so that it cannot return to older state (I8).
+//!
+//! Each change overwrites one of two files without a sync, which outlasts the process. That file is
+//! synced when the other takes over, so a power loss always leaves one of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefold_disk::{overwrite_record_file, read_record_file};
+use stripefold_platform::{Disk, NodePlatform};
+use stripefold_protocol::history::{ExchangeProgress, Progress};
+use stripefold_protocol::{NodeId, NodeKind, Result};
+use stripefold_rpc::{ClusterClient, Router};
+use tokio::sync::Notify;
+
+const FILE_NAMES: [&str; 2] = ["metadata-progress-0", "metadata-progress-1"];
+const SYNC_INTERVAL: Duration = Duration::from_secs(2);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Witness {
+    node_id: NodeId,
+    progress: Mutex<Progress>,
+    changed: Notify,
+    /// The file that can be overwritten first without losing anything.
+    first_file_index: usize,
+}
+
+impl Witness {
+    /// Blocks on the disk. An unreadable file counts as empty: the metadata nodes fill it again.
+    pub fn load(disk: &dyn Disk, node_id: NodeId) -> Arc<Self> {
+        let read_file = |name| read_record_file(disk, name).ok().flatten().unwrap_or_default();
+        let [mut progress, second]: [Progress; 2] = FILE_NAMES.map(read_file);
+        let first_file_index = usize::from(!progress.merge(&second));
+        let (progress, changed) = (Mutex::new(progress), Notify::new());
+        Arc::new(Self { node_id, progress, changed, first_file_index })
+    }
+
+    fn build_message(&self) -> ExchangeProgress {
+        ExchangeProgress { sender: self.node_id, progress: self.progress.lock().clone() }
+    }
+
+    pub fn add_route(self: &Arc<Self>, router: &mut Router) {
+        let witness = self.clone();
+        router.route(move |_, request: ExchangeProgress| {
+            let response = witness.build_message();
+            if witness.progress.lock().merge(&request.progress) {
+                witness.changed.notify_one();
+            }
+            std::future::ready(Ok(response))
+        });
+    }
+
+    /// For metadata nodes that cannot ask, because their map has an old address of this node.
+    pub async fn report_progress(&self, cluster: &ClusterClient) {
+        let (map, request) = (cluster.get_map(), self.build_message());
+        let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
+        let addresses: BTreeSet<_> = nodes
+            .map(|node| &node.address)
+            .chain(&cluster.get_config().metadata_addresses)
+            .collect();
+        let call = |address| cluster.get_rpc().call(address, &request, REPORT_TIMEOUT);
+        join_all(addresses.into_iter().map(call)).await;
+    }
+
+    /// Blocks on the disk.
+    pub async fn persist_progress(self: Arc<Self>, platform: NodePlatform) {
+        let mut file_index = self.first_file_index;
+        loop {
+            self.changed.notified().await;
+            match self.update_file(&platform, FILE_NAMES[file_index]).await {
+                Ok(()) => file_index ^= 1,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write the progress of the metadata tier");
+                    platform.runtime.sleep(SYNC_INTERVAL).await;
+                    self.changed.notify_one();
+                }
+            }
+        }
+    }
+
+    async fn update_file(&self, platform: &NodePlatform, name: &str) -> Result<()> {
+        let NodePlatform { runtime, disk, .. } = platform;
+        let (file, sync_time) = (disk.open_file(name)?, runtime.now() + SYNC_INTERVAL);
+        let is_new = file.get_length()? == 0;
+        loop {
+            overwrite_record_file(&*file, &self.build_message().progress)?;
+            if runtime.now() >= sync_time
+                || runtime.run_until(sync_time, self.changed.notified()).await.is_err()
+            {
+                break;
+            }
+        }
+        file.sync().await?;
+        if is_new {
+            disk.sync_directory().await?;
+        }
+        Ok(())
+    }
+}

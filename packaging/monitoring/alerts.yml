@@ -43,6 +43,7 @@ groups:
         expr: >
           increase(stripefold_storage_repaired_fragments_total[1h]) > 0
           or increase(stripefold_controller_identity_replacements_total[1h]) > 0
+          or increase(stripefold_raft_divergent_replicas_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found missing or damaged data on its disk"}
       - alert: StripefoldFrequentElections

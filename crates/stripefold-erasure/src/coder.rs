@@ -10,7 +10,7 @@ static CODERS: [[OnceLock<Box<Coder>>; MAX_FRAGMENT_COUNT]; MAX_FRAGMENT_COUNT] 
 
 /// Requires a valid `stripe`.
 pub(crate) fn get_coder(stripe: &Stripe) -> &'static Coder {
-    let Codec::CauchyReedSolomon = stripe.codec;
+    let (Codec::CauchyReedSolomon | Codec::ContentBound { .. }) = stripe.codec;
     let (data_count, parity_count) = (stripe.data_count.into(), stripe.parity_count.into());
     let row: &[_; MAX_FRAGMENT_COUNT] = &CODERS[data_count];
     let cell: &OnceLock<_> = &row[parity_count];

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use stripefold_protocol::{BLOCK_SIZE, Error, MAX_FRAGMENT_COUNT, Result, Stripe};
+use stripefold_protocol::{BLOCK_SIZE, Codec, Error, MAX_FRAGMENT_COUNT, Result, Stripe};
 
-use crate::checksum::{CHECKSUM_LENGTH, compute_checksum, get_row_length};
+use crate::checksum::{CHECKSUM_LENGTH, bind_to_content, compute_checksum, get_row_length};
 use crate::coder::get_coder;
 
 /// Parity and checksums are computed for this many bytes of each fragment at a time, so that the
@@ -42,6 +42,8 @@ impl EncodedStripe {
             let length = data.len();
             return Err(Error::Invalid(format!("data of {length} bytes does not fit {stripe:?}")));
         }
+        let (codec, stripe) =
+            (stripe.codec, &Stripe { codec: Codec::CauchyReedSolomon, ..*stripe });
         let fragment_length = stripe.get_fragment_length() as usize;
         let row_length = get_row_length(stripe);
         let parity = parity_buffer.as_mut();
@@ -70,12 +72,23 @@ impl EncodedStripe {
                 }
             }
         }
+        let codec = match codec {
+            Codec::CauchyReedSolomon => codec,
+            Codec::ContentBound { .. } => {
+                Codec::ContentBound { digest: bind_to_content(&mut checksums) }
+            }
+        };
         Ok(Self {
-            stripe: *stripe,
+            stripe: Stripe { codec, ..*stripe },
             checksums: checksums.into(),
             data,
             parity: Bytes::from_owner(parity_buffer),
         })
+    }
+
+    /// The description to store, which includes the digest of the content.
+    pub fn get_stripe(&self) -> Stripe {
+        self.stripe
     }
 
     /// The payload of `WriteFragment`, without a copy. Requires `fragment_index < k + m`.

@@ -133,6 +133,26 @@ fn block_is_invalid_at_any_other_address() {
 }
 
 #[test]
+fn fragments_of_other_content_under_the_same_id_are_invalid() {
+    let stripe =
+        Stripe { codec: Codec::ContentBound { digest: [0; 4] }, ..create_stripe((2, 2), 9000) };
+    let [encoded, other] = [create_data(9000), vec![9; 9000].into()]
+        .map(|data| EncodedStripe::encode(&stripe, data).unwrap());
+    let stripe = encoded.get_stripe();
+    // Computed by this code. A difference is a change of the on-disk format.
+    assert_eq!(stripe.codec, Codec::ContentBound { digest: [140, 56, 96, 191] });
+    let list_payloads = |source: &EncodedStripe| {
+        (0..4).map(|index| source.get_payload(index).concat()).collect::<Vec<_>>()
+    };
+    let payloads = list_payloads(&encoded);
+    let restored = create_decoder(&stripe, &payloads, &[1, 3], 0..2).decode_fragment(0).unwrap();
+    assert_eq!(restored.into_payload().concat(), payloads[0]);
+    let payloads = list_payloads(&other);
+    assert!(read_blocks(&stripe, &payloads[0], 0, 0..2).verify().is_err());
+    assert!(create_decoder(&stripe, &payloads, &[0, 1, 2, 3], 0..2).decode_data(0).is_err());
+}
+
+#[test]
 fn invalid_parameters_are_errors() {
     let stripe = create_stripe((4, 2), 40_000);
     let payload = Bytes::from(encode_payloads(&stripe).remove(0));

@@ -9,5 +9,6 @@ mod requests;
 mod routes;
 mod shard_metrics;
 mod state;
+mod stripe_states;
 
 pub use node::{MetadataNode, start_metadata_node};

@@ -12,6 +12,7 @@ use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, PushSummaries};
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
+use crate::stripe_states::read_stripe_states;
 
 struct Routes<'a> {
     shards: &'a Arc<Shards>,
@@ -257,12 +258,15 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GetStripeStates| request.shard,
         |leader, _, GetStripeStates { stripes, .. }| async move {
             check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
+            let ids = stripes.clone();
             let states = leader.query_in_pool(move |reader| {
-                collect_reads(stripes.iter().map(|stripe| reader.get_stripe_state(*stripe)))
+                collect_reads(ids.iter().map(|stripe| reader.get_stripe_state(*stripe)))
             });
-            Ok(states.await?.value)
+            leader.confirm_stripe_states(&stripes, states.await?).await
         },
     );
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request| read_stripe_states(shards.clone(), request));
     routes.add(
         |request: &ScanInodes| request.shard,
         |leader, _, request| async move {

@@ -84,7 +84,8 @@ impl InodeId {
     }
 }
 
-/// Unique across crashes and failovers (I1). Only `session` can commit the stripe, in `shard`.
+/// Unique across crashes, failovers and rollbacks (I1): a session's sequences start at a random
+/// number. Only `session` can commit the stripe, in `shard`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StripeId {
     pub shard: ShardId,

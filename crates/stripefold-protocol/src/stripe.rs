@@ -13,8 +13,11 @@ pub const MIN_PARITY_COUNT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Codec {
-    /// Reed-Solomon over GF(2^8) with a Cauchy matrix, and CRC-32C block checksums.
+    /// Reed-Solomon over GF(2^8) with a Cauchy matrix, and CRC-32C block checksums. Format 1.
     CauchyReedSolomon,
+    /// The same, with a digest of the content in every checksum. The fragments of a stripe with
+    /// the same id and other content are therefore invalid (I4). The encoder sets the digest.
+    ContentBound { digest: [u8; 4] },
 }
 
 /// Describes an immutable stripe. Stored in extents and in each fragment's header.

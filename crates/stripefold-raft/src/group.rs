@@ -99,10 +99,12 @@ impl GroupCore {
         result
     }
 
-    pub async fn wait_until_applied(&self, index: u64) -> Result<()> {
+    pub async fn wait_until_applied(&self, node: &Node, index: u64) -> Result<()> {
         let mut applied_index = self.replica.lock().watch_applied_index();
-        let result = applied_index.wait_for(|applied_index| *applied_index >= index).await;
-        result.map(drop).map_err(|_| Error::NotLeader { leader: None })
+        let wait = async move { applied_index.wait_for(|applied| *applied >= index).await.is_ok() };
+        // A watch wakes the waiters within one task in random order, which a simulation excludes.
+        let is_applied = node.runtime.spawn_scoped(wait).await;
+        if is_applied { Ok(()) } else { Err(Error::NotLeader { leader: None }) }
     }
 }
 
@@ -165,7 +167,7 @@ impl<M: StateMachine> Group<M> {
 
     /// Returns once this replica, leader or not, has applied the entry at `index`.
     pub async fn wait_until_applied(&self, index: u64) -> Result<()> {
-        self.core.wait_until_applied(index).await
+        self.core.wait_until_applied(&self.node, index).await
     }
 
     /// Makes the leader compare the replicas' states without delay.

@@ -21,7 +21,9 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
             "stripefold_metadata_revocation_timeouts_total",
+            "stripefold_metadata_unconfirmed_deletions_total",
             "stripefold_raft_campaigns_total",
+            "stripefold_raft_divergent_replicas_total",
             "stripefold_raft_elections_won_total",
             "stripefold_raft_snapshots_sent_total",
             "stripefold_rpc_server_rejected_connections_total",

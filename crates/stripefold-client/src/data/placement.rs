@@ -48,7 +48,7 @@ impl Placement {
         Stripe {
             id,
             group: self.group.id,
-            codec: Codec::CauchyReedSolomon,
+            codec: Codec::ContentBound { digest: Default::default() },
             data_count: self.get_data_count(),
             parity_count: self.group.code.parity_count,
             slot_mask: self.members.iter().fold(0, |mask, (slot, _)| mask | 1 << slot),

@@ -171,6 +171,7 @@ async fn write_stripes(
             .prepare(&mut parity, fragment_length * usize::from(stripe.parity_count));
         let encoded = EncodedStripe::encode_with_buffer(&stripe, data.slice_ref(chunk), parity)
             .map_err(|error| (NodeId::default(), error))?;
+        let stripe = encoded.get_stripe();
         let class = RequestClass::for_write(fragment_length);
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);

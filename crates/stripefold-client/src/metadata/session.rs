@@ -18,6 +18,8 @@ use super::Metadata;
 /// The share of the lease term that the client uses. The rest covers clock drift and the delay
 /// with which the kernel starts a timeout.
 const USABLE_TERM_SHARE: f64 = 0.9;
+/// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
+const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 
 #[derive(Default)]
 pub(super) struct SessionSlot {
@@ -207,7 +209,11 @@ impl Metadata {
         let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
         self.check_index(shard, seen_index, terms.session.id.0)?;
         self.record_shard_time(terms.time);
-        let state = SessionState { last_mutation_time: request_time, ..SessionState::default() };
+        // A shard that was restored from a copy can assign a session id again (I1).
+        let next = self.get_runtime().generate_u64() >> (u64::BITS - FIRST_STRIPE_SEQUENCE_BITS);
+        let stripes = Sequences { next, ..Sequences::default() };
+        let state =
+            SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
         let session =
             Arc::new(Session { terms, is_expired: false.into(), state: Mutex::new(state) });
         let term_end = session.record_renewal(request_time);

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
+use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
-use stripefold_protocol::{ClusterMap, NodeId, Result, Slot, Stripe};
+use stripefold_protocol::{ClusterMap, NodeId, Result, Slot, Stripe, StripeId};
 
 use super::Leader;
 use super::index_clock::IndexClock;
@@ -76,14 +77,27 @@ impl Leader {
         Ok(items)
     }
 
+    /// The items must have been in their queues at `index`.
+    async fn select_confirmed_garbage(
+        &self,
+        items: &[GarbageItem<Stripe>],
+        index: u64,
+    ) -> Result<BTreeMap<StripeId, Stripe>> {
+        let ids: Vec<_> = items.iter().map(|item| item.value.id).collect();
+        let states = Versioned { index, value: vec![StripeState::Unreferenced; ids.len()] };
+        let states = self.confirm_stripe_states(&ids, states).await?;
+        let confirmed = items.iter().zip(states).filter(|(_, state)| state.is_garbage());
+        Ok(confirmed.map(|(item, _)| (item.value.id, item.value)).collect())
+    }
+
     /// Returns the nodes that have confirmed the deletion of their fragments.
     async fn delete_fragments(
         &self,
         map: &ClusterMap,
-        stripes: &[GarbageItem<Stripe>],
+        stripes: impl Iterator<Item = &Stripe>,
     ) -> BTreeSet<NodeId> {
         let mut batches = BTreeMap::<NodeId, Vec<_>>::new();
-        for GarbageItem { value: stripe, .. } in stripes {
+        for stripe in stripes {
             for slot in iterate_slots(map, stripe) {
                 for node in [slot.holder].iter().chain(&slot.previous_holders) {
                     batches.entry(*node).or_default().push((stripe.group, stripe.id));
@@ -120,10 +134,13 @@ impl Collector {
         }
         if !stripes.is_empty() {
             let map = leader.cluster.get_map();
-            let confirmed_nodes = leader.delete_fragments(&map, &stripes).await;
+            let garbage = leader.select_confirmed_garbage(&stripes, applied_index).await?;
+            let confirmed_nodes = leader.delete_fragments(&map, garbage.values()).await;
             // A previous holder drops the whole slot once it is complete, so it need not confirm.
             let is_deleted = |stripe: &Stripe| {
-                iterate_slots(&map, stripe).all(|slot| confirmed_nodes.contains(&slot.holder))
+                garbage.contains_key(&stripe.id)
+                    && iterate_slots(&map, stripe)
+                        .all(|slot| confirmed_nodes.contains(&slot.holder))
             };
             for chunk in stripes.chunks(ENTRY_ITEM_COUNT) {
                 let items = chunk.iter().map(|item| (*item, is_deleted(&item.value))).collect();

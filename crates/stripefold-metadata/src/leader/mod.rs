@@ -15,10 +15,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
-use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp, encode};
+use stripefold_protocol::metadata::{StripeState, Versioned};
+use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp, encode};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
@@ -30,6 +31,7 @@ use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
 use crate::state::{Command, LogEntry, Output, Reader, RecordStore, Reply, ShardState};
+use crate::stripe_states::confirm_stripe_states;
 
 /// How far a client's `observed_time` can move the shard's clock ahead of this node's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
@@ -85,6 +87,7 @@ impl Leader {
             lock_queues: Mutex::default(),
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
+        leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().collect_garbage());
@@ -183,6 +186,15 @@ impl Leader {
             return Err(Error::NotLeader { leader: None });
         }
         result
+    }
+
+    /// See [`confirm_stripe_states`].
+    pub async fn confirm_stripe_states(
+        &self,
+        stripes: &[StripeId],
+        states: Versioned<Vec<StripeState>>,
+    ) -> Result<Vec<StripeState>> {
+        confirm_stripe_states(&self.cluster, self.shard, &self.group, stripes, states).await
     }
 
     /// Appends `command` to the log in call order. The caller has to await the result, because the

@@ -66,6 +66,8 @@ pub enum Command {
         inode: InodeId,
         change: LockChange,
     },
+    /// The first command of each term.
+    SkipInodeNumbers,
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

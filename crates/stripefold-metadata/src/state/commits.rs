@@ -8,8 +8,9 @@ use stripefold_protocol::{
     Result, SessionId,
 };
 
-use super::extents::{ReferenceChanges, VersionedExtent, count_inline_bytes};
+use super::extents::{VersionedExtent, count_inline_bytes};
 use super::inodes::InodeRecord;
+use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageQueue};
 
 impl Applier<'_> {

@@ -6,9 +6,10 @@
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{InodeId, Result, encode};
 
-use super::extents::{ReferenceChanges, VersionedExtent};
+use super::extents::VersionedExtent;
 use super::inodes::InodeRecord;
 use super::keys::build_extent_key;
+use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageItem, GarbageQueue, Reader};
 
 /// Limits the time for which one entry occupies the state machine.

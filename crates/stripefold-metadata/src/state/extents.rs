@@ -1,13 +1,11 @@
-//! Extent maps and the reference counts of stripes.
-
-use std::collections::BTreeMap;
+//! Extent maps.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Extent, ExtentData, Result, Stripe, StripeId, encode};
+use stripefold_protocol::{Extent, ExtentData, Result, encode};
 
 use super::inodes::InodeRecord;
-use super::keys::build_stripe_key;
-use super::{Applier, GarbageQueue, Reader};
+use super::stripes::ReferenceChanges;
+use super::{Applier, Reader};
 
 /// A short map is part of the inode record, so a small file costs one key and no scan.
 const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;
@@ -18,32 +16,6 @@ pub struct VersionedExtent {
     pub extent: Extent,
     /// The extent's bytes have not changed after this log index.
     pub version: u64,
-}
-
-/// The change of each stripe's referenced bytes within one log entry.
-#[derive(Default)]
-pub struct ReferenceChanges(BTreeMap<StripeId, ReferenceChange>);
-
-struct ReferenceChange {
-    stripe: Stripe,
-    is_new: bool,
-    byte_count: i64,
-}
-
-impl ReferenceChanges {
-    /// Declares a stripe that is being committed. Returns false if its id was declared with
-    /// another geometry.
-    pub fn declare_stripe(&mut self, stripe: Stripe) -> bool {
-        let change = ReferenceChange { stripe, is_new: true, byte_count: 0 };
-        self.0.entry(stripe.id).or_insert(change).stripe == stripe
-    }
-
-    pub fn add_extent(&mut self, extent: &Extent, sign: i64) {
-        if let ExtentData::Stripe { stripe, length, .. } = extent.data {
-            let change = ReferenceChange { stripe, is_new: false, byte_count: 0 };
-            self.0.entry(stripe.id).or_insert(change).byte_count += sign * i64::from(length);
-        }
-    }
 }
 
 pub fn count_inline_bytes<'a>(data: impl Iterator<Item = &'a ExtentData>) -> u64 {
@@ -77,11 +49,6 @@ impl Reader<'_> {
             },
         );
         Ok(())
-    }
-
-    /// Returns `None` for a stripe that was never committed or is deleted.
-    pub(super) fn get_referenced_bytes(&self, stripe: StripeId) -> Result<Option<u64>> {
-        self.store.get_record(&build_stripe_key(stripe))
     }
 }
 
@@ -147,34 +114,5 @@ impl Applier<'_> {
 
     fn write_extent_key(&mut self, record: &InodeRecord, row: &VersionedExtent) {
         self.store.put_new(record.build_extent_key(row.extent.get_end()), encode(row));
-    }
-
-    /// Stores the new reference counts, and adds the stripes without references to `queue` (I5).
-    pub(super) fn apply_references(
-        &mut self,
-        references: ReferenceChanges,
-        queue: GarbageQueue,
-    ) -> Result<()> {
-        for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
-            let previous =
-                if is_new { None } else { self.get_reader().get_referenced_bytes(stripe.id)? };
-            let referenced_bytes = previous.unwrap_or(0).saturating_add_signed(byte_count);
-            let (key, value) = (build_stripe_key(stripe.id), encode(&referenced_bytes));
-            if is_new {
-                self.state.header.stripe_count += 1;
-                self.state.recent_stripes.insert(
-                    self.store,
-                    (stripe.id.session, stripe.id.sequence),
-                    (),
-                );
-                self.store.put_new(key, value);
-            } else {
-                self.store.put(key, value);
-            }
-            if referenced_bytes == 0 {
-                self.enqueue_stripe(queue, stripe);
-            }
-        }
-        Ok(())
     }
 }

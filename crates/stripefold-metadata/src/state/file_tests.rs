@@ -9,13 +9,13 @@ use super::keys::{Prefix, build_prefix_end};
 use super::test_cluster::{SESSIONS, TestCluster};
 use super::{Command, GarbageQueue};
 
-const SHARD: ShardId = ShardId(0);
+pub(super) const SHARD: ShardId = ShardId(0);
 
-fn build_stripe_id(sequence: u64) -> StripeId {
+pub(super) fn build_stripe_id(sequence: u64) -> StripeId {
     StripeId { shard: SHARD, session: SESSIONS[0], sequence }
 }
 
-fn build_data(sequence: u64, length: u32) -> ExtentData {
+pub(super) fn build_data(sequence: u64, length: u32) -> ExtentData {
     let stripe = Stripe {
         id: build_stripe_id(sequence),
         group: PlacementGroupId(0),
@@ -29,13 +29,17 @@ fn build_data(sequence: u64, length: u32) -> ExtentData {
     ExtentData::Stripe { stripe, offset: 0, length }
 }
 
-fn create_file() -> (TestCluster, InodeId) {
+pub(super) fn create_file() -> (TestCluster, InodeId) {
     let mut cluster = TestCluster::new(2, 100);
     let inode = cluster.create(InodeId::ROOT, "file", FileKind::Regular);
     (cluster, inode)
 }
 
-fn commit(cluster: &mut TestCluster, inode: InodeId, change: FileChange) -> Result<Effects> {
+pub(super) fn commit(
+    cluster: &mut TestCluster,
+    inode: InodeId,
+    change: FileChange,
+) -> Result<Effects> {
     cluster.mutate(
         SHARD,
         0,
@@ -43,7 +47,7 @@ fn commit(cluster: &mut TestCluster, inode: InodeId, change: FileChange) -> Resu
     )
 }
 
-fn unlink_file(cluster: &mut TestCluster) {
+pub(super) fn unlink_file(cluster: &mut TestCluster) {
     let operation =
         Operation::Unlink { directory: InodeId::ROOT, name: Name::new(b"file").unwrap() };
     cluster.mutate(SHARD, 0, operation).unwrap();

@@ -5,10 +5,8 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
 use stripefold_protocol::{Error, InodeId, Result, SessionId, Stripe, encode};
 
-use super::extents::ReferenceChanges;
-use super::keys::{
-    Prefix, build_inode_key, build_key, build_stripe_key, build_xattrs_key, parse_key,
-};
+use super::keys::{Prefix, build_inode_key, build_key, build_xattrs_key, parse_key};
+use super::stripes::ReferenceChanges;
 use super::{Applier, Reader};
 
 /// A queue is ordered by the log index at which its items were added.
@@ -148,7 +146,11 @@ impl Applier<'_> {
     }
 
     fn purge_inode(&mut self, id: InodeId, references: &mut ReferenceChanges) -> Result<()> {
-        let Some(record) = self.get_reader().find_inode(id)? else { return Ok(()) };
+        // The queue alone does not prove that the inode is unlinked (I10).
+        let record = self.get_reader().find_inode(id)?;
+        let Some(record) = record.filter(|record| record.inode.link_count == 0) else {
+            return Ok(());
+        };
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
         self.remove_inode_locks(id);
@@ -167,14 +169,8 @@ impl Applier<'_> {
         items: Vec<(GarbageItem<Stripe>, bool)>,
     ) -> Result<()> {
         for (item, is_deleted) in items {
-            if !self.dequeue(&item, &item.value.id.to_bytes())? {
-                continue;
-            }
-            if is_deleted {
-                self.state.header.stripe_count -= 1;
-                self.store.delete(build_stripe_key(item.value.id));
-            } else {
-                self.enqueue_stripe(GarbageQueue::RetainedStripes, item.value);
+            if self.dequeue(&item, &item.value.id.to_bytes())? {
+                self.finish_stripe_deletion(item.value, is_deleted)?;
             }
         }
         Ok(())

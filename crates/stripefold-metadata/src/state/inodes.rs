@@ -67,6 +67,24 @@ impl Applier<'_> {
         self.create_inode(InodeId::ROOT, root);
     }
 
+    /// Moves on to the numbers that belong to the present time. A state that was restored from a
+    /// copy then reuses none that a mount can still hold.
+    pub(super) fn skip_inode_numbers(&mut self) {
+        /// 2026-01-01, in nanoseconds since 1970.
+        const START_TIME: i128 = 1_767_225_600_000_000_000;
+        /// Allows a shard a mean of 62,500 numbers per second, and lasts for 71 years.
+        const NANOSECONDS_PER_NUMBER: i128 = 16_000;
+        /// Leaves half of the numbers if a clock is far ahead.
+        const MAX_SKIPPED_NUMBER: i128 = 1 << 47;
+        let number =
+            ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).clamp(0, MAX_SKIPPED_NUMBER);
+        let header = &mut self.state.header;
+        // The root directory, which the first configuration creates, has number 1.
+        if header.configuration.shard_count > 0 {
+            header.last_inode_number = header.last_inode_number.max(number as u64);
+        }
+    }
+
     pub(super) fn create_inode(&mut self, parent: InodeId, new_inode: NewInode) -> Entry {
         self.state.header.last_inode_number += 1;
         let id = InodeId::new(self.state.id, self.state.header.last_inode_number);

@@ -29,6 +29,7 @@ pub enum Prefix {
     VolatileInodes = 41,
     RecentStripes = 42,
     LockGrants = 50,
+    MiscountedStripeCount = 60,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -18,6 +18,7 @@ mod sessions;
 mod splits;
 mod steps;
 mod store;
+mod stripes;
 mod transactions;
 mod version_1;
 mod workflows;
@@ -26,6 +27,8 @@ mod workflows;
 mod file_tests;
 #[cfg(test)]
 mod namespace_tests;
+#[cfg(test)]
+mod stripe_tests;
 #[cfg(test)]
 mod test_cluster;
 
@@ -76,6 +79,8 @@ pub struct ShardState {
     /// The committed stripe sequences at or above their session's watermark. Refusing a second
     /// commit with this table saves a store lookup per stripe.
     recent_stripes: Table<(SessionId, u64), ()>,
+    /// One row: the number of stripes that are kept because their reference count was wrong.
+    miscounted_stripe_count: Table<(), u64>,
     pub leases: Leases,
     lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
     pins: Table<(InodeId, SessionId), ()>,
@@ -129,6 +134,7 @@ impl StateMachine for ShardState {
                 .unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
+            miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
             leases: Leases::load(store, applied_index)?,
             lock_grants: Table::load(Prefix::LockGrants, store)?,
             pins: Table::load(Prefix::Pins, store)?,
@@ -205,6 +211,7 @@ impl Applier<'_> {
             Command::ChangeLocks { session, inode, change } => {
                 return self.change_locks(session, inode, change).map(Reply::LockGrant);
             }
+            Command::SkipInodeNumbers => self.skip_inode_numbers(),
         }
         Ok(Reply::Done)
     }

@@ -82,7 +82,7 @@ impl Reader<'_> {
                 let extents = self.read_inode(*id).ok().flatten().and_then(|inode| inode.extents);
                 for extent in extents.into_iter().flatten() {
                     if let ExtentData::Stripe { stripe, .. } = extent.data {
-                        drop(self.get_referenced_bytes(stripe.id));
+                        drop(self.get_stripe_state(stripe.id));
                     }
                 }
             }

@@ -3,9 +3,9 @@
 use rustc_hash::FxHashSet;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, MAX_PAGE_LENGTH, ReadDirectory,
-    ShardStatistics, StripeState,
+    ShardStatistics,
 };
-use stripefold_protocol::{Entry, Error, Extent, FileKind, Inode, InodeId, Name, Result, StripeId};
+use stripefold_protocol::{Entry, Error, Extent, FileKind, Inode, InodeId, Name, Result};
 use stripefold_raft::CacheMisses;
 
 use super::extents::count_inline_bytes;
@@ -150,26 +150,6 @@ impl Reader<'_> {
         Ok(())
     }
 
-    pub fn get_stripe_state(&self, stripe: StripeId) -> Result<StripeState> {
-        if stripe.shard != self.state.id {
-            return Err(Error::Invalid(format!(
-                "stripe {stripe} is not in shard {}",
-                self.state.id
-            )));
-        }
-        let session = self.state.sessions.get(&stripe.session);
-        // A session id is a log index, so a session beyond this index can still be opened.
-        let can_commit = stripe.session.0 > self.index
-            || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
-        Ok(match self.get_referenced_bytes(stripe)? {
-            Some(1..) => StripeState::Committed,
-            // The deletion can have passed the asking node already, so that node has to ask again.
-            Some(0) => StripeState::Unreferenced,
-            None if can_commit => StripeState::Pending,
-            None => StripeState::Dead,
-        })
-    }
-
     pub fn scan_inodes(&self, after: Option<InodeId>) -> Result<Vec<Inode>> {
         let start = [build_inode_key(after.unwrap_or_default()), vec![0]].concat();
         let mut inodes = Vec::new();
@@ -189,6 +169,7 @@ impl Reader<'_> {
         ShardStatistics {
             inode_count: state.header.inode_count,
             stripe_count: state.header.stripe_count,
+            miscounted_stripe_count: self.count_miscounted_stripes(),
             session_count: state.sessions.len() as u64,
             lease_count: state.leases.count_leases() as u64,
             transaction_count: state.transactions.len() as u64,

@@ -64,6 +64,10 @@ impl TestCluster {
         Reader { state, store: RecordStore::new(store), index: *index }
     }
 
+    pub fn get_store(&mut self, shard: ShardId) -> &mut GroupStore {
+        &mut self.0[usize::from(shard.0)].store
+    }
+
     pub fn get_inode(&self, id: InodeId) -> Option<Inode> {
         self.get_reader(id.get_shard()).read_inode(id).unwrap()
     }

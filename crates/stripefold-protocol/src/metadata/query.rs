@@ -111,7 +111,8 @@ pub struct GetXattrs {
 }
 define_request!(114, GetXattrs => Versioned<Vec<(Bytes, Bytes)>>, Role::ANY);
 
-/// Returns the state of each stripe, all owned by `shard`.
+/// Returns the state of each stripe, all owned by `shard`. A majority of the shard's replicas has
+/// confirmed each garbage state (I10).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStripeStates {
     pub shard: ShardId,
@@ -123,7 +124,7 @@ define_request!(116, GetStripeStates => Vec<StripeState>, Role::NODE_OR_ADMIN);
 pub enum StripeState {
     /// Committed. The shard sends `DeleteStripes` when it becomes garbage.
     Committed,
-    /// Its session can still commit it.
+    /// Its session can still commit it, or the shard's replicas disagree.
     Pending,
     /// Unreferenced and can never be committed: its fragments may be deleted (I5).
     Dead,
@@ -158,6 +159,8 @@ pub struct ShardStatistics {
     pub inode_count: u64,
     /// Includes garbage stripes that are not deleted yet.
     pub stripe_count: u64,
+    /// Stripes that are never deleted, because their reference count was wrong.
+    pub miscounted_stripe_count: u64,
     pub session_count: u64,
     pub lease_count: u64,
     /// Cross-shard operations that this shard coordinates and that have not finished.

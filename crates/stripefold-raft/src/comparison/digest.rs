@@ -119,7 +119,9 @@ pub(super) async fn compute_digest(
     id: EntryId,
 ) -> Result<RangeDigest> {
     group.update(node, |replica| replica.learn_commit(node, id));
-    node.runtime.run_with_timeout(ANSWER_TIMEOUT, group.wait_until_applied(id.index)).await??;
+    node.runtime
+        .run_with_timeout(ANSWER_TIMEOUT, group.wait_until_applied(node, id.index))
+        .await??;
     let capture = group.capture.0.lock().take_if(|capture| capture.id == id).ok_or(Error::Busy)?;
     let digest = node.runtime.run_blocking(move || hash_range(&capture.range)).await?;
     group.replica.lock().trust.record_digest(id, digest.clone());

@@ -1,6 +1,7 @@
 //! Storage nodes in a simulated cluster.
 
 mod damage;
+mod integrity;
 mod rebuild;
 mod requests;
 mod space;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_protocol::metadata::StripeState;
-use stripefold_protocol::{Error, PlacementGroup, Result};
+use stripefold_protocol::{Error, PlacementGroup, Result, Slot};
 
 use super::listing::{GroupListing, ListedFragment};
 use crate::node::Node;
@@ -17,29 +17,50 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// Returns when every slot that is complete now was compared, or is no longer complete here.
 pub async fn compare_inventories(node: &Node) {
-    let list_slots = || node.list_held_slots(&node.cluster.get_map(), true);
-    let mut remaining_slots: BTreeSet<_> = list_slots().into_iter().map(|(slot, _)| slot).collect();
+    let slots = node.list_held_slots(&node.cluster.get_map(), true);
+    let slots = slots.into_iter().map(|(slot, _)| slot).collect();
+    check_until_done(node, slots, |slot, group| compare_slot(node, slot, group)).await;
+}
+
+/// Repeats `check` for each of `slots` until it succeeds or the slot is no longer complete here.
+pub async fn check_until_done<F: Future<Output = Result<()>>>(
+    node: &Node,
+    mut slots: BTreeSet<SlotId>,
+    check: impl Fn(SlotId, Arc<PlacementGroup>) -> F,
+) {
     let mut delay = MIN_RETRY_DELAY;
     loop {
-        let mut failed_slots = BTreeSet::new();
-        for (slot, group) in list_slots() {
-            if remaining_slots.contains(&slot)
-                && let Err(error) = compare_slot(node, slot, group).await
-            {
-                tracing::debug!(?slot, %error, "cannot compare inventories yet");
+        let (map, mut failed_slots) = (node.cluster.get_map(), BTreeSet::new());
+        for (slot, group) in node.list_held_slots(&map, true) {
+            if !slots.contains(&slot) {
+                continue;
+            }
+            // A repeated listing can find nothing new while a holder is down.
+            let is_up = |slot: &Slot| map.nodes.get(&slot.holder).is_some_and(|node| node.is_up);
+            let result = match delay == MIN_RETRY_DELAY || group.slots.iter().all(is_up) {
+                true => check(slot, group).await,
+                false => Err(create_missed_holder_error()),
+            };
+            if let Err(error) = result {
+                tracing::debug!(?slot, %error, "cannot check the slot yet");
                 failed_slots.insert(slot);
             }
         }
         if failed_slots.is_empty() {
             return;
         }
-        remaining_slots = failed_slots;
+        slots = failed_slots;
         node.runtime.sleep(node.runtime.add_jitter(delay)).await;
         delay = MAX_RETRY_DELAY.min(delay * 2);
     }
 }
 
-async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> Result<()> {
+pub fn create_missed_holder_error() -> Error {
+    Error::Unavailable("a holder has not listed its slot".into())
+}
+
+/// Succeeds once every holder was listed, or once the slot is reported as damaged.
+pub async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> Result<()> {
     let mut listing = GroupListing::new(node, group.clone(), slot);
     while let Some(mut page) = listing.read_page(false).await? {
         page.retain(|listed| has_disagreement(&listing, &group, listed));
@@ -68,7 +89,7 @@ async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> 
             return Ok(());
         }
     }
-    Ok(())
+    if listing.has_missed_holder { Err(create_missed_holder_error()) } else { Ok(()) }
 }
 
 /// True if a listed holder of a complete slot lacks its fragment of the stripe.

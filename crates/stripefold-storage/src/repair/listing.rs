@@ -31,7 +31,9 @@ pub struct GroupListing<'a> {
     pub sources: Vec<Source>,
     /// The size of the largest listed slot.
     pub slot_bytes: u64,
-    pub has_skipped_source: bool,
+    /// A slot's holder was late or has failed. If another node has lost a fragment unnoticed, only
+    /// that holder may list it.
+    pub has_missed_holder: bool,
     after: Option<StripeId>,
     is_finished: bool,
 }
@@ -45,7 +47,7 @@ impl<'a> GroupListing<'a> {
             target,
             sources,
             slot_bytes: 0,
-            has_skipped_source: false,
+            has_missed_holder: false,
             after: None,
             is_finished: false,
         }
@@ -65,7 +67,11 @@ impl<'a> GroupListing<'a> {
         let end = pages.iter().filter_map(|(_, page)| page.end).min();
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
         let skipped_sources = select_without_page(self.sources.clone(), &pages);
-        self.has_skipped_source |= !skipped_sources.is_empty();
+        let is_holder = |source: &Source| {
+            self.group.slots[usize::from(source.slot.index)].holder == source.node
+        };
+        self.has_missed_holder |=
+            select_without_page(list_sources(&self.group), &pages).iter().any(is_holder);
         let mut fragments = BTreeMap::new();
         for (source, page) in pages {
             self.slot_bytes = self.slot_bytes.max(page.slot_bytes);

@@ -11,9 +11,10 @@ use stripefold_platform::{Instant, Task};
 use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
 use super::fetch::restore_fragments;
+use super::inventory::{check_until_done, compare_slot, create_missed_holder_error};
 use super::listing::{GroupListing, ListedFragment};
 use super::source::list_sources;
-use crate::node::Node;
+use crate::node::{Node, find_slot};
 use crate::store::{Fragment, Reader, SlotId};
 
 const SLOT_CONCURRENCY: usize = 2;
@@ -41,7 +42,7 @@ struct Job {
 struct Outcome {
     /// The listed fragments that the slot still lacks.
     remainder: Vec<Fragment>,
-    has_skipped_source: bool,
+    has_missed_holder: bool,
 }
 
 enum JobState {
@@ -148,21 +149,20 @@ async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<O
 }
 
 impl Job {
-    /// Returns the second pass over a complete slot whose listing skipped a source. If another node
-    /// has lost a fragment unnoticed, only that source may list it.
+    /// Returns the second pass over a complete slot whose listing has missed a holder.
     fn finish_attempt(
         &mut self,
         node: &Arc<Node>,
         slot: SlotId,
         result: Result<Outcome>,
-    ) -> Option<Task<Result<Outcome>>> {
+    ) -> Option<Task> {
         let reason = match result {
             Ok(outcome) if outcome.remainder.is_empty() => {
                 tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
                 node.reports.report_slot(slot, self.group.epoch, true);
                 self.state = JobState::Done;
-                let pass = restore_slot(node.clone(), slot, self.group.clone(), false);
-                return outcome.has_skipped_source.then(|| node.runtime.spawn_scoped(pass));
+                let pass = run_second_pass(node.clone(), slot);
+                return outcome.has_missed_holder.then(|| node.runtime.spawn_scoped(pass));
             }
             Ok(outcome) => {
                 let (count, stripe) = (outcome.remainder.len(), outcome.remainder[0].stripe.id);
@@ -181,6 +181,24 @@ impl Job {
         }
         None
     }
+}
+
+/// A restart ends it, but then compares the inventories, which also waits for every holder.
+async fn run_second_pass(node: Arc<Node>, slot: SlotId) {
+    let is_settled = |map: &Arc<ClusterMap>| {
+        find_slot(map, slot).is_none_or(|(_, slot)| slot.is_complete || slot.holder != node.id)
+    };
+    drop(node.cluster.watch_map().wait_for(is_settled).await);
+    let node = &node;
+    let restore_and_check = |slot, group: Arc<PlacementGroup>| async move {
+        match restore_slot(node.clone(), slot, group.clone(), false).await? {
+            Outcome { has_missed_holder: true, .. } => Err(create_missed_holder_error()),
+            Outcome { remainder, .. } if remainder.is_empty() => Ok(()),
+            // Tells writes in flight from committed stripes, and reports the latter.
+            _ => compare_slot(node, slot, group).await,
+        }
+    };
+    check_until_done(node, [slot].into(), restore_and_check).await;
 }
 
 async fn run_attempt(
@@ -211,10 +229,10 @@ async fn restore_slot(
             let mut estimates = node.reports.expected_slot_bytes.lock();
             estimates.entry(slot).and_modify(|bytes| *bytes = Some(listing.slot_bytes));
             page.retain(|listed| !listed.sources.contains(&listing.target));
-            let has_skipped_source = listing.has_skipped_source;
+            let has_missed_holder = listing.has_missed_holder;
             let restore = restore_needed(node, slot, page);
             Ok(Some((
-                restore.map_ok(move |remainder| Outcome { remainder, has_skipped_source }),
+                restore.map_ok(move |remainder| Outcome { remainder, has_missed_holder }),
                 listing,
             )))
         });
@@ -224,7 +242,7 @@ async fn restore_slot(
         remainder_length += page.remainder.len();
         outcome.remainder.extend(page.remainder);
         outcome.remainder.truncate(MAX_REMAINDER_LENGTH);
-        outcome.has_skipped_source |= page.has_skipped_source;
+        outcome.has_missed_holder |= page.has_missed_holder;
     }
     if remainder_length > MAX_REMAINDER_LENGTH {
         return Err(Error::Unavailable(format!(

@@ -84,13 +84,17 @@ async fn run_pass(
 ) -> Result<(BTreeSet<String>, Totals)> {
     let shards = (0..reader.cluster.get_map().shard_count).map(ShardId);
     let progress = create_progress_bar("inodes", 0);
+    let (mut links, totals): (RefCell<LinkChecker>, _) = Default::default();
     for shard in shards.clone() {
         let statistics = call_leader(reader.cluster, shard, &GetShardStatistics { shard }).await;
-        progress.inc_length(
-            statistics.with_context(|| format!("cannot read shard {shard}"))?.inode_count,
-        );
+        let statistics = statistics.with_context(|| format!("cannot read shard {shard}"))?;
+        progress.inc_length(statistics.inode_count);
+        if let count @ 1.. = statistics.miscounted_stripe_count {
+            let error =
+                format!("shard {shard} keeps {count} stripes whose reference count was wrong");
+            links.get_mut().errors.insert(error);
+        }
     }
-    let (links, totals) = Default::default();
     let pass = Pass { reader, should_check_data, progress, links, totals };
     pass.walk_tree().await?;
     let scans = stream::iter(shards).map(|shard| pass.scan_inodes(shard));

@@ -1,0 +1,133 @@
+//! The ownership of stripes: their reference counts, and the states that follow from them (I5).
+//!
+//! A count is the number of bytes that extents refer to. Only this module reads or writes counts.
+
+use std::collections::BTreeMap;
+
+use stripefold_protocol::metadata::StripeState;
+use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId, encode};
+
+use super::keys::build_stripe_key;
+use super::{Applier, GarbageQueue, Reader};
+
+/// Replaces a count that has turned out wrong. Such a stripe is never deleted.
+const UNKNOWN_COUNT: u64 = u64::MAX;
+
+/// The change of each stripe's referenced bytes within one log entry.
+#[derive(Default)]
+pub struct ReferenceChanges(BTreeMap<StripeId, ReferenceChange>);
+
+struct ReferenceChange {
+    stripe: Stripe,
+    is_new: bool,
+    byte_count: i64,
+}
+
+impl ReferenceChanges {
+    /// Declares a stripe that is being committed. Returns false if its id was declared with
+    /// another geometry.
+    pub fn declare_stripe(&mut self, stripe: Stripe) -> bool {
+        let change = ReferenceChange { stripe, is_new: true, byte_count: 0 };
+        self.0.entry(stripe.id).or_insert(change).stripe == stripe
+    }
+
+    pub fn add_extent(&mut self, extent: &Extent, sign: i64) {
+        if let ExtentData::Stripe { stripe, length, .. } = extent.data {
+            let change = ReferenceChange { stripe, is_new: false, byte_count: 0 };
+            self.0.entry(stripe.id).or_insert(change).byte_count += sign * i64::from(length);
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// Returns `None` for a stripe that was never committed or is deleted.
+    fn get_referenced_bytes(&self, stripe: StripeId) -> Result<Option<u64>> {
+        self.store.get_record(&build_stripe_key(stripe))
+    }
+
+    /// This replica's view. A garbage state needs a majority before anyone acts on it (I10).
+    pub fn get_stripe_state(&self, stripe: StripeId) -> Result<StripeState> {
+        if stripe.shard != self.state.id {
+            return Err(Error::Invalid(format!(
+                "stripe {stripe} is not in shard {}",
+                self.state.id
+            )));
+        }
+        let session = self.state.sessions.get(&stripe.session);
+        // A session id is a log index, so a session beyond this index can still be opened.
+        let can_commit = stripe.session.0 > self.index
+            || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
+        Ok(match self.get_referenced_bytes(stripe)? {
+            Some(1..) => StripeState::Committed,
+            // The deletion can have passed the asking node already, so that node has to ask again.
+            Some(0) => StripeState::Unreferenced,
+            None if can_commit => StripeState::Pending,
+            None => StripeState::Dead,
+        })
+    }
+
+    pub(super) fn count_miscounted_stripes(&self) -> u64 {
+        self.state.miscounted_stripe_count.get(&()).copied().unwrap_or(0)
+    }
+}
+
+impl Applier<'_> {
+    /// Stores the new reference counts, and adds the stripes without references to `queue`.
+    pub(super) fn apply_references(
+        &mut self,
+        references: ReferenceChanges,
+        queue: GarbageQueue,
+    ) -> Result<()> {
+        for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
+            let previous = match is_new {
+                true => Some(0),
+                // An extent refers to the stripe, so a count of 0 is as wrong as an absent one.
+                false => {
+                    self.get_reader().get_referenced_bytes(stripe.id)?.filter(|count| *count > 0)
+                }
+            };
+            if previous == Some(UNKNOWN_COUNT) {
+                continue;
+            }
+            let count = previous.and_then(|count| count.checked_add_signed(byte_count));
+            let count =
+                count.unwrap_or_else(|| self.report_wrong_count(stripe.id, previous, byte_count));
+            let (key, value) = (build_stripe_key(stripe.id), encode(&count));
+            if is_new {
+                self.state.header.stripe_count += 1;
+                let id = (stripe.id.session, stripe.id.sequence);
+                self.state.recent_stripes.insert(self.store, id, ());
+                self.store.put_new(key, value);
+            } else {
+                self.store.put(key, value);
+            }
+            if count == 0 {
+                self.enqueue_stripe(queue, stripe);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the count to store.
+    fn report_wrong_count(&mut self, stripe: StripeId, count: Option<u64>, change: i64) -> u64 {
+        tracing::error!(%stripe, ?count, change, "keeping a stripe whose reference count is wrong");
+        let total = self.get_reader().count_miscounted_stripes() + 1;
+        self.state.miscounted_stripe_count.insert(self.store, (), total);
+        UNKNOWN_COUNT
+    }
+
+    /// For a stripe that has left its queue. `is_deleted` means that no holder has its fragments.
+    pub(super) fn finish_stripe_deletion(
+        &mut self,
+        stripe: Stripe,
+        is_deleted: bool,
+    ) -> Result<()> {
+        if is_deleted {
+            self.state.header.stripe_count = self.state.header.stripe_count.saturating_sub(1);
+            self.store.delete(build_stripe_key(stripe.id));
+        } else if self.get_reader().get_stripe_state(stripe.id)?.is_garbage() {
+            self.enqueue_stripe(GarbageQueue::RetainedStripes, stripe);
+        }
+        Ok(())
+    }
+}

@@ -14,14 +14,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_disk::{LogEvent, LogOptions, LogPosition, SegmentLog};
 use stripefold_platform::{Disk, KeyValueStore, NodePlatform, Runtime, WriteBatch};
-use stripefold_protocol::version_1::{upgrade, upgrade_bytes};
+use stripefold_protocol::version_1::upgrade;
 use stripefold_protocol::{Error, RaftGroupId, Result, Settings, decode, encode};
 
-use crate::RaftHost;
 use crate::entry::Payload;
 use crate::host::{STORE_NAME, get_log_options};
 use crate::log_record::LogRecord;
 use crate::state_store::Checkpoint;
+use crate::{PREFER_LEADER_KEY, RaftHost};
 
 /// Behind every key space.
 const PROGRESS_KEY: [u8; 8] = [0xff; 8];
@@ -179,7 +179,15 @@ fn convert_values(
             return Err(Error::Corrupt(format!("store key {key:?} has no key space")));
         };
         let value = match (u64::from_be_bytes(*prefix) >> 32) as u32 {
-            0 => Some(upgrade_bytes::<version_1::Checkpoint, Checkpoint>(&old_value)?),
+            0 => {
+                let checkpoint = upgrade::<version_1::Checkpoint, Checkpoint>(&old_value)?;
+                // The replicas replay old entries from different checkpoints, so they can differ.
+                let marker = checkpoint.key_space.add_prefix(PREFER_LEADER_KEY);
+                batch
+                    .extend((checkpoint.applied.index > 0).then(|| (marker, Some(vec![1].into()))));
+                Some(encode(&checkpoint))
+            }
+            _ if machine_key == PREFER_LEADER_KEY => continue,
             number => (select_upgrade(RaftGroupId(number - 1)).value)(machine_key, &old_value)?,
         };
         if value.as_ref() != Some(&old_value) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::counter;
-use stripefold_platform::KeyValueReader;
+use stripefold_platform::{KeyValueReader, WriteBatch};
 use stripefold_protocol::{Error, NodeId, Result};
 
 use crate::checkpoint::write_checkpoint;
@@ -23,8 +23,9 @@ use crate::transport::{Peer, WRITE_TIMEOUT};
 use crate::{GroupMembers, GroupStore};
 
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
-/// Keeps each sync of the store short, since the checkpoints of all groups wait for it.
-const CHUNKS_PER_SYNC: u64 = 32;
+/// Enough for the store to ingest them as a table, and few enough for a short sync, which the
+/// checkpoints of all groups wait for.
+const CHUNKS_PER_WRITE: u64 = 32;
 /// For a receiver that answers heartbeats. A large store can halt its writes for a whole compaction.
 const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(1800);
 
@@ -32,6 +33,7 @@ pub(crate) struct IncomingSnapshot {
     transfer: u64,
     next_sequence: u64,
     pub key_space: KeySpace,
+    unwritten: WriteBatch,
 }
 
 struct SnapshotSource {
@@ -175,8 +177,12 @@ pub(crate) async fn receive_chunk(
     if chunk.sequence == 0 {
         let key_space =
             node.run_disk_job(move |node| node.store.allocate_key_space(chunk.group)).await?;
-        *incoming =
-            Some(IncomingSnapshot { transfer: chunk.transfer, next_sequence: 0, key_space });
+        *incoming = Some(IncomingSnapshot {
+            transfer: chunk.transfer,
+            next_sequence: 0,
+            key_space,
+            unwritten: Vec::new(),
+        });
     }
     let is_next = |state: &&mut IncomingSnapshot| {
         (state.transfer, state.next_sequence) == (chunk.transfer, chunk.sequence)
@@ -185,19 +191,25 @@ pub(crate) async fn receive_chunk(
     state.next_sequence += 1;
     let key_space = state.key_space;
     let pairs = std::mem::take(&mut chunk.pairs);
-    if !pairs.is_sorted_by(|left, right| left.0 < right.0) {
+    let last_position = state.unwritten.len().saturating_sub(1);
+    state
+        .unwritten
+        .extend(pairs.into_iter().map(|(key, value)| (key_space.add_prefix(&key), Some(value))));
+    if !state.unwritten[last_position..].is_sorted_by(|left, right| left.0 < right.0) {
+        *incoming = None;
+        node.store.delete_key_space(key_space);
         return Err(Error::Invalid(format!(
             "snapshot of group {} has unordered keys",
             chunk.group
         )));
     }
-    let batch =
-        pairs.into_iter().map(|(key, value)| (key_space.add_prefix(&key), Some(value))).collect();
+    if !chunk.is_last && !state.next_sequence.is_multiple_of(CHUNKS_PER_WRITE) {
+        return Ok(SnapshotAnswer::Continue);
+    }
+    let batch = std::mem::take(&mut state.unwritten);
     node.run_disk_job(move |node| node.store.write_bulk(batch)).await?;
     if !chunk.is_last {
-        if state.next_sequence.is_multiple_of(CHUNKS_PER_SYNC) {
-            node.store.sync_on_thread().await?;
-        }
+        node.store.sync_on_thread().await?;
         return Ok(SnapshotAnswer::Continue);
     }
     // The log can have grown during the write.

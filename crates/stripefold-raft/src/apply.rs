@@ -15,7 +15,7 @@ use crate::log_record::read_entries;
 use crate::node::Node;
 use crate::replica::CommittedEntries;
 use crate::state_store::{Checkpoint, StateStore};
-use crate::{CacheMisses, GroupStore, Upgrade};
+use crate::{GroupStore, Upgrade};
 
 /// By default a node has up to 11 groups: 5 replicas of 2 shards per node, and the controller.
 const APPLY_THREAD_COUNT: usize = 12;
@@ -30,10 +30,6 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// Deterministic. An error is fatal for the process.
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore)
     -> Result<Self::Output>;
-
-    /// Records in `misses` what applying `command` would read from the disk. Only a hint: the
-    /// entries before it in its batch are not applied yet.
-    fn prefetch(&self, _command: &[u8], _store: &GroupStore, _misses: &CacheMisses) {}
 }
 
 pub(crate) type AnyOutput = Box<dyn Any + Send>;
@@ -42,7 +38,6 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 pub(crate) trait AnyMachine: Any + Send + Sync {
     fn reload(&mut self, group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<()>;
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput>;
-    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses);
 }
 
 impl<M: StateMachine> AnyMachine for M {
@@ -53,10 +48,6 @@ impl<M: StateMachine> AnyMachine for M {
 
     fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput> {
         Ok(Box::new(StateMachine::apply(self, index, command, store)?))
-    }
-
-    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses) {
-        StateMachine::prefetch(self, command, store, misses);
     }
 }
 
@@ -145,7 +136,7 @@ fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
         CommittedEntries::Cached(entries) => entries,
         CommittedEntries::Stored(ranges) => read_entries(node, group, &ranges)?,
     };
-    prefetch_entries(node, group, &entries);
+    node.store.recent_misses.count_batch();
     let mut state = group.applied.write();
     let size_before = state.store.get_active_size();
     let outputs = state.apply_entries(&entries)?;
@@ -153,32 +144,8 @@ fn apply_batch(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
     drop(state);
     let completions =
         group.update(node, |replica| replica.finish_apply(&entries[..outputs.len()], outputs));
-    for (sender, output) in completions {
-        let _ = sender.send(Ok(output));
+    for (complete, output) in completions {
+        complete(Ok(output));
     }
     Ok(())
-}
-
-/// Applying would make one disk read at a time, while the group's queries wait for the lock.
-fn prefetch_entries(node: &Node, group: &GroupCore, entries: &[Entry]) {
-    if !node.store.recent_misses.count_batch() {
-        return;
-    }
-    let mut misses = CacheMisses::new(true);
-    let mut commands: Vec<_> =
-        entries.iter().filter(|entry| get_membership_change(entry).is_none()).collect();
-    for _ in 0..CacheMisses::MAX_ROUND_COUNT {
-        let state = group.applied.read();
-        let Some(machine) = &state.machine else { return };
-        commands.retain(|entry| {
-            let previous_count = misses.get_count();
-            machine.prefetch(&entry.data, &state.store, &misses);
-            misses.get_count() > previous_count
-        });
-        drop(state);
-        if commands.is_empty() {
-            return;
-        }
-        misses.load(&node.store);
-    }
 }

@@ -33,10 +33,10 @@ impl RecentMisses {
         self.0.load(Ordering::Relaxed) > 0
     }
 
-    /// Counts one batch of entries. Returns true if the node was cold.
-    pub fn count_batch(&self) -> bool {
+    /// Counts one batch of applied entries.
+    pub fn count_batch(&self) {
         let decrement = |count: u32| count.checked_sub(1);
-        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement).is_ok()
+        let _ = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement);
     }
 }
 

@@ -20,7 +20,7 @@ use crate::snapshot::IncomingSnapshot;
 use crate::{CacheMisses, GroupMembers, GroupStore, MembershipChange, StateMachine};
 
 /// The longest command that [`Group::propose`] accepts.
-pub const MAX_COMMAND_LENGTH: usize = 8 << 20;
+pub const MAX_COMMAND_LENGTH: usize = 12 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Leadership {
@@ -65,6 +65,10 @@ pub struct ProposalTotals {
 pub(crate) struct GroupCore {
     pub id: RaftGroupId,
     pub applier_index: usize,
+    /// Held by the group's only executor.
+    pub executor_lock: tokio::sync::Mutex<()>,
+    /// Held while an entry is appended, and by the executor from when it assigns indexes.
+    pub proposal_lock: Mutex<()>,
     /// Held while a chunk is written, and while the group is removed.
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     /// Held while the group's checkpoint is written, so that checkpoints stay in order.
@@ -79,6 +83,8 @@ impl GroupCore {
         Arc::new(Self {
             id,
             applier_index: node.apply_queues.assign_applier(),
+            executor_lock: tokio::sync::Mutex::default(),
+            proposal_lock: Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             checkpoint_lock: Mutex::default(),
             capture: applied.capture.clone(),
@@ -99,6 +105,16 @@ impl GroupCore {
         result
     }
 
+    /// Like [`Self::update`], for a change that appends an entry.
+    pub fn propose<T>(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        change: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
+        let _guard = self.proposal_lock.lock();
+        self.update(node, change)
+    }
+
     pub async fn wait_until_applied(&self, node: &Node, index: u64) -> Result<()> {
         let mut applied_index = self.replica.lock().watch_applied_index();
         let wait = async move { applied_index.wait_for(|applied| *applied >= index).await.is_ok() };
@@ -109,8 +125,8 @@ impl GroupCore {
 }
 
 pub struct Group<M> {
-    node: Arc<Node>,
-    core: Arc<GroupCore>,
+    pub(crate) node: Arc<Node>,
+    pub(crate) core: Arc<GroupCore>,
     machine_type: PhantomData<fn() -> M>,
 }
 
@@ -138,19 +154,16 @@ impl<M: StateMachine> Group<M> {
     ) -> impl Future<Output = Result<M::Output>> + Send + use<M> {
         let (node, start) = (self.node.clone(), self.node.runtime.now());
         let receiver = match command.len() {
-            1..=MAX_COMMAND_LENGTH => {
-                self.core.update(&self.node, |replica| replica.propose_command(&self.node, command))
-            }
+            1..=MAX_COMMAND_LENGTH => self
+                .core
+                .propose(&self.node, |replica| replica.propose_command(&self.node, command)),
             length => Err(Error::Invalid(format!(
                 "a command has 1 to {MAX_COMMAND_LENGTH} bytes, but this one has {length}"
             ))),
         };
         async move {
             let output = receive_result(receiver?).await?;
-            let latency = node.runtime.now() - start;
-            let totals = &mut *node.proposal_totals.lock();
-            totals.count += 1;
-            totals.latency_sum = totals.latency_sum.saturating_add(latency);
+            node.record_proposal(start);
             Ok(*output.downcast().expect("the group holds a machine of type M"))
         }
     }
@@ -211,7 +224,9 @@ impl<M: StateMachine> Group<M> {
     /// Leader only. Idempotent. `Busy` while another change is in progress.
     pub async fn change_membership(&self, change: MembershipChange) -> Result<()> {
         let (node, core) = (&self.node, &self.core);
-        if let Some(receiver) = core.update(node, |replica| replica.propose_change(node, change))? {
+        if let Some(receiver) =
+            core.propose(node, |replica| replica.propose_change(node, change))?
+        {
             receive_result(receiver).await?;
         }
         // The next entry stores the commit index on a quorum. Without it, replicas that restart
@@ -222,7 +237,7 @@ impl<M: StateMachine> Group<M> {
     /// Leader only. Returns once a quorum has stored an entry that was appended after the call began.
     pub async fn confirm_quorum(&self) -> Result<()> {
         let (node, core) = (&self.node, &self.core);
-        let receiver = core.update(node, |replica| replica.propose_command(node, Bytes::new()))?;
+        let receiver = core.propose(node, |replica| replica.propose_command(node, Bytes::new()))?;
         receive_result(receiver).await.map(drop)
     }
 

@@ -12,6 +12,7 @@ use stripefold_protocol::{Error, Result};
 
 use crate::CacheMisses;
 use crate::state_store::{KeySpace, StateStore};
+use crate::write_set::RecordedChange;
 
 /// The memory of an overlay element apart from its key and value.
 const CHANGE_OVERHEAD: usize = 128;
@@ -25,6 +26,7 @@ struct Change {
 
 type Overlay = BTreeMap<Bytes, Change>;
 
+#[derive(Clone)]
 enum Backing {
     Stored(Arc<StateStore>, KeySpace),
     Empty,
@@ -38,6 +40,9 @@ pub struct GroupStore {
     active_size: usize,
     /// The changes that a checkpoint is writing.
     frozen: Arc<Overlay>,
+    /// Checkpoints of the original reach the backing store at any time, so no key counts as new.
+    is_copy: bool,
+    pub(crate) recorded_changes: Option<Vec<RecordedChange>>,
 }
 
 /// The changes of one checkpoint.
@@ -94,6 +99,8 @@ impl GroupStore {
             active: Overlay::new(),
             active_size: 0,
             frozen: Arc::default(),
+            is_copy: false,
+            recorded_changes: None,
         }
     }
 
@@ -160,7 +167,11 @@ impl GroupStore {
         self.change(key.into(), None, false);
     }
 
-    fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+    pub(crate) fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+        if let Some(changes) = &mut self.recorded_changes {
+            changes.push(RecordedChange { key: key.clone(), value: value.clone(), is_new });
+        }
+        let is_new = is_new && !self.is_copy;
         let key_size = CHANGE_OVERHEAD + key.len();
         let get_size = |value: &Option<Bytes>| key_size + value.as_ref().map_or(0, Bytes::len);
         self.active_size += get_size(&value);
@@ -191,6 +202,22 @@ impl GroupStore {
             start,
             end,
         })
+    }
+
+    /// Returns a store with the same content, whose changes never reach the disk. It stays correct
+    /// while this store receives a prefix of the same changes.
+    pub fn copy_for_execution(&self) -> Self {
+        let mut changes = Overlay::clone(&self.frozen);
+        changes.extend(self.active.clone());
+        let backing = self.backing.clone();
+        Self { backing, frozen: Arc::new(changes), is_copy: true, ..Self::new_in_memory() }
+    }
+
+    /// For a copy whose older overlay has reached the backing store. Returns that overlay.
+    pub(crate) fn rotate_overlays(&mut self) -> FrozenChanges {
+        let stored_changes = FrozenChanges(self.frozen.clone());
+        self.freeze();
+        stored_changes
     }
 
     /// The memory of the changes since the last [`Self::freeze`].

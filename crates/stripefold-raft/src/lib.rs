@@ -9,6 +9,7 @@ mod checkpoint;
 mod comparison;
 mod entry;
 mod entry_log;
+mod executor;
 mod group;
 mod group_store;
 mod host;
@@ -29,10 +30,12 @@ mod state_store;
 mod transfer_tests;
 mod transport;
 mod witness;
+mod write_set;
 
 pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;
 pub use comparison::PREFER_LEADER_KEY;
+pub use executor::{Executable, Executor};
 pub use group::{
     FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH, ProposalTotals,
 };

@@ -105,6 +105,13 @@ impl Timing {
 }
 
 impl Node {
+    /// Counts a proposal that was made at `start` and has just been applied.
+    pub fn record_proposal(&self, start: Instant) {
+        let totals = &mut *self.proposal_totals.lock();
+        totals.count += 1;
+        totals.latency_sum = totals.latency_sum.saturating_add(self.runtime.now() - start);
+    }
+
     pub fn find_group(&self, id: RaftGroupId) -> Option<Arc<GroupCore>> {
         self.groups.read().get(&id).cloned()
     }

@@ -19,8 +19,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{StripeState, Versioned};
-use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp, encode};
-use stripefold_raft::{Group, Leadership};
+use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
+use stripefold_raft::{Executor, Group, Leadership};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
@@ -30,7 +30,7 @@ use self::contention::ContentionTracker;
 use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
-use crate::state::{Command, LogEntry, Output, Reader, RecordStore, Reply, ShardState};
+use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
 use crate::stripe_states::confirm_stripe_states;
 
 /// How far a client's `observed_time` can move the shard's clock ahead of this node's.
@@ -46,9 +46,10 @@ pub struct Leader {
     shard: ShardId,
     term: u64,
     group: Group<ShardState>,
+    executor: Executor<ShardState>,
     leadership: watch::Receiver<Leadership>,
     /// Unlike `leadership`, it wakes the handlers of one connection in a deterministic order.
-    term_ended: SetOnce<()>,
+    term_ended: Arc<SetOnce<()>>,
     cluster: ClusterClient,
     runtime: Runtime,
     cold_read_permits: Arc<Semaphore>,
@@ -70,11 +71,15 @@ impl Leader {
         cluster: ClusterClient,
         cold_read_permits: Arc<Semaphore>,
     ) -> Arc<Self> {
+        let term_ended = Arc::new(SetOnce::new());
+        let stop_signal = term_ended.clone();
+        let stop_executor = async move { *stop_signal.wait().await };
         let leader = Arc::new(Self {
             shard,
             term,
             leadership: group.watch_leadership(),
-            term_ended: SetOnce::new(),
+            executor: Executor::start(group.clone(), term, Box::pin(stop_executor)),
+            term_ended,
             group,
             runtime: cluster.get_runtime().clone(),
             cluster,
@@ -216,9 +221,8 @@ impl Leader {
         let time = observed_time
             .saturating_add(Duration::from_nanos(1))
             .clamp(now, now.saturating_add(MAX_CLOCK_SKEW));
-        let proposal = self
-            .is_current()
-            .then(|| self.group.propose(encode(&LogEntry { time, command }).into()));
+        let proposal =
+            self.is_current().then(|| self.executor.execute(TimedCommand { time, command }));
         let leader = self.clone();
         async move {
             let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;

@@ -1,4 +1,4 @@
-//! The log entries of a shard and what applying one returns.
+//! The commands of a shard and what executing one returns. Only their changes reach the log.
 
 use std::ops::Range;
 
@@ -10,14 +10,14 @@ use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, 
 use crate::requests::ExecuteStep;
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct LogEntry {
+#[derive(Debug, Deserialize)]
+pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
 }
 
-/// `owner` is the certificate id of the client that sent the request.
-#[derive(Debug, Serialize, Deserialize)]
+/// `owner` is the certificate id of the client that sent the request. Deserialized only from format 1.
+#[derive(Debug, Deserialize)]
 pub enum Command {
     Configure(Configuration),
     OpenSession {

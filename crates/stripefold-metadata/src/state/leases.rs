@@ -21,6 +21,7 @@ pub(super) struct Holder {
     grant_index: u64,
 }
 
+#[derive(Clone)]
 pub struct Leases {
     holders: Table<(LeaseKey, SessionId), Holder>,
     keys_by_session: BTreeMap<SessionId, BTreeSet<LeaseKey>>,
@@ -55,6 +56,27 @@ impl Leases {
             recent_changes: FxHashMap::default(),
             oldest_known_index: applied_index,
         })
+    }
+
+    pub(super) fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if let Some((key, session)) = self.holders.observe_change(key, value)? {
+            let keys = self.keys_by_session.entry(session).or_default();
+            update_set(keys, key, value.is_some());
+            if keys.is_empty() {
+                self.keys_by_session.remove(&session);
+            }
+        }
+        if let Some((session, revocation)) = self.revocations.observe_change(key, value)? {
+            let row = (revocation.key, revocation.index, session);
+            update_set(&mut self.revocations_by_key, row, value.is_some());
+        }
+        Ok(())
+    }
+
+    /// Treats every key as changed at `index`.
+    pub(super) fn forget_recent_changes(&mut self, index: u64) {
+        self.recent_changes.clear();
+        self.oldest_known_index = index;
     }
 
     pub fn count_leases(&self) -> usize {
@@ -140,6 +162,14 @@ impl Leases {
     }
 }
 
+fn update_set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_present: bool) {
+    if is_present {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}
+
 impl Reader<'_> {
     /// Returns [`Grant::entry_count`] and [`Grant::unchanged_duration`] at the time `now`.
     fn describe_contents(&self, key: LeaseKey, now: Timestamp) -> Result<(u64, Duration)> {
@@ -218,8 +248,7 @@ impl Applier<'_> {
         self.await_revocations(key);
         let leases = &mut self.state.leases;
         if leases.recent_changes.len() >= MAX_RECENT_CHANGES {
-            leases.recent_changes.clear();
-            leases.oldest_known_index = self.index;
+            leases.forget_recent_changes(self.index);
         }
         leases.recent_changes.insert(key, self.index);
         let has_revoked = self.revoke_holders(key, Some(self.cache));

@@ -1,4 +1,4 @@
-//! The deterministic state machine of a shard.
+//! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
 
 mod command;
 mod commits;
@@ -40,7 +40,7 @@ use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
 };
-use stripefold_raft::{CacheMisses, GroupStore, StateMachine, Upgrade};
+use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
 pub use self::command::*;
 pub use self::extent_generations::ExtentRange;
@@ -70,6 +70,7 @@ struct Header {
 }
 
 /// The part of a shard that is kept in memory. Files and directories are only in the store.
+#[derive(Clone)]
 pub struct ShardState {
     id: ShardId,
     /// The first log index after the last accepted rollback.
@@ -98,9 +99,45 @@ impl ShardState {
     pub fn get_configuration(&self) -> Configuration {
         self.header.configuration
     }
+
+    /// Keeps the memory equal to the store while a write set is applied.
+    fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        // Without `..`, so that a new table cannot be forgotten.
+        let Self {
+            id: _,
+            timeline_start: _,
+            header,
+            sessions,
+            recent_stripes,
+            miscounted_stripe_count,
+            leases,
+            lock_grants,
+            pins,
+            transactions,
+            step_results,
+            coordinators,
+            dirty_partitions,
+            volatile_inodes,
+        } = self;
+        if key == [Prefix::Header as u8] {
+            *header = decode(value.unwrap_or_default())?;
+        }
+        sessions.observe_change(key, value)?;
+        recent_stripes.observe_change(key, value)?;
+        miscounted_stripe_count.observe_change(key, value)?;
+        leases.observe_change(key, value)?;
+        lock_grants.observe_change(key, value)?;
+        pins.observe_change(key, value)?;
+        transactions.observe_change(key, value)?;
+        step_results.observe_change(key, value)?;
+        coordinators.observe_change(key, value)?;
+        dirty_partitions.observe_change(key, value)?;
+        volatile_inodes.observe_change(key, value)?;
+        Ok(())
+    }
 }
 
-/// The context in which one log entry is applied.
+/// The context in which one command is executed.
 ///
 /// There is no rollback: a method checks everything that can fail before it changes anything. Only
 /// disk errors, which end the process, can occur later.
@@ -119,7 +156,7 @@ struct Applier<'a> {
 }
 
 impl StateMachine for ShardState {
-    type Output = Output;
+    type Output = ();
     const UPGRADE: Upgrade = version_1::UPGRADE;
 
     fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self> {
@@ -146,8 +183,30 @@ impl StateMachine for ShardState {
         })
     }
 
-    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<Output> {
-        let LogEntry { time, command } = decode(command)?;
+    fn apply(&mut self, index: u64, entry: &[u8], store: &mut GroupStore) -> Result<()> {
+        match version_1::decode_command(entry) {
+            Some(command) => self.execute(index, command?, store).map(drop),
+            None => store.apply_write_set(entry, |key, value| self.observe_change(key, value)),
+        }
+    }
+}
+
+impl Executable for ShardState {
+    type Command = TimedCommand;
+    type Reply = Output;
+
+    fn copy_for_execution(&self, applied_index: u64) -> Self {
+        let mut copy = self.clone();
+        copy.leases.forget_recent_changes(applied_index);
+        copy
+    }
+
+    fn execute(
+        &mut self,
+        index: u64,
+        TimedCommand { time, command }: TimedCommand,
+        store: &mut GroupStore,
+    ) -> Result<Output> {
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
         let mut applier = Applier {
             time: self.header.clock,
@@ -167,12 +226,10 @@ impl StateMachine for ShardState {
         Ok(Output { index, reply, events })
     }
 
-    fn prefetch(&self, command: &[u8], store: &GroupStore, misses: &CacheMisses) {
-        if let Ok(LogEntry { command, .. }) = decode(command) {
-            let store = RecordStore { store, misses: Some(misses) };
-            let reader = Reader { state: self, store, index: 0 };
-            Prefetch::list_for_command(&command).iter().for_each(|item| reader.prefetch(item));
-        }
+    fn prefetch(&self, command: &TimedCommand, store: &GroupStore, misses: &CacheMisses) {
+        let store = RecordStore { store, misses: Some(misses) };
+        let reader = Reader { state: self, store, index: 0 };
+        Prefetch::list_for_command(&command.command).iter().for_each(|item| reader.prefetch(item));
     }
 }
 

@@ -54,6 +54,7 @@ pub fn collect_reads<T>(reads: impl Iterator<Item = Result<T>>) -> Result<Vec<T>
 
 /// A map that is held in memory and written through to the store. For state that grows with the
 /// number of clients, not with the number of files.
+#[derive(Clone)]
 pub struct Table<K, V> {
     prefix: Prefix,
     rows: BTreeMap<K, V>,
@@ -75,6 +76,17 @@ where
             },
         )?;
         Ok(Self { prefix, rows })
+    }
+
+    /// Follows a change of the store. Returns the row's key if the change belongs to this table.
+    pub fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<Option<K>> {
+        let Some(key) = key.strip_prefix(&[self.prefix as u8]) else { return Ok(None) };
+        let key = decode(key)?;
+        match value {
+            Some(value) => self.rows.insert(key, decode(value)?),
+            None => self.rows.remove(&key),
+        };
+        Ok(Some(key))
     }
 
     pub fn insert(&mut self, store: &mut GroupStore, key: K, value: V) {

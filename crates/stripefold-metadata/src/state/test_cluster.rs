@@ -15,6 +15,7 @@ pub const SESSIONS: [SessionId; 2] = [SessionId(2), SessionId(3)];
 struct Replica {
     state: ShardState,
     store: GroupStore,
+    executor_copy: (ShardState, GroupStore),
     index: u64,
     next_sequence: [u64; 2],
 }
@@ -26,7 +27,8 @@ impl TestCluster {
         let create_replica = |shard| {
             let store = GroupStore::new_in_memory();
             let state = ShardState::load(ShardId(shard).into(), 0, &store).unwrap();
-            Replica { state, store, index: 0, next_sequence: [0; 2] }
+            let executor_copy = (state.clone(), store.copy_for_execution());
+            Replica { state, store, executor_copy, index: 0, next_sequence: [0; 2] }
         };
         let mut cluster = Self((0..shard_count).map(create_replica).collect());
         for shard in cluster.list_shards() {
@@ -47,8 +49,12 @@ impl TestCluster {
     pub fn apply(&mut self, shard: ShardId, command: Command) -> Output {
         let replica = &mut self.0[usize::from(shard.0)];
         replica.index += 1;
-        let entry = encode(&LogEntry { time: Timestamp(0), command });
-        replica.state.apply(replica.index, &entry, &mut replica.store).unwrap()
+        let (state, store) = &mut replica.executor_copy;
+        let command = TimedCommand { time: Timestamp(0), command };
+        let (output, write_set) =
+            store.record_write_set(|store| state.execute(replica.index, command, store));
+        replica.state.apply(replica.index, &write_set, &mut replica.store).unwrap();
+        output.unwrap()
     }
 
     /// Discards the in-memory state of every shard.
@@ -56,6 +62,7 @@ impl TestCluster {
         for replica in &mut self.0 {
             replica.state =
                 ShardState::load(replica.state.id.into(), replica.index, &replica.store).unwrap();
+            replica.executor_copy = (replica.state.clone(), replica.store.copy_for_execution());
         }
     }
 

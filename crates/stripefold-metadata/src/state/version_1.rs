@@ -2,26 +2,35 @@
 
 use bytes::Bytes;
 use stripefold_protocol::version_1::{
-    Error, Extent, ExtentData, FileKind, Stripe, Timestamp, upgrade_bytes,
+    Error, Extent, ExtentData, FileKind, Stripe, Timestamp, upgrade, upgrade_bytes,
 };
 use stripefold_protocol::{CacheId, decode, define_frozen_types, encode};
 use stripefold_raft::Upgrade;
 
 use super::keys::Prefix;
 
-pub const UPGRADE: Upgrade = Upgrade { command: upgrade_command, value: upgrade_value };
+/// The first byte of a log entry that holds a command of format 1 instead of a write set.
+const COMMAND_VERSION: u8 = 1;
+
+pub const UPGRADE: Upgrade =
+    Upgrade { command: |command| Ok([&[COMMAND_VERSION], command].concat()), value: upgrade_value };
+
+/// Every replica executes these commands itself. Returns `None` for a write set.
+pub fn decode_command(entry: &[u8]) -> Option<stripefold_protocol::Result<super::TimedCommand>> {
+    entry.strip_prefix(&[COMMAND_VERSION]).map(upgrade_command)
+}
 
 /// The prefix of format 1's locks, which ended with the mounts that held them.
 const LOCKS_PREFIX: u8 = 35;
 
-fn upgrade_command(command: &[u8]) -> stripefold_protocol::Result<Vec<u8>> {
+fn upgrade_command(command: &[u8]) -> stripefold_protocol::Result<super::TimedCommand> {
     let mut entry: LogEntry = decode(command)?;
     if let Command::Mutate { request, .. } = &mut entry.command
         && let Operation::SetLock { .. } = request.operation
     {
         request.operation = Operation::AdvanceWatermarks;
     }
-    upgrade_bytes::<LogEntry, super::LogEntry>(&encode(&entry))
+    upgrade::<LogEntry, _>(&encode(&entry))
 }
 
 fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
@@ -230,7 +239,9 @@ fn every_value_and_command_of_format_1_is_convertible() {
     let select = |prefix: Prefix| {
         move |value: &[u8]| upgrade_value(&[prefix as u8], value).map(Option::unwrap)
     };
-    check_upgrade::<LogEntry>(UPGRADE.command);
+    check_upgrade::<LogEntry>(|command| {
+        decode_command(&(UPGRADE.command)(command)?).unwrap().map(|_| Vec::new())
+    });
     check_upgrade::<Header>(select(Prefix::Header));
     check_upgrade::<InodeRecord>(select(Prefix::Inode));
     check_upgrade::<Partition>(select(Prefix::Partition));

@@ -61,7 +61,7 @@ pub(super) async fn log_step(
     group: &Arc<GroupCore>,
     step: ComparisonStep,
 ) -> Result<EntryId> {
-    let (id, receiver) = group.update(node, |replica| replica.propose_step(node, step))?;
+    let (id, receiver) = group.propose(node, |replica| replica.propose_step(node, step))?;
     node.runtime.run_with_timeout(ANSWER_TIMEOUT, receive_result(receiver)).await??;
     Ok(id)
 }

@@ -7,7 +7,7 @@ use raft::{GetEntriesContext, ProgressState, Raft};
 use stripefold_disk::{LogPosition, MAX_RECORD_LENGTH};
 use stripefold_protocol::{Error, NodeId, Result};
 
-use super::leader::OutputSender;
+use super::leader::Completion;
 use super::{Phase, Replica, create_raft};
 use crate::apply::AnyOutput;
 use crate::entry::{EntryId, EntryRun, get_entry_size};
@@ -134,7 +134,7 @@ impl Replica {
         &mut self,
         entries: &[Entry],
         outputs: Vec<AnyOutput>,
-    ) -> Vec<(OutputSender, AnyOutput)> {
+    ) -> Vec<(Completion, AnyOutput)> {
         self.is_apply_scheduled = false;
         self.applied_index = self.applied_index.max(entries.last().map_or(0, |entry| entry.index));
         let Some(leader) = &mut self.leader else { return Vec::new() };
@@ -151,6 +151,10 @@ impl Replica {
         let commit_index = log.committed.min(log.unstable.offset - 1);
         let unneeded_index = self.applied_index.min(lowest_match).min(commit_index);
         log.store.evict(unneeded_index, commit_index, node.get_group_memory_limit());
+    }
+
+    pub fn get_synced_checkpoint_index(&self) -> u64 {
+        self.write.synced_checkpoint_index
     }
 
     pub fn record_synced_checkpoint(&mut self, index: u64) {

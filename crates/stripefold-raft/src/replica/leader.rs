@@ -22,13 +22,14 @@ const MAX_PENDING_READ_COUNT: usize = 1 << 16;
 /// A leader whose log write takes this many election timeouts hands over to a follower.
 const STALLED_LOG_FACTOR: u32 = 10;
 
-pub(super) type OutputSender = oneshot::Sender<Result<AnyOutput>>;
+/// Receives the outcome of a proposal.
+pub(crate) type Completion = Box<dyn FnOnce(Result<AnyOutput>) + Send>;
 pub(super) type OutputReceiver = oneshot::Receiver<Result<AnyOutput>>;
 
 struct Proposal {
     index: u64,
     size: usize,
-    sender: OutputSender,
+    complete: Completion,
 }
 
 struct Read {
@@ -59,10 +60,10 @@ pub(super) struct LeaderState {
 }
 
 impl LeaderState {
-    pub fn take_proposal(&mut self, index: u64) -> Option<OutputSender> {
+    pub fn take_proposal(&mut self, index: u64) -> Option<Completion> {
         let proposal = self.proposals.pop_front_if(|proposal| proposal.index == index)?;
         self.proposal_size -= proposal.size;
-        Some(proposal.sender)
+        Some(proposal.complete)
     }
 }
 
@@ -77,7 +78,7 @@ impl Replica {
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != led_term) {
             let error = self.create_not_leader_error();
             for proposal in leader.proposals {
-                let _ = proposal.sender.send(Err(error.clone()));
+                (proposal.complete)(Err(error.clone()));
             }
             for read in leader.reads {
                 let _ = read.sender.send(Err(error.clone()));
@@ -132,35 +133,71 @@ impl Replica {
         self.append_proposal(node, Payload::Command(command))
     }
 
-    /// Only appends. The log writer and the peers' senders collect all new entries when they run.
     pub(super) fn append_proposal(
         &mut self,
         node: &Node,
         payload: Payload,
     ) -> Result<OutputReceiver> {
-        let is_write_queue_full = self.is_write_queue_full(node);
-        let Some(leader) = self.leader.as_mut().filter(|_| self.raft.lead_transferee.is_none())
+        self.admit_proposal(node)?;
+        let (sender, receiver) = oneshot::channel();
+        self.append_entry(node, payload, Box::new(|result| drop(sender.send(result))));
+        Ok(receiver)
+    }
+
+    /// Returns the index of the next entry.
+    pub fn admit_write_sets(&self, node: &Node, term: u64) -> Result<u64> {
+        self.check_trusted()?;
+        if self.raft.term != term {
+            return Err(self.create_not_leader_error());
+        }
+        self.admit_proposal(node)?;
+        Ok(self.get_last_index() + 1)
+    }
+
+    /// Appends all entries and returns true, or none if they no longer continue the log.
+    pub fn append_write_sets(
+        &mut self,
+        node: &Node,
+        term: u64,
+        first_index: u64,
+        entries: Vec<(Bytes, Completion)>,
+    ) -> bool {
+        let error = match self.admit_write_sets(node, term) {
+            Ok(index) => (index != first_index).then_some(Error::Busy),
+            Err(error) => Some(error),
+        };
+        for (write_set, complete) in entries {
+            match &error {
+                Some(error) => complete(Err(error.clone())),
+                None => self.append_entry(node, Payload::Command(write_set), complete),
+            }
+        }
+        error.is_none()
+    }
+
+    fn admit_proposal(&self, node: &Node) -> Result<()> {
+        let Some(leader) = self.leader.as_ref().filter(|_| self.raft.lead_transferee.is_none())
         else {
             return Err(self.create_not_leader_error());
         };
-        let entry = payload.into_entry(EntryId::default());
-        let size = get_entry_size(&entry);
-        if is_write_queue_full
-            || leader.proposal_size >= node.get_group_memory_limit()
-            || !self.raft.append_entry(&mut [entry])
-        {
+        if self.is_write_queue_full(node) || leader.proposal_size >= node.get_group_memory_limit() {
             node.counters.refused_proposals.increment(1);
             return Err(Error::Busy);
         }
+        Ok(())
+    }
+
+    /// Only appends. The log writer and the peers' senders collect all new entries when they run.
+    fn append_entry(&mut self, node: &Node, payload: Payload, complete: Completion) {
+        let entry = payload.into_entry(EntryId::default());
+        let size = get_entry_size(&entry);
+        let is_appended = self.raft.append_entry(&mut [entry]);
+        let leader = self.leader.as_mut().filter(|_| is_appended);
+        let leader = leader.expect("raft-rs has no size limit, and a leader admitted the entry");
         node.counters.proposals.increment(1);
-        let (sender, receiver) = oneshot::channel();
-        leader.proposals.push_back(Proposal {
-            index: self.raft.raft_log.last_index(),
-            size,
-            sender,
-        });
+        let index = self.raft.raft_log.last_index();
+        leader.proposals.push_back(Proposal { index, size, complete });
         leader.proposal_size += size;
-        Ok(receiver)
     }
 
     /// Returns `None` if the change is in effect already.

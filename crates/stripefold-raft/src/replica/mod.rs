@@ -19,6 +19,7 @@ pub(crate) use self::durability::CommittedEntries;
 use self::durability::WriteState;
 use self::election::ElectionState;
 use self::evidence::Evidence;
+pub(crate) use self::leader::Completion;
 use self::leader::LeaderState;
 pub(crate) use self::replication::HeartbeatOutcome;
 use self::trust::Trust;
@@ -137,6 +138,10 @@ impl Replica {
     /// True until the first snapshot of a replica that is not a founder.
     fn is_empty(&self) -> bool {
         self.members_index == 0
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.raft.raft_log.last_index()
     }
 
     fn get_last_id(&self) -> EntryId {

@@ -1,0 +1,203 @@
+//! Executes commands once, on the leader, and replicates their write sets.
+//!
+//! The executor has a copy of the state that includes its uncommitted entries. Reads never see that
+//! copy: the group's own state follows by applying the write sets, as on a follower.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use stripefold_protocol::{Error, Result};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::group::{GroupCore, receive_result};
+use crate::node::Node;
+use crate::replica::{Completion, Replica};
+use crate::{CacheMisses, Group, GroupStore, MAX_COMMAND_LENGTH, StateMachine};
+
+const MAX_QUEUE_LENGTH: usize = 1 << 16;
+const MAX_BATCH_LENGTH: usize = 64;
+/// A batch ends with the write set that reaches this size, since only a whole batch is refused.
+const MAX_BATCH_SIZE: usize = 1 << 20;
+
+/// A state machine whose [`StateMachine::apply`] takes write sets.
+pub trait Executable: StateMachine {
+    type Command: Send + 'static;
+    type Reply: Send + 'static;
+
+    /// Returns the state from which execution continues after `applied_index`.
+    fn copy_for_execution(&self, applied_index: u64) -> Self;
+
+    /// The changes of `store` become the entry at `index`. An error stops the host.
+    fn execute(
+        &mut self,
+        index: u64,
+        command: Self::Command,
+        store: &mut GroupStore,
+    ) -> Result<Self::Reply>;
+
+    /// Records in `misses` what `command` would read from the disk. Only a hint: the commands
+    /// before it in its batch have not run yet.
+    fn prefetch(&self, command: &Self::Command, store: &GroupStore, misses: &CacheMisses);
+}
+
+/// Holds the reply until its entry is applied, so that the caller is woken only once.
+type ReplySender<M> = oneshot::Sender<Result<<M as Executable>::Reply>>;
+type Request<M> = (<M as Executable>::Command, ReplySender<M>);
+
+/// Accepts commands for one term.
+pub struct Executor<M: Executable> {
+    node: Arc<Node>,
+    sender: mpsc::Sender<Request<M>>,
+}
+
+impl<M: Executable> Executor<M> {
+    /// The executor works until it is dropped or `stop` completes.
+    pub fn start(group: Group<M>, term: u64, stop: BoxFuture<'static, ()>) -> Self {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
+        let node = group.node.clone();
+        let task = node.lifecycle.supervise(async move {
+            tokio::select! {
+                biased;
+                () = stop => Ok(()),
+                result = run_executor(group, term, receiver) => result,
+            }
+        });
+        node.runtime.spawn_inline_or_on_thread("raft-execute", task);
+        Self { node, sender }
+    }
+
+    /// Enqueued at the call, in call order. Resolves after the local apply. `NotLeader` leaves the
+    /// outcome unknown; `Busy` means overload and has no effect.
+    pub fn execute(&self, command: M::Command) -> impl Future<Output = Result<M::Reply>> + use<M> {
+        let (node, start) = (self.node.clone(), self.node.runtime.now());
+        let (sender, receiver) = oneshot::channel();
+        let is_full = matches!(
+            self.sender.try_send((command, sender)),
+            Err(mpsc::error::TrySendError::Full(_))
+        );
+        async move {
+            if is_full {
+                return Err(Error::Busy);
+            }
+            let reply = receive_result(receiver).await?;
+            node.record_proposal(start);
+            Ok(reply)
+        }
+    }
+}
+
+async fn run_executor<M: Executable>(
+    group: Group<M>,
+    term: u64,
+    mut receiver: mpsc::Receiver<Request<M>>,
+) -> Result<()> {
+    let _exclusive_guard = group.core.executor_lock.lock().await;
+    let mut requests = Vec::new();
+    // A batch that the log refuses leaves the copy ahead of it, so another copy takes over.
+    while let Some(mut copy) = StateCopy::create(&group).await {
+        loop {
+            if requests.is_empty() && receiver.recv_many(&mut requests, MAX_BATCH_LENGTH).await == 0
+            {
+                return Ok(());
+            }
+            copy.prefetch(&group.node, &requests);
+            if !copy.execute_batch(&group.node, &group.core, term, &mut requests)? {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+struct StateCopy<M> {
+    machine: M,
+    store: GroupStore,
+    /// The store's older overlay has the changes up to this index.
+    frozen_index: u64,
+}
+
+impl<M: Executable> StateCopy<M> {
+    /// Returns `None` once the group is removed.
+    async fn create(group: &Group<M>) -> Option<Self> {
+        let last_index = group.core.replica.lock().get_last_index();
+        group.wait_until_applied(last_index).await.ok()?;
+        Some(group.read(|machine, store, index| Self {
+            machine: machine.copy_for_execution(index),
+            store: store.copy_for_execution(),
+            frozen_index: index,
+        }))
+    }
+
+    /// Executing would make one disk read at a time.
+    fn prefetch(&self, node: &Node, requests: &[Request<M>]) {
+        if !node.store.recent_misses.is_cold() {
+            return;
+        }
+        let mut misses = CacheMisses::new(true);
+        let mut commands: Vec<_> = requests.iter().map(|(command, _)| command).collect();
+        for _ in 0..CacheMisses::MAX_ROUND_COUNT {
+            commands.retain(|command| {
+                let previous_count = misses.get_count();
+                self.machine.prefetch(command, &self.store, &misses);
+                misses.get_count() > previous_count
+            });
+            if commands.is_empty() {
+                return;
+            }
+            misses.load(&node.store);
+        }
+    }
+
+    /// Takes a prefix of `requests`. Returns false if the copy has changes that the log lacks.
+    fn execute_batch(
+        &mut self,
+        node: &Arc<Node>,
+        core: &Arc<GroupCore>,
+        term: u64,
+        requests: &mut Vec<Request<M>>,
+    ) -> Result<bool> {
+        let _proposal_guard = core.proposal_lock.lock();
+        let replica = core.replica.lock();
+        let (admission, stored_index) =
+            (replica.admit_write_sets(node, term), replica.get_synced_checkpoint_index());
+        drop(replica);
+        let first_index = match admission {
+            Ok(index) => index,
+            Err(error) => {
+                requests.drain(..).for_each(|(_, sender)| drop(sender.send(Err(error.clone()))));
+                return Ok(true);
+            }
+        };
+        if stored_index >= self.frozen_index {
+            let stored_changes = self.store.rotate_overlays();
+            node.runtime.spawn(async move { drop(stored_changes) });
+            self.frozen_index = first_index - 1;
+        }
+
+        let (mut entries, mut size, mut is_logged) = (Vec::with_capacity(requests.len()), 0, true);
+        let mut remaining_requests = std::mem::take(requests).into_iter();
+        for ((command, sender), index) in remaining_requests.by_ref().zip(first_index..) {
+            let (reply, write_set) =
+                self.store.record_write_set(|store| self.machine.execute(index, command, store));
+            let reply = reply?;
+            if write_set.len() > MAX_COMMAND_LENGTH {
+                drop(sender.send(Err(Error::Invalid(format!(
+                    "a command changes {} bytes, but the limit is {MAX_COMMAND_LENGTH}",
+                    write_set.len()
+                )))));
+                is_logged = false;
+                break;
+            }
+            size += write_set.len();
+            let complete: Completion = Box::new(|result| drop(sender.send(result.map(|_| reply))));
+            entries.push((write_set, complete));
+            if size >= MAX_BATCH_SIZE {
+                break;
+            }
+        }
+        requests.extend(remaining_requests);
+        let append =
+            |replica: &mut Replica| replica.append_write_sets(node, term, first_index, entries);
+        Ok(core.update(node, append) && is_logged)
+    }
+}

@@ -1,0 +1,141 @@
+//! The changes that one command has made to a group's store, as the content of a log entry.
+//!
+//! A write set is the byte [`WRITE_SET_VERSION`] and then, per key in ascending order, a [`Head`],
+//! the key and the value.
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Error, Result};
+
+use crate::GroupStore;
+
+pub const WRITE_SET_VERSION: u8 = 2;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Action {
+    Delete,
+    Put { length: usize },
+    PutNew { length: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    key_length: usize,
+    action: Action,
+}
+
+pub(crate) struct RecordedChange {
+    pub key: Bytes,
+    pub value: Option<Bytes>,
+    /// The key was absent before this change.
+    pub is_new: bool,
+}
+
+impl GroupStore {
+    /// Returns the result of `change_store` and the net effect of its changes.
+    pub fn record_write_set<T>(&mut self, change_store: impl FnOnce(&mut Self) -> T) -> (T, Bytes) {
+        self.recorded_changes = Some(Vec::with_capacity(16));
+        let result = change_store(self);
+        (result, encode_write_set(self.recorded_changes.take().unwrap_or_default()))
+    }
+
+    /// Passes each key and its new value to `observe`.
+    pub fn apply_write_set(
+        &mut self,
+        write_set: &[u8],
+        mut observe: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
+    ) -> Result<()> {
+        let Some((&WRITE_SET_VERSION, changes)) = write_set.split_first() else {
+            return Err(Error::Invalid(format!(
+                "a log entry has version {:?}, but this program reads {WRITE_SET_VERSION}",
+                write_set.first()
+            )));
+        };
+        // All keys and values share this allocation.
+        let mut changes = Bytes::copy_from_slice(changes);
+        while !changes.is_empty() {
+            let RecordedChange { key, value, is_new } =
+                decode_change(&mut changes).ok_or_else(|| {
+                    let offset = write_set.len() - changes.len();
+                    Error::Corrupt(format!("a write set is malformed at offset {offset}"))
+                })?;
+            observe(&key, value.as_deref())?;
+            self.change(key, value, is_new);
+        }
+        Ok(())
+    }
+}
+
+fn encode_write_set(mut changes: Vec<RecordedChange>) -> Bytes {
+    let get_length = |change: &RecordedChange| change.value.as_ref().map(Bytes::len);
+    let lengths =
+        changes.iter().map(|change| 8 + change.key.len() + get_length(change).unwrap_or(0));
+    let mut bytes = Vec::with_capacity(1 + lengths.sum::<usize>());
+    bytes.push(WRITE_SET_VERSION);
+    changes.sort_by(|left, right| left.key.cmp(&right.key));
+    for run in changes.chunk_by(|left, right| left.key == right.key) {
+        let last = &run[run.len() - 1];
+        let action = match (get_length(last), run[0].is_new) {
+            (None, true) => continue,
+            (None, false) => Action::Delete,
+            (Some(length), false) => Action::Put { length },
+            (Some(length), true) => Action::PutNew { length },
+        };
+        let head = Head { key_length: last.key.len(), action };
+        bytes = postcard::to_extend(&head, bytes).expect("a head has only integers");
+        bytes.extend_from_slice(&last.key);
+        bytes.extend_from_slice(last.value.as_deref().unwrap_or_default());
+    }
+    bytes.into()
+}
+
+fn decode_change(changes: &mut Bytes) -> Option<RecordedChange> {
+    let (Head { key_length, action }, rest) = postcard::take_from_bytes(changes).ok()?;
+    changes.advance(changes.len() - rest.len());
+    let mut take_bytes = |length| (length <= changes.len()).then(|| changes.split_to(length));
+    let key = take_bytes(key_length)?;
+    let value = match action {
+        Action::Delete => None,
+        Action::Put { length } | Action::PutNew { length } => Some(take_bytes(length)?),
+    };
+    Some(RecordedChange { key, value, is_new: matches!(action, Action::PutNew { .. }) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOLDEN_WRITE_SET: &[u8] = b"\x02\x01\x02\x03anew\x01\x01\x01bB\x02\x00cc";
+
+    #[test]
+    fn write_set_has_the_net_effect_in_the_golden_bytes() {
+        let ((), write_set) = GroupStore::new_in_memory().record_write_set(|store| {
+            store.delete("cc");
+            store.put_new("a", "first");
+            store.put_new("temporary", "value");
+            store.delete("b");
+            store.put_new("b", "B");
+            store.put("a", "new");
+            store.delete("temporary");
+        });
+        assert_eq!(write_set, GOLDEN_WRITE_SET);
+
+        let (mut store, mut keys) = (GroupStore::new_in_memory(), Vec::new());
+        store.put("cc", "old");
+        let observe = |key: &[u8], _: Option<&[u8]>| {
+            keys.push(key.to_vec());
+            Ok(())
+        };
+        store.apply_write_set(GOLDEN_WRITE_SET, observe).unwrap();
+        assert_eq!(keys, [&b"a"[..], b"b", b"cc"]);
+        let values = ["a", "b", "cc"].map(|key| store.get(key.as_bytes()).unwrap());
+        assert_eq!(values, [Some("new".into()), Some("B".into()), None]);
+    }
+
+    #[test]
+    fn truncated_or_newer_write_set_is_refused() {
+        let apply = |bytes| GroupStore::new_in_memory().apply_write_set(bytes, |_, _| Ok(()));
+        assert!(matches!(apply(&GOLDEN_WRITE_SET[..7]), Err(Error::Corrupt(_))));
+        assert!(matches!(apply(b"\x03"), Err(Error::Invalid(_))));
+    }
+}

@@ -107,6 +107,7 @@ pub fn to_attribute_changes(changes: &SetAttr) -> AttributeChanges {
         gid: changes.gid,
         atime: changes.atime.map(to_time_change),
         mtime: changes.mtime.map(to_time_change),
+        ..AttributeChanges::default()
     }
 }
 

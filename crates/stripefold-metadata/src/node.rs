@@ -12,7 +12,7 @@ use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
-use stripefold_rpc::ClusterClient;
+use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::leader::{Leader, MAX_COLD_READ_COUNT};
@@ -28,7 +28,7 @@ const MAX_RESERVED_BYTES: u64 = 2 << 30;
 /// Serves requests until the process ends.
 pub struct MetadataNode {
     member: Member<ShardState>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl MetadataNode {
@@ -44,6 +44,7 @@ impl MetadataNode {
 
 pub struct Shards {
     pub member: Member<ShardState>,
+    clock: Arc<ClusterClock>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
@@ -62,6 +63,7 @@ pub async fn start_metadata_node(
     let member = Member::start(platform.clone(), cluster, node, |member, router| {
         let created = Shards {
             member: member.clone(),
+            clock: ClusterClock::new(member.get_cluster().clone()),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
@@ -74,6 +76,7 @@ pub async fn start_metadata_node(
     let shards = shards.expect("a started member has added its routes");
     let runtime = platform.runtime.clone();
     let tasks = [
+        runtime.spawn_scoped(shards.clock.clone().maintain_time()),
         runtime.spawn_scoped(shards.clone().supervise_shards()),
         runtime.spawn_scoped(shards.monitor_node(platform)),
     ];
@@ -102,7 +105,8 @@ impl Shards {
         }
         let (cluster, permits) =
             (self.member.get_cluster().clone(), self.cold_read_permits.clone());
-        let leader = Leader::start(shard, leadership.term, group, cluster, permits);
+        let leader =
+            Leader::start(shard, leadership.term, group, cluster, self.clock.clone(), permits);
         leaders.insert(shard, leader.clone());
         drop(leaders);
         self.leader_started.notify_waiters();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::metadata::*;
-use stripefold_protocol::{Error, Peer, Request, Result, ShardId};
+use stripefold_protocol::{Error, InodeId, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
@@ -226,6 +226,18 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                     collect_reads(request.inodes.iter().map(|id| reader.read_inode(*id)))
                 })
                 .await
+        },
+    );
+    routes.add(
+        |request: &GetPartitionReport| request.shard,
+        |leader, _, request| leader.report_partition(request),
+    );
+    let runtime = routes.shards.member.get_cluster().get_runtime().clone();
+    routes.add(
+        |_: &ReadClock| InodeId::ROOT.get_shard(),
+        move |leader, _, _| {
+            let runtime = runtime.clone();
+            async move { leader.confirm_leadership().await.map(|()| runtime.read_wall_clock()) }
         },
     );
     routes.add(

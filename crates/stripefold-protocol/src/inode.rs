@@ -69,6 +69,9 @@ pub struct Inode {
     pub atime: Timestamp,
     pub mtime: Timestamp,
     pub ctime: Timestamp,
+    /// For a split directory, when `mtime` was last set. Later changes of entries supersede it.
+    #[serde(default)]
+    pub mtime_set_time: Option<Timestamp>,
     pub has_xattrs: bool,
     /// For a directory, its parent. Otherwise the directory whose lease covers this inode.
     pub parent: InodeId,
@@ -80,6 +83,21 @@ pub struct Inode {
     pub symlink_target: Bytes,
     /// The complete extent map, included if it is short.
     pub extents: Option<Vec<Extent>>,
+}
+
+impl Inode {
+    /// True if `mtime` is that of a modification at or after `time`, and not one set to the future.
+    pub fn is_modified_since(&self, time: Timestamp) -> bool {
+        (time..=self.ctime).contains(&self.mtime)
+    }
+
+    /// Dates a change of this directory's entries. Changes can arrive in any order.
+    pub fn record_entry_change(&mut self, time: Timestamp) {
+        if !self.is_modified_since(time) {
+            self.mtime = time;
+        }
+        self.ctime = self.ctime.max(time);
+    }
 }
 
 /// A range of a file. Ranges without an extent read as zeros.

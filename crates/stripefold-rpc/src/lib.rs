@@ -5,6 +5,7 @@ pub mod pki;
 mod buffered_socket;
 mod client;
 mod client_connection;
+mod clock;
 mod cluster;
 mod frame;
 mod handshake;
@@ -18,6 +19,7 @@ mod server_connection;
 mod tls;
 
 pub use client::RpcClient;
+pub use clock::ClusterClock;
 pub use cluster::ClusterClient;
 pub use frame::MAX_FRAME_LENGTH;
 pub use router::Router;

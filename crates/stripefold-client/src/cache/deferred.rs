@@ -24,7 +24,7 @@ const MIN_INODE_NUMBER_COUNT: u64 = 1024;
 
 pub(crate) struct DeferredCreate {
     pub file: ReservedFile,
-    /// Has version 0 and estimated times.
+    /// Has version 0.
     pub inode: Arc<Inode>,
     pub outcome: SetOnce<Result<()>>,
     is_claimed: AtomicBool,
@@ -47,8 +47,6 @@ pub(super) struct DeferredCreates {
     /// The directories whose exclusive lease is requested or has to be released.
     leased_directories: BTreeSet<InodeId>,
     is_maintained: bool,
-    /// The directories whose estimated times the kernel can have cached.
-    estimated_directories: BTreeSet<InodeId>,
     inode_numbers: VecDeque<Range<u64>>,
     is_reserving: bool,
 }
@@ -114,7 +112,13 @@ impl ShardCache {
         self.deferred.inode_numbers.retain(|numbers| !numbers.is_empty());
         self.request_inode_numbers();
         let create = Arc::new(DeferredCreate {
-            file: ReservedFile { directory, name: name.clone(), id, inode: inode.clone() },
+            file: ReservedFile {
+                directory,
+                name: name.clone(),
+                id,
+                inode: inode.clone(),
+                time: Some(time),
+            },
             inode: Arc::new(inode.clone().into_inode(id, directory, 0, time)),
             outcome: SetOnce::new(),
             is_claimed: AtomicBool::new(false),
@@ -131,9 +135,8 @@ impl ShardCache {
         Some(create)
     }
 
-    /// Call it after the effects of a successful create are applied. Returns true if the kernel has
-    /// to drop the attributes of the file's directory.
-    pub fn remove_deferred_create(&mut self, file: &ReservedFile) -> bool {
+    /// Call it after the effects of a successful create are applied.
+    pub fn remove_deferred_create(&mut self, file: &ReservedFile) {
         self.deferred.by_inode.remove(&file.id);
         if let Some(creates) = self.deferred.by_directory.get_mut(&file.directory) {
             creates.remove(&file.name);
@@ -141,14 +144,16 @@ impl ShardCache {
                 self.deferred.by_directory.remove(&file.directory);
             }
         }
-        self.deferred.estimated_directories.remove(&file.directory)
     }
 
-    /// Returns true if a reply has to estimate the times of `directory`.
-    pub fn begin_time_estimate(&mut self, directory: InodeId) -> bool {
-        let is_estimated = self.has_deferred_creates(directory);
-        self.deferred.estimated_directories.extend(is_estimated.then_some(directory));
-        is_estimated
+    /// The time of the latest deferred create in `directory`.
+    pub(super) fn find_deferred_time(&self, directory: InodeId) -> Option<Timestamp> {
+        self.deferred
+            .by_directory
+            .get(&directory)?
+            .values()
+            .filter_map(|create| create.file.time)
+            .max()
     }
 
     pub fn has_deferred_creates(&self, directory: InodeId) -> bool {

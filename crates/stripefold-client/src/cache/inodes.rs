@@ -2,21 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{ExtentPage, LeaseKey};
-use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId, Timestamp};
+use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId};
 
-use super::split_directory::apply_entry_change;
-use super::{CacheRequest, ShardCache};
+use super::ShardCache;
 use crate::Validity;
 
-/// How long the times and link count of a directory are used without a `Contents` lease.
-const DIRECTORY_TIMES_LIFETIME: Duration = Duration::from_millis(400);
-/// The age from which a use of such a directory refreshes it in the background.
-const DIRECTORY_REFRESH_AGE: Duration = Duration::from_millis(250);
 const MAX_EXTENT_PAGES_PER_INODE: usize = 64;
 
 pub(crate) type Xattrs = Arc<[(Bytes, Bytes)]>;
@@ -24,9 +18,6 @@ pub(crate) type Xattrs = Arc<[(Bytes, Bytes)]>;
 pub(super) struct CachedInode {
     inode: Arc<Inode>,
     index: u64,
-    /// When the request that returned it was sent.
-    request_time: Instant,
-    is_refreshing: bool,
     xattrs: Option<Xattrs>,
     /// Each page with the offset from which it is complete.
     extent_pages: VecDeque<(u64, Arc<ExtentPage>)>,
@@ -65,59 +56,36 @@ impl CachedInode {
     }
 }
 
-/// Why a cached inode is valid.
-#[derive(Clone, Copy)]
-enum Coverage {
-    Lease(LeaseKey),
-    /// A directory under both of its leases.
-    DirectoryLeases,
-    /// A directory under its `Attributes` lease, whose times were read at this time.
-    RecentTimes(Instant),
-}
-
 impl ShardCache {
-    fn find_coverage(&mut self, id: InodeId) -> Option<Coverage> {
-        let cached = self.inodes.get(&id)?;
+    pub(super) fn is_inode_covered(&mut self, id: InodeId, key: LeaseKey) -> bool {
+        let Some(index) = self.inodes.get(&id).map(|cached| cached.index) else { return false };
+        self.find_leased_unit(key).is_some_and(|(_, min_index)| index >= min_index)
+    }
+
+    /// The lease under which the cached inode is valid, except for the times and links of a directory.
+    fn find_coverage(&mut self, id: InodeId) -> Option<LeaseKey> {
+        let inode = &self.inodes.get(&id)?.inode;
         // The end of an unlinked inode revokes no lease.
-        let key = cached.inode.get_lease_key().filter(|_| cached.inode.link_count > 0)?;
-        let (index, request_time) = (cached.index, cached.request_time);
-        let is_split = !cached.inode.partitions.is_empty();
-        let mut is_covered =
-            |key| self.find_leased_unit(key).is_some_and(|(_, min_index)| index >= min_index);
-        match key {
-            _ if !is_covered(key) => None,
-            LeaseKey::Contents(_) => Some(Coverage::Lease(key)),
-            _ if !is_split && is_covered(LeaseKey::Contents(id)) => Some(Coverage::DirectoryLeases),
-            _ => (self.now - request_time < DIRECTORY_TIMES_LIFETIME)
-                .then_some(Coverage::RecentTimes(request_time)),
-        }
+        let key = inode.get_lease_key().filter(|_| inode.link_count > 0)?;
+        self.is_inode_covered(id, key).then_some(key)
     }
 
     pub fn find_inode(&mut self, id: InodeId) -> Option<Arc<Inode>> {
         if let Some(create) = self.find_deferred_by_inode(id) {
             return self.find_deferred_entry(&create).map(|_| create.inode.clone());
         }
-        let coverage = self.find_coverage(id)?;
-        let cached = self.inodes.get_mut(&id)?;
-        if let Coverage::RecentTimes(request_time) = coverage
-            && self.now - request_time >= DIRECTORY_REFRESH_AGE
-            && !std::mem::replace(&mut cached.is_refreshing, true)
-        {
-            self.requests.push(CacheRequest::RefreshDirectory(id));
-        }
-        Some(cached.inode.clone())
+        self.find_coverage(id)?;
+        Some(self.inodes.get(&id)?.inode.clone())
+    }
+
+    /// The kind of `id`, if any state of it is cached.
+    pub fn find_kind(&self, id: InodeId) -> Option<FileKind> {
+        Some(self.inodes.get(&id)?.inode.kind)
     }
 
     /// The directory whose lease covers `id` in its last known state, whether or not that is valid.
     pub fn guess_parent(&self, id: InodeId) -> Option<InodeId> {
         Some(self.inodes.get(&id)?.inode.parent)
-    }
-
-    /// A directory whose mode and owner are valid.
-    pub fn find_directory_owner(&mut self, id: InodeId) -> Option<Arc<Inode>> {
-        let (_, unchanged_since) = self.find_leased_unit(LeaseKey::Attributes(id))?;
-        let cached = self.inodes.get(&id).filter(|cached| cached.index >= unchanged_since)?;
-        Some(cached.inode.clone())
     }
 
     /// Requests the leases that cover `inode`, and returns their keys.
@@ -131,29 +99,13 @@ impl ShardCache {
     }
 
     /// Caches a state that was current at `index`. Returns it, or a newer cached state.
-    pub fn insert_inode(
-        &mut self,
-        mut inode: Inode,
-        index: u64,
-        request_time: Instant,
-    ) -> Arc<Inode> {
+    pub fn insert_inode(&mut self, inode: Inode, index: u64, _request_time: Instant) -> Arc<Inode> {
         let (id, key) = (inode.id, get_unit_key(&inode));
-        let is_outdated =
-            self.inodes.get(&id).is_some_and(|cached| cached.inode.version > inode.version);
-        let is_split = !inode.partitions.is_empty();
-        if is_split && !is_outdated {
-            self.set_partitions(id, &inode.partitions);
-            self.ensure_unit(key).own_entry_changes.apply_to(&mut inode, request_time);
-        }
+        self.set_partitions(id, &inode.partitions);
         match self.inodes.get_mut(&id) {
             Some(cached) if cached.inode.version >= inode.version => {
                 // A newer state was current at some time after this request was sent, too.
                 cached.index = cached.index.max(index);
-                cached.request_time = cached.request_time.max(request_time);
-                cached.is_refreshing = false;
-                if is_split && !is_outdated {
-                    cached.inode = Arc::new(inode);
-                }
                 return cached.inode.clone();
             }
             Some(_) => self.remove_inode(id),
@@ -164,8 +116,6 @@ impl ShardCache {
         let cached = CachedInode {
             inode: inode.clone(),
             index,
-            request_time,
-            is_refreshing: false,
             xattrs: None,
             extent_pages: VecDeque::new(),
             byte_count: 0,
@@ -197,44 +147,21 @@ impl ShardCache {
         self.insert_inode(inode.clone(), inode.version, request_time);
     }
 
-    /// Shows an own change to an entry of a split directory in its inode at once.
-    pub fn apply_split_directory_change(&mut self, id: InodeId, time: Timestamp, link_change: i32) {
-        let now = self.now;
-        self.ensure_unit(LeaseKey::Attributes(id)).own_entry_changes.record_change(
-            time,
-            link_change,
-            now,
-        );
-        if let Some(cached) = self.inodes.get_mut(&id) {
-            apply_entry_change(Arc::make_mut(&mut cached.inode), time, link_change);
-        }
-    }
-
-    /// Lets the kernel cache the attributes of `inode`, if they are the valid cached ones.
+    /// Lets the kernel cache the attributes of `inode`, if they are the valid cached ones. It must
+    /// not be a directory.
     pub fn allow_kernel_inode(&mut self, inode: &Inode) -> Validity {
         let id = inode.id;
-        let is_cached = self.inodes.get(&id).is_some_and(|cached| {
-            (cached.inode.version, cached.inode.ctime) == (inode.version, inode.ctime)
-        });
-        let (now, term_end) = (self.now, self.term_end);
-        let coverage = self.find_coverage(id).filter(|_| is_cached);
-        let mut record = |key, deadline: Instant| {
-            let records = self.find_kernel_records(key);
-            records.map(|records| records.record_inode(id, deadline)).unwrap_or_default()
-        };
-        match coverage {
-            None => Validity::default(),
-            Some(Coverage::Lease(key)) => record(key, term_end),
-            Some(Coverage::DirectoryLeases) => record(LeaseKey::Attributes(id), term_end)
-                .intersect(record(LeaseKey::Contents(id), term_end)),
-            Some(Coverage::RecentTimes(request_time)) => {
-                // The kernel returns early enough to start the refresh before the times expire.
-                let refresh_time = request_time + DIRECTORY_REFRESH_AGE;
-                let expiry_time = request_time + DIRECTORY_TIMES_LIFETIME;
-                let deadline = if now < refresh_time { refresh_time } else { expiry_time };
-                record(LeaseKey::Attributes(id), deadline.min(term_end))
-            }
-        }
+        let is_cached =
+            self.inodes.get(&id).is_some_and(|cached| cached.inode.version == inode.version);
+        let key = self.find_coverage(id).filter(|_| is_cached);
+        key.map(|key| self.allow_kernel_attributes(key, id)).unwrap_or_default()
+    }
+
+    /// Lets the kernel cache attributes of `id` for as long as the valid lease `key` lasts.
+    pub(super) fn allow_kernel_attributes(&mut self, key: LeaseKey, id: InodeId) -> Validity {
+        let deadline = self.term_end;
+        let records = self.find_kernel_records(key);
+        records.map(|records| records.record_inode(id, deadline)).unwrap_or_default()
     }
 
     /// The extended attributes of this version of the inode.

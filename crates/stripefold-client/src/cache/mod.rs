@@ -5,12 +5,12 @@
 
 mod changes;
 mod deferred;
+mod directory_attributes;
 mod inodes;
 mod kernel_names;
 mod leases;
 mod names;
 mod refusals;
-mod split_directory;
 mod suspend;
 mod sweep;
 #[cfg(test)]
@@ -32,13 +32,13 @@ pub use self::changes::ChangeGuard;
 use self::changes::PendingChanges;
 use self::deferred::DeferredCreates;
 pub(crate) use self::deferred::{DEFERRAL_PERIOD, DeferredCreate};
+use self::directory_attributes::DirectoryState;
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
-use self::split_directory::OwnEntryChanges;
 pub(crate) use self::sweep::EvictionCandidate;
 use crate::KernelCache;
 use crate::kernel::KernelRecords;
@@ -147,7 +147,7 @@ struct Unit {
     kernel_permit: Option<OwnedSemaphorePermit>,
     /// For an `Attributes` key, the directory's partitions if it is known to be split.
     partitions: Option<Arc<[ShardId]>>,
-    own_entry_changes: OwnEntryChanges,
+    directory: DirectoryState,
 }
 
 /// A unit's share of the cache's memory.
@@ -226,7 +226,7 @@ impl ShardCache {
                 kernel: KernelRecords::default(),
                 kernel_permit: None,
                 partitions: None,
-                own_entry_changes: OwnEntryChanges::default(),
+                directory: DirectoryState::default(),
             }
         });
         unit.last_used = self.now;

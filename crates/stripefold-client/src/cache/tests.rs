@@ -68,6 +68,7 @@ fn create_inode(version: u64) -> Inode {
         atime: Timestamp(0),
         mtime: Timestamp(0),
         ctime: Timestamp(0),
+        mtime_set_time: None,
         has_xattrs: false,
         parent: DIRECTORY,
         is_volatile: false,

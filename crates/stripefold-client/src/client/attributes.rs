@@ -19,7 +19,15 @@ const CAPABILITY_XATTR: &[u8] = b"security.capability";
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
-        Ok(self.create_attribute_reply(self.0.metadata.get_inode(inode).await?))
+        let metadata = &self.0.metadata;
+        let kind = metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode));
+        if kind != Some(FileKind::Directory) {
+            let inode = metadata.get_inode(inode).await?;
+            if inode.kind != FileKind::Directory {
+                return Ok(self.create_attribute_reply(inode));
+            }
+        }
+        metadata.get_directory(inode).await
     }
 
     /// The attributes of an open file without a message. They can lack the changes that other
@@ -47,7 +55,8 @@ impl Client {
             return Ok(self.complete_attribute_reply(inode, is_dirty));
         }
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
-        let operation = Operation::Commit { inode, changes: size_changes, attributes: changes };
+        let attributes = self.0.metadata.clock.date_changes(changes, size.is_some());
+        let operation = Operation::Commit { inode, changes: size_changes, attributes };
         let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
         size.inspect(|size| self.0.metadata.page_cache.record_min_size(inode, *size));
         Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
@@ -99,29 +108,18 @@ impl Client {
         self.0.metadata.mutate(inode.get_shard(), operation).await.map(drop)
     }
 
-    /// `inode` is the current committed state.
+    /// `inode` is the current committed state. A directory's times and link count can be outdated if
+    /// the reply has no validity. The kernel then asks for them before a `stat` returns.
     pub(super) fn create_attribute_reply(&self, inode: Arc<Inode>) -> AttributeReply {
         let (inode, is_dirty) = match inode.kind {
             FileKind::Regular => self.0.files.overlay(inode),
-            FileKind::Directory => return self.create_directory_reply(inode),
+            FileKind::Directory => {
+                let reply = self.0.metadata.find_directory(inode.id);
+                return reply.unwrap_or(AttributeReply { inode, validity: Validity::default() });
+            }
             _ => (inode, false),
         };
         self.complete_attribute_reply(inode, is_dirty)
-    }
-
-    /// A deferred create advances the times by the smallest step that the shard's clock can take.
-    /// The reply keeps its timeout, because each path walk through the directory needs the mode.
-    fn create_directory_reply(&self, inode: Arc<Inode>) -> AttributeReply {
-        let (metadata, id) = (&self.0.metadata, inode.id);
-        let is_estimated = inode.partitions.is_empty()
-            && metadata.access_cache(id.get_shard(), |cache| cache.begin_time_estimate(id));
-        let mut reply = self.complete_attribute_reply(inode, false);
-        if is_estimated {
-            let inode = Arc::make_mut(&mut reply.inode);
-            inode.ctime.0 += 1;
-            inode.mtime = inode.ctime;
-        }
-        reply
     }
 
     fn complete_attribute_reply(&self, inode: Arc<Inode>, mut is_dirty: bool) -> AttributeReply {

@@ -51,7 +51,7 @@ impl Drop for ClientState {
 }
 
 impl Client {
-    /// Fails if the root directory cannot be read within `request_timeout`.
+    /// Fails if the root directory's shard does not answer within `request_timeout`.
     pub async fn connect(
         runtime: Runtime,
         network: Arc<dyn Network>,
@@ -70,7 +70,7 @@ impl Client {
             open_inodes,
             statistics: tokio::sync::Mutex::default(),
         }));
-        client.0.metadata.check_inode(InodeId::ROOT).await?;
+        client.0.metadata.clock.cluster_clock.synchronize_time().await?;
         Ok(client)
     }
 

@@ -216,7 +216,7 @@ impl Client {
         directory: InodeId,
         mut inode: NewInode,
     ) -> Result<(Arc<Inode>, NewInode)> {
-        let parent = match self.0.metadata.get_directory_owner(directory).await {
+        let parent = match self.0.metadata.get_inode(directory).await {
             Err(Error::Posix(Errno::Stale)) => return Err(Errno::NotFound.into()),
             result => result?,
         };

@@ -125,14 +125,12 @@ impl Batch {
     }
 
     pub fn add_change(&mut self, change: Change) {
-        self.attributes.mtime = None;
         self.changes.push(change);
     }
 
     /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
     pub fn add_data(&mut self, offset: Option<u64>, data: &[u8], pool: &Arc<BufferPool>) {
         let Buffer::Open(buffer) = &mut self.buffer else { unreachable!("the batch is sealed") };
-        self.attributes.mtime = None;
         if let Some(index) = offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
         {
             return buffer.as_mut()[index..index + data.len()].copy_from_slice(data);
@@ -168,15 +166,6 @@ fn locate_overwrite(changes: &[Change], offset: u64, data: &[u8]) -> Option<usiz
         }
         _ => None,
     }
-}
-
-/// Applies `later` on top of `attributes`.
-pub(super) fn merge_attributes(attributes: &mut AttributeChanges, later: AttributeChanges) {
-    attributes.mode = later.mode.or(attributes.mode);
-    attributes.uid = later.uid.or(attributes.uid);
-    attributes.gid = later.gid.or(attributes.gid);
-    attributes.atime = later.atime.or(attributes.atime);
-    attributes.mtime = later.mtime.or(attributes.mtime);
 }
 
 /// Converts `changes` for a commit. Their bytes are in `stored`, or else inline from `data`.

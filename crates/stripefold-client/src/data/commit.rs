@@ -12,7 +12,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{Error, Result};
 
-use super::batch::{Change, convert_changes, merge_attributes};
+use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
 use super::stripe_writer::{StoredData, store_data};
 use crate::metadata::Session;
@@ -143,9 +143,8 @@ impl File {
                 if let Change::Append { expected_end, .. } = change {
                     *expected_end = Some(size);
                 }
-                commit.attributes.mtime = None;
             }
-            merge_attributes(&mut commit.attributes, batch.attributes);
+            commit.attributes.merge_later(batch.attributes);
             commit.parts.push(Part { changes: batch.changes.clone(), data: batch.seal(), stored });
         }
         if commit.parts.is_empty() { Poll::Pending } else { Poll::Ready(Ok(commit)) }

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Error, Inode, InodeId, Result, Timestamp};
+use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Context;
@@ -35,8 +36,6 @@ pub(super) struct FileState {
     pub validation_time: Instant,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
     pub batches: VecDeque<Batch>,
-    /// The estimate of the shard's clock at the last uncommitted change.
-    pub change_time: Timestamp,
     pub fence: Option<Arc<Session>>,
     /// How often acknowledged changes were lost, and the latest cause.
     pub failure_count: u64,
@@ -64,7 +63,6 @@ impl File {
                 inode,
                 validation_time: context.runtime.now(),
                 batches: VecDeque::new(),
-                change_time: Timestamp::default(),
                 fence: None,
                 failure_count: 0,
                 last_failure: None,
@@ -91,8 +89,18 @@ impl File {
         }
     }
 
-    /// Returns the batch that takes the next change.
+    /// Returns the batch that takes a change of data, which it dates.
     pub fn open_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
+        self.add_attributes(state, AttributeChanges::default(), true)
+    }
+
+    /// Dates `attributes`, adds them to the open batch and returns it.
+    pub fn add_attributes<'a>(
+        self: &Arc<Self>,
+        state: &'a mut FileState,
+        attributes: AttributeChanges,
+        has_data_changes: bool,
+    ) -> &'a mut Batch {
         let runtime = &self.context.runtime;
         if state.batches.is_empty() {
             self.start_commit_task();
@@ -100,8 +108,10 @@ impl File {
         if !state.batches.back().is_some_and(Batch::is_open) {
             state.batches.push_back(Batch::new(state.fence.clone(), runtime.now()));
         }
-        state.change_time = self.context.metadata.estimate_shard_time().max(state.change_time);
-        state.batches.back_mut().expect("an open batch exists")
+        let batch = state.batches.back_mut().expect("an open batch exists");
+        let attributes = self.context.metadata.clock.date_changes(attributes, has_data_changes);
+        batch.attributes.merge_later(attributes);
+        batch
     }
 
     /// Closes the open batch, if there is one, and starts its upload.

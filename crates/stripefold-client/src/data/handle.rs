@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result};
 
-use super::batch::{Batch, Change, merge_attributes};
+use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use crate::cache::DeferredCreate;
 use crate::metadata::Session;
@@ -92,10 +92,9 @@ impl OpenFile {
         let commit = {
             let mut state = self.file.state.lock();
             let is_deferred = size.is_none() && state.batches.back().is_some_and(Batch::is_open);
-            let batch = self.file.open_batch(&mut state);
+            let batch = self.file.add_attributes(&mut state, attributes, size.is_some());
             batch.is_acknowledged |= is_deferred;
             size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));
-            merge_attributes(&mut batch.attributes, attributes);
             (!is_deferred).then(|| self.file.start_commit(&mut state))
         };
         if let Some(commit) = commit {
@@ -111,7 +110,15 @@ impl OpenFile {
         }
         let end = compute_end(offset, length)?;
         let changes = match mode {
-            AllocateMode::KeepSize => return Ok(()),
+            AllocateMode::KeepSize => {
+                // Only the times change, so it commits with the data that follows.
+                let mut state = self.file.state.lock();
+                let batch = self.file.open_batch(&mut state);
+                if batch.changes.is_empty() {
+                    batch.add_change(Change::Extend(0));
+                }
+                return Ok(());
+            }
             AllocateMode::Extend => vec![Change::Extend(end)],
             AllocateMode::PunchHole => vec![Change::PunchHole(offset..end)],
             AllocateMode::ZeroRange => vec![Change::PunchHole(offset..end), Change::Extend(end)],

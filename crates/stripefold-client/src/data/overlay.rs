@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::TimeChange;
-use stripefold_protocol::{Inode, Timestamp};
+use stripefold_protocol::Inode;
 
 use super::batch::Change;
 use super::file::FileState;
@@ -28,26 +27,14 @@ impl FileState {
         self.iterate_changes().any(|change| matches!(change, Change::Append { .. }))
     }
 
-    /// Times are estimates until the commit sets them from the shard's clock.
     pub fn overlay_inode(&self) -> Inode {
         let mut inode = Inode { extents: None, ..(*self.inode).clone() };
-        let now = self.change_time.max(Timestamp(inode.ctime.0.saturating_add(1)));
-        let resolve = |change: TimeChange| match change {
-            TimeChange::Now => now,
-            TimeChange::At(time) => time,
-        };
-        inode.ctime = now;
         for batch in &self.batches {
             for change in &batch.changes {
                 inode.size = change.apply_to_size(inode.size);
-                inode.mtime = now;
             }
             inode.allocated_bytes += batch.get_bytes().len() as u64;
-            inode.mode = batch.attributes.mode.unwrap_or(inode.mode);
-            inode.uid = batch.attributes.uid.unwrap_or(inode.uid);
-            inode.gid = batch.attributes.gid.unwrap_or(inode.gid);
-            inode.atime = batch.attributes.atime.map_or(inode.atime, resolve);
-            inode.mtime = batch.attributes.mtime.map_or(inode.mtime, resolve);
+            batch.attributes.apply_to(&mut inode);
         }
         inode.allocated_bytes = inode.allocated_bytes.min(inode.size);
         inode

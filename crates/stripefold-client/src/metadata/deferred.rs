@@ -6,7 +6,7 @@ use futures::future::join_all;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, LeaseKey, NewInode, Operation, ReserveInodeNumbers,
 };
-use stripefold_protocol::{Errno, Error, Inode, InodeId, Name, Result, ShardId, Timestamp};
+use stripefold_protocol::{Errno, Error, Inode, InodeId, Name, Result, ShardId};
 
 use super::Metadata;
 use super::effects::list_changed_names;
@@ -21,15 +21,11 @@ impl Metadata {
         inode: &NewInode,
     ) -> Option<Arc<DeferredCreate>> {
         let partition = self.locate_name(parent.id, name);
-        let time = self.estimate_shard_time();
+        let time = self.clock.choose_time();
         let create = self.access_cache(partition.shard, |cache| {
             cache.defer_create(partition, name, inode, time)
         })?;
-        if partition.is_split {
-            self.access_cache(parent.id.get_shard(), |cache| {
-                cache.apply_split_directory_change(parent.id, Timestamp(parent.ctime.0 + 1), 0);
-            });
-        }
+        self.refresh_directory_times(parent.id);
         metrics::counter!("stripefold_client_deferred_creates_total").increment(1);
         Some(create)
     }
@@ -107,18 +103,14 @@ impl Metadata {
                 _ => Error::Unavailable(format!("the create of inode {} failed: {error}", file.id)),
             }
         });
-        let has_estimated_times = self.access_cache(file.id.get_shard(), |cache| {
-            let has_estimated_times = cache.remove_deferred_create(file);
+        self.access_cache(file.id.get_shard(), |cache| {
+            cache.remove_deferred_create(file);
             if result.is_err() {
                 // The kernel has cached the name.
                 cache.abandon_lease(LeaseKey::Contents(file.directory));
                 cache.abandon_lease(LeaseKey::Exclusive(file.directory));
             }
-            has_estimated_times
         });
-        if let Some(kernel) = self.get_kernel_cache().filter(|_| has_estimated_times) {
-            kernel.refresh_times(file.directory);
-        }
         drop(create.outcome.set(result.as_ref().map(drop).map_err(Error::clone)));
         result
     }
@@ -197,13 +189,7 @@ impl Metadata {
             Operation::Link { target, .. } => {
                 self.flush_file_creates(target.inode.get_shard(), &[target.inode]).await;
             }
-            Operation::Commit { inode, attributes, .. } => {
-                self.flush_inode_creates(shard, &[*inode]).await;
-                // A create that arrives later would replace the mtime of a split directory.
-                if attributes.mtime.is_some() && self.get_partitions(*inode).is_some() {
-                    drop(self.flush_directory_creates(Some(*inode)).await);
-                }
-            }
+            Operation::Commit { inode, .. } => self.flush_inode_creates(shard, &[*inode]).await,
             Operation::SetXattr { inode, .. } => {
                 self.flush_file_creates(shard, &[*inode]).await;
             }

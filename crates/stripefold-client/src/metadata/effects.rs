@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{
-    Effects, EntryChange, FileChange, LeaseKey, Operation, ReservedFile,
-};
-use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, ShardId};
+use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, ReservedFile};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
 
@@ -17,13 +15,8 @@ impl Metadata {
         effects: &Effects,
         request_time: Instant,
     ) {
-        if let Operation::Commit { .. } | Operation::CreateAndCommit { .. } = operation
-            && let Some(inode) = effects.inodes.last()
-        {
-            self.record_shard_time(inode.ctime);
-        }
         for inode in &effects.inodes {
-            self.observe_time(inode.ctime);
+            self.clock.observe_time(inode.ctime);
             self.observe_index(inode.id.get_shard(), inode.version);
             self.access_cache(inode.id.get_shard(), |cache| {
                 cache.apply_inode_change(inode, request_time);
@@ -36,13 +29,15 @@ impl Metadata {
             });
         }
         for change in &effects.entries {
-            self.observe_time(change.time);
+            self.clock.observe_time(change.time);
             self.observe_index(change.shard, change.index);
             if !effects.inodes.iter().any(|inode| inode.id == change.directory) {
-                let link_change = compute_link_change(effects, change);
-                self.access_cache(change.directory.get_shard(), |cache| {
-                    cache.apply_split_directory_change(change.directory, change.time, link_change);
+                self.access_cache(change.shard, |cache| {
+                    cache.apply_partition_change(change, has_subdirectory_changes(effects));
                 });
+            }
+            if !matches!(operation, Operation::CreateAndCommit { .. }) {
+                self.refresh_directory_times(change.directory);
             }
         }
         // The kernel puts an append at its cached file size, which can be stale.
@@ -120,19 +115,9 @@ pub(super) fn list_changed_names(
     }
 }
 
-/// By how much `change` alters the link count of its directory.
-fn compute_link_change(effects: &Effects, change: &EntryChange) -> i32 {
-    let is_directory =
-        |entry: Option<Entry>| entry.is_some_and(|entry| entry.kind == FileKind::Directory);
-    // In a rename, what leaves one name arrives at the other.
-    let has_moved_directory = effects.entries.iter().any(|other| {
-        (other.directory, &other.name) != (change.directory, &change.name)
-            && is_directory(other.entry)
-    });
-    let has_removed_directory = (effects.entries.len() == 1 || change.entry.is_some())
-        && effects
-            .inodes
-            .iter()
-            .any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0);
-    i32::from(is_directory(change.entry)) - i32::from(has_moved_directory || has_removed_directory)
+fn has_subdirectory_changes(effects: &Effects) -> bool {
+    let mut entries = effects.entries.iter().filter_map(|change| change.entry);
+    entries.any(|entry| entry.kind == FileKind::Directory)
+        || (effects.inodes.iter())
+            .any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0)
 }

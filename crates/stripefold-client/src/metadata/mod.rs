@@ -1,6 +1,7 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
 mod deferred;
+mod directory_attributes;
 mod effects;
 mod exposure;
 mod history;
@@ -13,7 +14,7 @@ mod renewal;
 mod session;
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{CacheId, Error, ShardId, Timestamp};
-use stripefold_rpc::ClusterClient;
+use stripefold_protocol::{CacheId, Error, ShardId};
+use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
 use self::exposure::Exposures;
@@ -33,6 +34,7 @@ use self::session::SessionSlot;
 pub(crate) use self::session::{Session, StripeReservation};
 use crate::KernelCache;
 use crate::cache::{CacheContext, CacheRequest, ShardCache};
+use crate::clock::ChangeClock;
 use crate::page_cache::PageCacheVersions;
 
 /// Shared as `Arc<Metadata>`. Every call retries for a bounded time.
@@ -42,10 +44,7 @@ pub(crate) struct Metadata {
     shards: LazyTable<LazyTable<Shard>>,
     cache_context: Arc<CacheContext>,
     cache_id: AtomicU64,
-    /// The largest `ctime` seen, in nanoseconds.
-    observed_time: AtomicI64,
-    /// A shard's wall clock minus this machine's at the last reply that reported it, in nanoseconds.
-    clock_offset: AtomicI64,
+    pub clock: ChangeClock,
     renewals: Renewals,
     exposures: Exposures,
     eviction_lock: Mutex<()>,
@@ -89,12 +88,11 @@ impl Metadata {
         let cache_capacity = cluster.get_settings().metadata_cache_size.as_u64() as usize;
         let (stop_sender, stopped) = oneshot::channel();
         let metadata = Arc::new(Self {
+            clock: ChangeClock::new(ClusterClock::new(cluster.clone())),
             cluster,
             shards: LazyTable::new(),
             cache_id: AtomicU64::new(runtime.generate_u64()),
             cache_context: Arc::new(CacheContext::new(runtime, cache_capacity)),
-            observed_time: AtomicI64::new(0),
-            clock_offset: AtomicI64::new(0),
             renewals: Renewals::default(),
             exposures: Exposures::default(),
             eviction_lock: Mutex::new(()),
@@ -104,6 +102,7 @@ impl Metadata {
             stopped: stopped.shared(),
         });
         metadata.spawn_background(metadata.clone().run_maintenance());
+        metadata.spawn_background(metadata.clock.cluster_clock.clone().maintain_time());
         metadata
     }
 
@@ -183,7 +182,7 @@ impl Metadata {
                     CacheRequest::FetchListing(partition) => {
                         metadata.fetch_listing(partition).await
                     }
-                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_inode(id).await),
+                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_directory(id).await),
                     CacheRequest::MaintainExclusiveLeases => {
                         metadata.maintain_exclusive_leases(shard).await
                     }
@@ -201,26 +200,6 @@ impl Metadata {
 
     fn get_cache_id(&self) -> CacheId {
         CacheId(self.cache_id.load(Ordering::SeqCst))
-    }
-
-    /// The time to show for a change that no shard has dated yet.
-    pub fn estimate_shard_time(&self) -> Timestamp {
-        let offset = self.clock_offset.load(Ordering::Relaxed);
-        let time = self.get_runtime().read_wall_clock().0 + i128::from(offset);
-        Timestamp(time.max(self.observed_time.load(Ordering::Relaxed).into()))
-    }
-
-    /// `time` is a shard's clock during the request that has just been answered.
-    fn record_shard_time(&self, time: Timestamp) {
-        let offset = time.0.saturating_sub(self.get_runtime().read_wall_clock().0);
-        self.clock_offset.store(i64::try_from(offset).unwrap_or_default(), Ordering::Relaxed);
-    }
-
-    fn observe_time(&self, time: Timestamp) {
-        let time = i64::try_from(time.0).unwrap_or_default();
-        if time > self.observed_time.load(Ordering::Relaxed) {
-            self.observed_time.fetch_max(time, Ordering::Relaxed);
-        }
     }
 }
 

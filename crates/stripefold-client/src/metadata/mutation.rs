@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use rustc_hash::FxHashSet;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
-use stripefold_protocol::{Error, ExtentData, Result, ShardId, Timestamp};
+use stripefold_protocol::{Error, ExtentData, Result, ShardId};
 
 use super::effects::list_changed_names;
 use super::{Backoff, Metadata, Session, StripeReservation};
@@ -152,7 +152,7 @@ impl Metadata {
             sequence: numbers.sequence,
             completed_below: numbers.completed_below,
             stripe_watermark: numbers.stripe_watermark,
-            observed_time: Timestamp(self.observed_time.load(Ordering::Relaxed).into()),
+            observed_time: self.clock.get_latest_time(),
             operation: operation.clone(),
         };
         let result = self.cluster.call_leader(handle.shard, &request, deadline).await;

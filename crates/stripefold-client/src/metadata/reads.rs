@@ -19,7 +19,7 @@ use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
 
 impl Metadata {
     /// Returns the reply and the time at which its request was sent.
-    async fn query_shard<R, T>(
+    pub(super) async fn query_shard<R, T>(
         self: &Arc<Self>,
         shard: ShardId,
         request: &R,
@@ -80,14 +80,14 @@ impl Metadata {
         }
     }
 
-    fn insert_inode(
+    pub(super) fn insert_inode(
         &self,
         cache: &mut ShardCache,
         inode: Inode,
         index: u64,
         request_time: Instant,
     ) -> Arc<Inode> {
-        self.observe_time(inode.ctime);
+        self.clock.observe_time(inode.ctime);
         cache.insert_inode(inode, index, request_time)
     }
 
@@ -121,7 +121,7 @@ impl Metadata {
     }
 
     /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
-    /// if the inode no longer exists.
+    /// if the inode no longer exists. The times and link count of a directory can be outdated.
     pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
         match self.find_inode(inode) {
             Some(inode) => Ok(inode),
@@ -129,26 +129,10 @@ impl Metadata {
         }
     }
 
-    /// Like `get_inode` for a directory, but its times and link count can be outdated.
-    pub async fn get_directory_owner(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
-        match self
-            .access_cache(directory.get_shard(), |cache| cache.find_directory_owner(directory))
-        {
-            Some(inode) => Ok(inode),
-            None => self.fetch_inode(directory).await,
-        }
-    }
-
     /// Like `get_inode`, but always asks the shard.
     pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
         let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode]).await?;
         inodes.pop().ok_or(Errno::Stale.into())
-    }
-
-    /// Succeeds if the shard of `inode` answers. It takes no lease, so it opens no session.
-    pub async fn check_inode(self: &Arc<Self>, inode: InodeId) -> Result<()> {
-        let request = GetInodes { shard: inode.get_shard(), inodes: vec![inode] };
-        self.query_shard(request.shard, &request).await.map(drop)
     }
 
     /// Returns those of `inodes` that exist, and the keys of their leases, which it requests.

@@ -208,7 +208,8 @@ impl Metadata {
         let (request_time, seen_index) = (self.get_runtime().now(), self.get_seen_index(shard));
         let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
         self.check_index(shard, seen_index, terms.session.id.0)?;
-        self.record_shard_time(terms.time);
+        // After a suspend this precedes the next synchronization of the clock.
+        self.clock.observe_time(terms.time);
         // A shard that was restored from a copy can assign a session id again (I1).
         let next = self.get_runtime().generate_u64() >> (u64::BITS - FIRST_STRIPE_SEQUENCE_BITS);
         let stripes = Sequences { next, ..Sequences::default() };

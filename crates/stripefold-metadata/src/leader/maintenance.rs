@@ -18,9 +18,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_STALL: Duration = Duration::from_secs(1);
 /// A volatile file returns to its directory's lease after this time without a commit.
 const VOLATILE_PERIOD: Duration = Duration::from_secs(2);
-/// With a client's caching, this keeps the lag of a split directory's times below 1 s.
+/// With a client's caching, this keeps the lag of a hot split directory's link count below 1 s.
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(400);
-/// Short, so that one unavailable home shard does not delay the times in the others.
+/// Short, so that one unavailable home shard does not delay the reports to the others.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Leader {
@@ -41,6 +41,7 @@ impl Leader {
             drop(self.clear_volatile_inodes(&mut volatile_clock).await);
             self.contention.lock().remove_idle_keys(self.runtime.now());
             self.lock_queues.lock().recalls.remove_idle_polls();
+            self.directory_writers.lock().remove_idle_directories(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;
             let has_new_shards = async {

@@ -2,6 +2,7 @@
 
 mod cold_reads;
 mod contention;
+mod directory_writers;
 mod exclusive;
 mod garbage;
 mod index_clock;
@@ -21,19 +22,20 @@ use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership};
-use stripefold_rpc::ClusterClient;
+use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
+use self::directory_writers::DirectoryWriters;
 use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
 use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
 use crate::stripe_states::confirm_stripe_states;
 
-/// How far a client's `observed_time` can move the shard's clock ahead of this node's.
+/// How far the cluster's time or a client's `observed_time` can move the shard's clock from this node's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
 /// How long a read waits for a locked entry before the client has to ask again.
 const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,9 +54,11 @@ pub struct Leader {
     term_ended: Arc<SetOnce<()>>,
     cluster: ClusterClient,
     runtime: Runtime,
+    clock: Arc<ClusterClock>,
     cold_read_permits: Arc<Semaphore>,
     timers: Mutex<SessionTimers>,
     contention: Mutex<ContentionTracker>,
+    directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
     /// The directories whose exclusive lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
@@ -69,6 +73,7 @@ impl Leader {
         term: u64,
         group: Group<ShardState>,
         cluster: ClusterClient,
+        clock: Arc<ClusterClock>,
         cold_read_permits: Arc<Semaphore>,
     ) -> Arc<Self> {
         let term_ended = Arc::new(SetOnce::new());
@@ -83,9 +88,11 @@ impl Leader {
             group,
             runtime: cluster.get_runtime().clone(),
             cluster,
+            clock,
             cold_read_permits,
             timers: Mutex::default(),
             contention: Mutex::default(),
+            directory_writers: Mutex::default(),
             drivers: Mutex::default(),
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
@@ -217,10 +224,7 @@ impl Leader {
         observed_time: Timestamp,
         command: Command,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
-        let now = self.runtime.read_wall_clock();
-        let time = observed_time
-            .saturating_add(Duration::from_nanos(1))
-            .clamp(now, now.saturating_add(MAX_CLOCK_SKEW));
+        let time = self.choose_time_after(observed_time);
         let proposal =
             self.is_current().then(|| self.executor.execute(TimedCommand { time, command }));
         let leader = self.clone();
@@ -238,6 +242,12 @@ impl Leader {
         }
     }
 
+    fn choose_time_after(&self, observed_time: Timestamp) -> Timestamp {
+        let (now, limit) = (self.runtime.read_wall_clock().0, MAX_CLOCK_SKEW.as_nanos() as i128);
+        let time = self.clock.read_time().0.max(observed_time.0.saturating_add(1));
+        Timestamp(time.clamp(now - limit, now + limit))
+    }
+
     fn handle_events(self: &Arc<Self>, output: &mut Output) {
         let events = std::mem::take(&mut output.events);
         if !events.notified_sessions.is_empty() {
@@ -245,6 +255,9 @@ impl Leader {
         }
         if !events.contention.is_empty() {
             self.contention.lock().record(self.runtime.now(), &events.contention);
+        }
+        if !events.entry_changes.is_empty() {
+            self.directory_writers.lock().record_changes(self.runtime.now(), &events.entry_changes);
         }
         if events.has_unlocked_entry {
             self.entry_unlocked.notify_waiters();

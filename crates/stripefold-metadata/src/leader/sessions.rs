@@ -137,7 +137,7 @@ impl Leader {
             lease_term: settings.get_effective_lease_term(),
             session_timeout: settings.session_timeout,
             garbage_retention: settings.garbage_retention,
-            time: self.runtime.read_wall_clock(),
+            time: self.choose_time_after(Default::default()),
         })
     }
 

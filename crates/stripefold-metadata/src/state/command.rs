@@ -126,6 +126,8 @@ pub struct Events {
     pub notified_sessions: Vec<SessionId>,
     /// Changes after which other caches are refused a lease.
     pub contention: Vec<Contention>,
+    /// The directory and the author of each changed entry.
+    pub entry_changes: Vec<(InodeId, CacheId)>,
     pub started_transactions: Vec<u64>,
     /// Directories whose exclusive lease has to end.
     pub recalled_directories: Vec<InodeId>,

@@ -21,17 +21,21 @@ impl Applier<'_> {
         changes: Vec<FileChange>,
         attributes: AttributeChanges,
     ) -> Result<()> {
+        if record.inode.kind == FileKind::Directory
+            && attributes.mtime.and(attributes.change_time).is_some()
+        {
+            // An earlier create that arrives later would replace the mtime.
+            self.check_no_exclusive_lease(record.inode.id, Some(self.cache))?;
+        }
         self.effects.previous_data_version = record.inode.data_version;
         let has_data_changes = !changes.is_empty();
         if has_data_changes {
             let references = self.validate_changes(session, &record.inode, &changes)?;
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
-            record.inode.mtime = self.time;
         }
         let inode = &mut record.inode;
-        self.apply_attributes(inode, attributes);
-        inode.ctime = self.time;
+        self.apply_attributes(inode, attributes, has_data_changes);
         let has_revoked = self.revoke_inode_lease(inode);
         // A file that others watch while it is written leaves its directory's lease, so that its
         // next commits revoke nothing. The writer's own lease then no longer covers it either.

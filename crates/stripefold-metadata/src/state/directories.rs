@@ -1,9 +1,10 @@
 //! Directory partitions and their entries.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{EntryChange, LeaseKey, NewInode};
+use stripefold_protocol::metadata::{EntryChange, LeaseKey, NewInode, PartitionAttributes};
 use stripefold_protocol::{
-    Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, encode, get_entry_shard,
+    Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, Timestamp, encode,
+    get_entry_shard,
 };
 
 use super::inodes::validate_new_inode;
@@ -22,6 +23,9 @@ pub struct Partition {
     pub locked_entry_count: u32,
     pub change_count: u64,
     pub activity: Activity,
+    /// See [`PartitionAttributes::change_time`].
+    #[serde(default)]
+    pub change_time: Timestamp,
 }
 
 /// Only an open partition accepts new changes. Reads work in every status.
@@ -78,6 +82,12 @@ impl Reader<'_> {
 
     pub(super) fn get_partition(&self, directory: InodeId) -> Result<Partition> {
         self.find_partition(directory)?.ok_or(Errno::NotFound.into())
+    }
+
+    pub fn read_partition_attributes(&self, directory: InodeId) -> Result<PartitionAttributes> {
+        let Partition { change_time, subdirectory_count, .. } =
+            self.find_partition(directory)?.unwrap_or_default();
+        Ok(PartitionAttributes { change_time, subdirectory_count })
     }
 
     pub(super) fn read_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
@@ -187,8 +197,9 @@ impl Applier<'_> {
                 + u32::from(is_directory(record.entry)))
             .saturating_sub(is_directory(previous.entry).into());
             partition.change_count += 1;
-            self.update_directory_inode(directory, &partition)?;
-            let (shard, time) = (self.state.id, self.time);
+            self.update_directory_attributes(directory, &mut partition)?;
+            self.events.entry_changes.push((directory, self.cache));
+            let (shard, time) = (self.state.id, self.entry_time);
             self.effects.entries.push(EntryChange { shard, index, time, directory, name, entry });
         }
         self.check_split(
@@ -200,14 +211,19 @@ impl Applier<'_> {
         Ok(())
     }
 
-    fn update_directory_inode(&mut self, directory: InodeId, partition: &Partition) -> Result<()> {
+    fn update_directory_attributes(
+        &mut self,
+        directory: InodeId,
+        partition: &mut Partition,
+    ) -> Result<()> {
         if !partition.shards.is_empty() {
+            partition.change_time = partition.change_time.max(self.entry_time);
             self.mark_partition_dirty(directory, partition);
             return Ok(());
         }
         let mut record = self.get_reader().get_inode(directory)?;
         record.inode.link_count = partition.subdirectory_count.saturating_add(2);
-        (record.inode.mtime, record.inode.ctime) = (self.time, self.time);
+        record.inode.record_entry_change(self.entry_time);
         self.write_inode(record);
         Ok(())
     }

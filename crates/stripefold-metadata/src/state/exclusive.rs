@@ -88,7 +88,7 @@ impl Applier<'_> {
         changes: Vec<FileChange>,
         attributes: AttributeChanges,
     ) -> Result<()> {
-        let ReservedFile { directory, name, id, inode } = file;
+        let ReservedFile { directory, name, id, inode, time } = file;
         let reader = self.get_reader();
         if reader.find_exclusive_holder(directory).is_none_or(|(holder, _)| holder != session) {
             return Err(Errno::Stale.into());
@@ -108,7 +108,8 @@ impl Applier<'_> {
                 inode.kind
             )));
         }
-        let inode = inode.into_inode(id, directory, self.index, self.time);
+        self.entry_time = time.map_or(self.time, |time| time.min(self.time));
+        let inode = inode.into_inode(id, directory, self.index, self.entry_time);
         self.validate_changes(session, &inode, &changes)?;
 
         let entry = self.insert_inode(inode);

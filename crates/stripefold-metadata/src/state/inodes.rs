@@ -2,12 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{
-    AttributeChanges, LeaseKey, NewInode, TimeChange, XattrCondition,
-};
+use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_SYMLINK_LENGTH,
-    MAX_XATTR_BYTES, MODE_MASK, Result, Timestamp, encode,
+    MAX_XATTR_BYTES, Result, encode,
 };
 
 use super::extent_generations::ExtentGenerations;
@@ -23,8 +21,6 @@ pub struct InodeRecord {
     pub hole_version: u64,
     /// For a split directory, the last report of each partition.
     pub summaries: Vec<PartitionSummary>,
-    /// For a split directory, the time of the last reported change of an entry.
-    pub entry_time: Timestamp,
 }
 
 impl Reader<'_> {
@@ -99,7 +95,6 @@ impl Applier<'_> {
             generations: ExtentGenerations::default(),
             hole_version: 0,
             summaries: Vec::new(),
-            entry_time: self.time,
         };
         self.store.put_new(build_inode_key(id), encode(&record));
         self.effects.inodes.push(record.inode);
@@ -134,16 +129,27 @@ impl Applier<'_> {
         self.write_inode(record);
     }
 
-    pub(super) fn apply_attributes(&self, inode: &mut Inode, changes: AttributeChanges) {
-        let resolve_time = |change| match change {
-            TimeChange::Now => self.time,
-            TimeChange::At(time) => time,
+    /// Keeps the times that the client has chosen and may have shown, unless another client has
+    /// made a later change meanwhile. Then the inode must still look changed.
+    pub(super) fn apply_attributes(
+        &self,
+        inode: &mut Inode,
+        changes: AttributeChanges,
+        has_data_changes: bool,
+    ) {
+        let is_in_order = |change_time| match (has_data_changes, changes.write_time) {
+            (true, Some(time)) => time <= change_time && !inode.is_modified_since(time),
+            (false, None) => change_time > inode.ctime,
+            _ => false,
         };
-        inode.mode = changes.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
-        inode.uid = changes.uid.unwrap_or(inode.uid);
-        inode.gid = changes.gid.unwrap_or(inode.gid);
-        inode.atime = changes.atime.map_or(inode.atime, resolve_time);
-        inode.mtime = changes.mtime.map_or(inode.mtime, resolve_time);
+        match changes.change_time {
+            Some(time) if time <= self.time && is_in_order(time) => changes,
+            _ => changes.with_time(self.time, has_data_changes),
+        }
+        .apply_to(inode);
+        if changes.mtime.is_some() && !inode.partitions.is_empty() {
+            inode.mtime_set_time = Some(self.time);
+        }
     }
 
     pub(super) fn add_link(&mut self, target: Entry) -> Result<()> {

@@ -146,6 +146,8 @@ struct Applier<'a> {
     store: &'a mut GroupStore,
     index: u64,
     time: Timestamp,
+    /// Dates changes of directory entries. Before `time` if a client has already shown the change.
+    entry_time: Timestamp,
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
     effects: Effects,
@@ -210,6 +212,7 @@ impl Executable for ShardState {
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
         let mut applier = Applier {
             time: self.header.clock,
+            entry_time: self.header.clock,
             state: self,
             store,
             index,

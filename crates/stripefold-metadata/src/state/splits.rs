@@ -1,4 +1,4 @@
-//! Splitting a directory over all shards, and the times of a split directory.
+//! Splitting a directory over all shards, and the link count in its inode.
 
 use std::time::Duration;
 
@@ -56,7 +56,6 @@ pub struct PartitionSummary {
     shard: ShardId,
     /// Orders the summaries of one partition.
     pub change_count: u64,
-    time: Timestamp,
     subdirectory_count: u32,
 }
 
@@ -160,12 +159,7 @@ impl Applier<'_> {
             shards.iter().zip(self.get_reader().distribute_entries(directory, &shards)?)
         {
             let subdirectory_count = count_subdirectories(&entries);
-            record.summaries.push(PartitionSummary {
-                shard,
-                change_count: 0,
-                time: self.time,
-                subdirectory_count,
-            });
+            record.summaries.push(PartitionSummary { shard, change_count: 0, subdirectory_count });
             if shard == self.state.id {
                 self.install_partition(directory, shard_count, &entries);
             } else {
@@ -175,7 +169,6 @@ impl Applier<'_> {
             }
         }
         record.inode.partitions = shards;
-        record.entry_time = record.inode.ctime;
         self.revoke_lease(LeaseKey::Attributes(directory));
         self.write_inode(record);
         Ok(())
@@ -185,7 +178,6 @@ impl Applier<'_> {
         let summary = PartitionSummary {
             shard: self.state.id,
             change_count: partition.change_count,
-            time: self.time,
             subdirectory_count: partition.subdirectory_count,
         };
         self.state.dirty_partitions.insert(self.store, directory, summary);
@@ -214,7 +206,6 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Merges the outstanding summaries first, so that none of them overrides the new mtime later.
     pub(super) fn set_directory_attributes(
         &mut self,
         directory: InodeId,
@@ -225,7 +216,7 @@ impl Applier<'_> {
         for summary in summaries {
             merge_summary(&mut record, *summary);
         }
-        self.apply_attributes(&mut record.inode, attributes);
+        self.apply_attributes(&mut record.inode, attributes, false);
         self.update_inode(record);
         Ok(())
     }
@@ -238,12 +229,7 @@ fn merge_summary(record: &mut InodeRecord, summary: PartitionSummary) -> bool {
         return false;
     }
     *known = summary;
-    // Every change advances mtime, even if it comes from a shard whose clock is behind.
-    record.entry_time = summary.time.max(Timestamp(record.entry_time.0 + 1));
-    let inode = &mut record.inode;
-    inode.mtime = record.entry_time;
-    inode.ctime = record.entry_time.max(Timestamp(inode.ctime.0 + 1));
-    inode.link_count = record
+    record.inode.link_count = record
         .summaries
         .iter()
         .fold(2, |sum: u32, known| sum.saturating_add(known.subdirectory_count));

@@ -117,10 +117,10 @@ impl Execution<'_, '_> {
     }
 
     /// Sets [`Transaction::predicted_effects`] for the next round.
-    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64, Timestamp) -> Effects) {
+    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64) -> Effects) {
         if self.next_round == self.transaction.rounds.len() {
             let outputs = self.transaction.rounds.iter().flatten().flatten();
-            let remaining_effects = build_effects(self.applier.index, self.applier.time);
+            let remaining_effects = build_effects(self.applier.index);
             let effects = outputs.map(|output| output.effects.clone()).chain([remaining_effects]);
             self.transaction.predicted_effects = Some(merge_effects(effects));
         }
@@ -185,7 +185,10 @@ impl Applier<'_> {
         };
         transaction.rounds[round - 1].extend(results);
         transaction.outbox.clear();
-        transaction.predicted_effects = None;
+        if transaction.predicted_effects.take().is_some() {
+            // The rename may have returned, and the new name has dated the directory already.
+            self.entry_time = Timestamp::default();
+        }
         self.cache = transaction.cache;
         self.lease_keys = take(&mut transaction.lease_keys);
         let origin = transaction.origin;

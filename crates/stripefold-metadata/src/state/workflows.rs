@@ -94,7 +94,7 @@ impl Workflow {
                 let previous = execution.run_step(shard, step)?.to_entry();
                 let drop_step = build_remote_drop_step(previous, shard);
                 if drop_step.is_some() {
-                    execution.predict_effects(|_, _| Effects::default());
+                    execution.predict_effects(|_| Effects::default());
                 }
                 execution.finish(drop_step.into_iter().collect())
             }
@@ -200,7 +200,8 @@ impl Execution<'_, '_> {
         let is_answered_early = is_within_split_directory && target.shard != source.shard;
         if is_answered_early {
             let Location { shard, directory, name } = source.clone();
-            self.predict_effects(|index, time| Effects {
+            let time = Default::default();
+            self.predict_effects(|index| Effects {
                 entries: vec![EntryChange { shard, index, time, directory, name, entry: None }],
                 ..Effects::default()
             });

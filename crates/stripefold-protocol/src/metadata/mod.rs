@@ -1,10 +1,12 @@
 //! Requests to the leader of a metadata shard.
 
+mod attributes;
 mod lock;
 mod mutation;
 mod query;
 mod session;
 
+pub use attributes::*;
 pub use lock::*;
 pub use mutation::*;
 pub use query::*;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::SessionHandle;
+use super::{AttributeChanges, SessionHandle};
 use crate::{
     CacheId, Entry, ExtentData, FileKind, Inode, InodeId, MODE_MASK, Name, Role, ShardId,
     Timestamp, define_request,
@@ -30,7 +30,7 @@ pub struct Mutate {
     pub completed_below: u64,
     /// No stripe with a smaller sequence is in a commit that is unanswered or still to be sent.
     pub stripe_watermark: u64,
-    /// The largest `ctime` that the client has seen. Keeps times causal across skewed shards.
+    /// The latest time that the client has seen or chosen. The shard dates the mutation after it.
     pub observed_time: Timestamp,
     pub operation: Operation,
 }
@@ -60,8 +60,8 @@ pub enum Operation {
         name: Name,
     },
     Rename(Rename),
-    /// Applies `changes` in order and then `attributes`, in one log entry (I3). Any change sets
-    /// mtime to the shard's time. Several changes can refer to one stripe, but a stripe appears in
+    /// Applies `changes` in order and then `attributes`, in one log entry (I3).
+    /// Several changes can refer to one stripe, but a stripe appears in
     /// only one commit. Fails with `Stale` if the inode no longer exists.
     Commit {
         inode: InodeId,
@@ -106,6 +106,9 @@ pub struct ReservedFile {
     /// Its number is from [`super::ReserveInodeNumbers`].
     pub id: InodeId,
     pub inode: NewInode,
+    /// When it was created. Without it the shard's time applies.
+    #[serde(default)]
+    pub time: Option<Timestamp>,
 }
 
 /// The shard applies the inheritance rules of a setgid directory only through these values, which
@@ -142,6 +145,7 @@ impl NewInode {
             atime: time,
             mtime: time,
             ctime: time,
+            mtime_set_time: None,
             has_xattrs: false,
             parent,
             is_volatile: false,
@@ -194,22 +198,6 @@ pub enum FileChange {
     },
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttributeChanges {
-    pub mode: Option<u16>,
-    pub uid: Option<u32>,
-    pub gid: Option<u32>,
-    pub atime: Option<TimeChange>,
-    pub mtime: Option<TimeChange>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TimeChange {
-    /// The shard's clock, so that the clocks of clients do not matter.
-    Now,
-    At(Timestamp),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum XattrCondition {
     None,
@@ -236,7 +224,8 @@ pub struct EntryChange {
     pub shard: ShardId,
     /// The log index of the change in `shard`.
     pub index: u64,
-    /// The directory's new mtime and ctime, which reach a split directory's inode with a delay.
+    /// The time of the change, which the inode of a split directory does not record. 0 if another
+    /// change of the same mutation dates the directory.
     pub time: Timestamp,
     pub directory: InodeId,
     pub name: Name,

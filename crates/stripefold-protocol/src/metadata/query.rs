@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CacheId, Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, define_request,
+    CacheId, Entry, Extent, Inode, InodeId, Name, Role, ShardId, StripeId, Timestamp,
+    define_request,
 };
 
 /// A value and the shard's applied log index at which it was read.
@@ -51,6 +52,37 @@ pub struct GetInodes {
     pub inodes: Vec<InodeId>,
 }
 define_request!(111, GetInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
+
+/// Returns the wall clock of the root directory's leader, which is the cluster's time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
+define_request!(190, ReadClock => Timestamp, Role::ANY);
+
+/// Returns what one partition contributes to the attributes of its directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPartitionReport {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    /// The request recalls the exclusive lease of any other cache.
+    pub cache: CacheId,
+}
+define_request!(191, GetPartitionReport => Versioned<PartitionReport>, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionReport {
+    /// The directory, if it exists and this is its home shard.
+    pub inode: Option<Inode>,
+    pub attributes: PartitionAttributes,
+    /// The author of each of the last few changes, if they were made just now.
+    pub recent_writers: Vec<CacheId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PartitionAttributes {
+    /// The time of the latest change of an entry since the split, or 0.
+    pub change_time: Timestamp,
+    pub subdirectory_count: u32,
+}
 
 /// The limit of inodes, extents or entries in one response.
 pub const MAX_PAGE_LENGTH: usize = 1024;

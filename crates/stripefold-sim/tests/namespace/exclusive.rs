@@ -128,13 +128,16 @@ fn directory_times_follow_a_deferred_create() {
     run_exclusive_scenario(async |scenario| {
         let client = &scenario.a.client;
         let (_, (directory, _), file) = defer_create(scenario, "directory").await;
-        let saved = scenario.b.client.get_attributes(directory).await.unwrap().inode;
-        assert!(scenario.a.get_attributes(directory).await.unwrap().mtime > saved.mtime);
-        // The kernel has cached that estimate, and must drop it at the commit.
-        file.close().await.unwrap();
+        let shown = scenario.a.get_attributes(directory).await.unwrap();
+        let shown_file = client.get_attributes(file.inode).await.unwrap().inode;
+        assert_eq!((shown.mtime, shown.ctime), (shown_file.mtime, shown_file.mtime));
+        // This request ends the deferral.
         let committed = scenario.b.client.get_attributes(directory).await.unwrap().inode;
-        assert!(committed.mtime.0 > saved.mtime.0 + 1);
-        assert_eq!(scenario.a.get_attributes(directory).await.unwrap().mtime, committed.mtime);
+        assert_eq!((committed.mtime, committed.ctime), (shown.mtime, shown.ctime));
+        let committed = scenario.b.client.get_attributes(file.inode).await.unwrap().inode;
+        assert_eq!((committed.atime, committed.mtime), (shown_file.atime, shown_file.mtime));
+        file.close().await.unwrap();
+        assert_eq!(scenario.a.get_attributes(directory).await.unwrap().mtime, shown.mtime);
 
         let (_, (directory, _), file) = defer_create(scenario, "other").await;
         let validity = client.get_attributes(directory).await.unwrap().validity;
@@ -142,6 +145,11 @@ fn directory_times_follow_a_deferred_create() {
         let mtime = Some(TimeChange::At(Timestamp(7)));
         let changes = AttributeChanges { mtime, ..AttributeChanges::default() };
         client.set_attributes(directory, None, changes).await.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(client.get_attributes(directory).await.unwrap().inode.mtime, Timestamp(7));
+
+        let (_, (directory, _), file) = defer_create(scenario, "third").await;
+        scenario.b.client.set_attributes(directory, None, changes).await.unwrap();
         file.close().await.unwrap();
         assert_eq!(client.get_attributes(directory).await.unwrap().inode.mtime, Timestamp(7));
     });

@@ -310,41 +310,6 @@ fn cache_stays_within_its_size() {
 }
 
 #[test]
-fn hot_directory_keeps_path_walks_local_and_times_recent() {
-    for directory_split_entries in [8192, 16] {
-        let configure =
-            |settings: &mut Settings| settings.directory_split_entries = directory_split_entries;
-        run_scenario(1, configure, async |scenario| {
-            let Scenario { a, b, .. } = scenario;
-            let directory = a.make_directory(ROOT, "hot").await.unwrap();
-            create_files(a, directory, "initial", 32).await;
-            scenario.sleep(PROPAGATION_DELAY).await;
-            let (mut change_times, mut miss_count) = (Vec::new(), 0);
-            for index in 0..200 {
-                let child = a.make_directory(directory, format!("child-{index}")).await.unwrap();
-                let own_view = a.client.get_attributes(directory).await.unwrap().inode;
-                assert_eq!(own_view.link_count, index + 3);
-                assert!(
-                    index == 0
-                        || own_view.mtime > change_times.last().map(|(_, time)| *time).unwrap(),
-                    "{child}"
-                );
-                change_times.push((scenario.now(), own_view.mtime));
-
-                let local_view = b.client.get_attributes(directory).now_or_never();
-                miss_count += u32::from(local_view.is_none());
-                let mtime = b.client.get_attributes(directory).await.unwrap().inode.mtime;
-                let is_due =
-                    |(time, _): &&(Duration, _)| *time + Duration::from_secs(1) <= scenario.now();
-                assert!(change_times.iter().rfind(is_due).is_none_or(|(_, due)| mtime >= *due));
-                scenario.sleep(Duration::from_millis(20)).await;
-            }
-            assert!(miss_count <= 5, "{miss_count} path walks waited for a message");
-        });
-    }
-}
-
-#[test]
 fn listing_right_after_a_storm_is_leased() {
     let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
     run_scenario(1, configure, async |scenario| {

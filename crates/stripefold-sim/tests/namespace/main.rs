@@ -10,6 +10,7 @@ mod lock_grants;
 mod locks;
 mod races;
 mod sessions;
+mod times;
 
 use std::time::Duration;
 

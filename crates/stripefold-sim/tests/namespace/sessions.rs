@@ -156,8 +156,9 @@ fn times_of_an_uncommitted_write_do_not_follow_the_clock_of_the_mount() {
             let get_mtime = async || a.client.get_attributes(inode).await.unwrap().inode.mtime.0;
             let uncommitted_time = get_mtime().await;
             file.close().await.unwrap();
-            let advance = get_mtime().await - uncommitted_time;
-            assert!((0..PROPAGATION_DELAY.as_nanos() as i128).contains(&advance), "{advance} ns");
+            assert_eq!(get_mtime().await, uncommitted_time);
+            let distance = b.client.get_runtime().read_wall_clock().0 - uncommitted_time;
+            assert!(distance.abs() < PROPAGATION_DELAY.as_nanos() as i128, "{distance} ns");
         });
     }
 }

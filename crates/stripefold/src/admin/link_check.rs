@@ -99,6 +99,7 @@ mod tests {
             atime: time,
             mtime: time,
             ctime: time,
+            mtime_set_time: None,
             has_xattrs: false,
             parent: InodeId::ROOT,
             is_volatile: false,

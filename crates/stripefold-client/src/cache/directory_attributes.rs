@@ -1,0 +1,122 @@
+//! The times and link count of a directory, which the `Contents` leases of its partitions cover.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{EntryChange, LeaseKey, PartitionAttributes};
+use stripefold_protocol::{Inode, InodeId, Timestamp};
+
+use super::{CacheRequest, ShardCache};
+use crate::{AttributeReply, Validity};
+
+/// How long a directory counts as hot after a request has found it so.
+const HOT_PERIOD: Duration = Duration::from_millis(400);
+/// From this age on, a use of the directory repeats that request in the background.
+const HOT_REFRESH_AGE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct DirectoryState {
+    /// Under the `Contents` key of a split directory, with the index at which they were current.
+    attributes: Option<(u64, PartitionAttributes)>,
+    own_change_time: Timestamp,
+    /// The index of the last own change of the subdirectory count.
+    min_index: u64,
+    /// Under the `Attributes` key, when the request was sent that found the directory hot.
+    hot_time: Option<Instant>,
+    is_refreshing: bool,
+}
+
+impl ShardCache {
+    /// Adds the deferred creates to the committed state of a directory that is not split.
+    pub fn overlay_directory(&self, mut inode: Arc<Inode>) -> Arc<Inode> {
+        if let Some(time) =
+            self.find_deferred_time(inode.id).filter(|_| inode.partitions.is_empty())
+        {
+            Arc::make_mut(&mut inode).record_entry_change(time);
+        }
+        inode
+    }
+
+    /// A directory whose times are valid if it is not split, and whose other attributes are valid.
+    pub fn find_directory(&mut self, id: InodeId) -> Option<AttributeReply> {
+        let inode = self.find_inode(id)?;
+        let is_split = !inode.partitions.is_empty();
+        if !is_split && !self.is_inode_covered(id, LeaseKey::Contents(id)) {
+            return None;
+        }
+        let mut validity = self.allow_kernel_attributes(LeaseKey::Attributes(id), id);
+        if !is_split {
+            validity = validity.intersect(self.allow_kernel_attributes(LeaseKey::Contents(id), id));
+        }
+        Some(AttributeReply { inode: self.overlay_directory(inode), validity })
+    }
+
+    /// The valid attributes of this shard's partition of a split directory.
+    pub fn find_partition_attributes(
+        &mut self,
+        id: InodeId,
+    ) -> Option<(PartitionAttributes, Validity)> {
+        let (unit, unchanged_since) = self.find_leased_unit(LeaseKey::Contents(id))?;
+        let (_, attributes) =
+            unit.directory.attributes.filter(|(index, _)| *index >= unchanged_since)?;
+        let validity = self.allow_kernel_attributes(LeaseKey::Contents(id), id);
+        Some((self.overlay_partition(id, attributes), validity))
+    }
+
+    /// Caches `attributes`, which were current at `index`, and returns them with the own changes.
+    pub fn insert_partition_attributes(
+        &mut self,
+        id: InodeId,
+        attributes: PartitionAttributes,
+        index: u64,
+    ) -> PartitionAttributes {
+        let min_index = self.min_index;
+        let state = &mut self.ensure_unit(LeaseKey::Contents(id)).directory;
+        let cached_index = state.attributes.map_or(0, |(index, _)| index);
+        if index >= min_index.max(state.min_index).max(cached_index) {
+            state.attributes = Some((index, attributes));
+        }
+        self.overlay_partition(id, attributes)
+    }
+
+    fn overlay_partition(
+        &self,
+        id: InodeId,
+        mut attributes: PartitionAttributes,
+    ) -> PartitionAttributes {
+        let unit = self.units.get(&LeaseKey::Contents(id));
+        let own_times =
+            [unit.map(|unit| unit.directory.own_change_time), self.find_deferred_time(id)];
+        attributes.change_time =
+            own_times.into_iter().flatten().fold(attributes.change_time, Ord::max);
+        attributes
+    }
+
+    /// Applies an own change of an entry in this shard's partition of a split directory.
+    pub fn apply_partition_change(&mut self, change: &EntryChange, has_subdirectory_changes: bool) {
+        let state = &mut self.ensure_unit(LeaseKey::Contents(change.directory)).directory;
+        state.own_change_time = state.own_change_time.max(change.time);
+        if has_subdirectory_changes {
+            state.min_index = state.min_index.max(change.index);
+            state.attributes.take_if(|(index, _)| *index < change.index);
+        }
+    }
+
+    /// The valid mode and owner of a directory that many clients are changing.
+    pub fn find_hot_directory(&mut self, id: InodeId) -> Option<Arc<Inode>> {
+        let inode = self.find_inode(id)?;
+        let state = &mut self.units.get_mut(&LeaseKey::Attributes(id))?.directory;
+        let age = Some(self.now - state.hot_time?).filter(|age| *age < HOT_PERIOD)?;
+        if age >= HOT_REFRESH_AGE && !std::mem::replace(&mut state.is_refreshing, true) {
+            self.requests.push(CacheRequest::RefreshDirectory(id));
+        }
+        Some(inode)
+    }
+
+    /// `hot_time` is that of the request which found the directory hot, if it did.
+    pub fn set_hot_time(&mut self, id: InodeId, hot_time: Option<Instant>) {
+        let state = &mut self.ensure_unit(LeaseKey::Attributes(id)).directory;
+        (state.hot_time, state.is_refreshing) = (hot_time, false);
+    }
+}

@@ -1,0 +1,170 @@
+//! Reads the times and link count of a directory from its partitions.
+//!
+//! A path walk asks for the same attributes as `stat`. So that it stays local in a directory that
+//! many clients are changing, such a directory has a new time at each call instead.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use rustc_hash::FxHashSet;
+use stripefold_protocol::metadata::{GetPartitionReport, LeaseKey, PartitionAttributes};
+use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId, Timestamp};
+
+use super::Metadata;
+use crate::{AttributeReply, Validity};
+
+/// A directory is hot if so many of its recent changes are known, from so many clients. Exact times
+/// cost a request per partition, so two clients suffice in a split directory.
+const MIN_HOT_CHANGE_COUNT: usize = 8;
+const MIN_HOT_WRITER_COUNT: usize = 3;
+const MIN_HOT_SPLIT_WRITER_COUNT: usize = 2;
+/// Partitions are asked in growing batches, since the first few show a hot directory.
+const FIRST_BATCH_LENGTH: usize = 8;
+const BATCH_GROWTH_FACTOR: usize = 4;
+const TIME_CHECKSUM_MODULUS: i128 = 1024;
+
+struct Report {
+    inode: Option<Arc<Inode>>,
+    attributes: PartitionAttributes,
+    recent_writers: Vec<CacheId>,
+}
+
+fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
+    let writers = reports.iter().flat_map(|report| &report.recent_writers);
+    let min_writer_count =
+        if inode.partitions.is_empty() { MIN_HOT_WRITER_COUNT } else { MIN_HOT_SPLIT_WRITER_COUNT };
+    writers.clone().count() >= MIN_HOT_CHANGE_COUNT
+        && writers.collect::<FxHashSet<_>>().len() >= min_writer_count
+}
+
+/// Completes the inode of a split directory with the attributes of all its partitions.
+fn merge_partitions(inode: &mut Inode, partitions: &[PartitionAttributes]) {
+    let counts = partitions.iter().map(|partition| partition.subdirectory_count);
+    inode.link_count = counts.fold(2, u32::saturating_add);
+    let times = partitions.iter().map(|partition| partition.change_time);
+    let latest_time = times.clone().max().unwrap_or_default();
+    // Of two concurrent changes the older can complete last, and it has to show too.
+    let checksum = times.map(|time| time.0 % TIME_CHECKSUM_MODULUS).sum::<i128>();
+    let time = Timestamp(latest_time.0 + checksum % TIME_CHECKSUM_MODULUS);
+    if latest_time > inode.mtime_set_time.unwrap_or_default() {
+        inode.mtime = time;
+    }
+    inode.ctime = inode.ctime.max(time);
+}
+
+impl Metadata {
+    /// The exact attributes, if leases cover all of them.
+    pub fn find_directory(self: &Arc<Self>, id: InodeId) -> Option<AttributeReply> {
+        let AttributeReply { mut inode, mut validity } =
+            self.access_cache(id.get_shard(), |cache| cache.find_directory(id))?;
+        if !inode.partitions.is_empty() {
+            let mut partitions = Vec::new();
+            for shard in &inode.partitions {
+                let (attributes, partition_validity) =
+                    self.access_cache(*shard, |cache| cache.find_partition_attributes(id))?;
+                partitions.push(attributes);
+                validity = validity.intersect(partition_validity);
+            }
+            merge_partitions(Arc::make_mut(&mut inode), &partitions);
+            self.clock.observe_time(inode.ctime);
+        }
+        Some(AttributeReply { inode, validity })
+    }
+
+    /// Attributes that show every completed change.
+    pub async fn get_directory(self: &Arc<Self>, id: InodeId) -> Result<AttributeReply> {
+        let hot_inode = self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
+        let inode = match hot_inode {
+            Some(inode) => self.advance_times(inode),
+            None => match self.find_directory(id) {
+                Some(reply) => return Ok(reply),
+                None => Box::pin(self.fetch_directory(id)).await?,
+            },
+        };
+        Ok(AttributeReply { inode, validity: Validity::default() })
+    }
+
+    fn advance_times(&self, mut inode: Arc<Inode>) -> Arc<Inode> {
+        let (changed, time) = (Arc::make_mut(&mut inode), self.clock.choose_time());
+        (changed.mtime, changed.ctime) = (time, time);
+        inode
+    }
+
+    /// Asks the partitions that are not cached, until all are known or the directory is found hot.
+    pub(super) async fn fetch_directory(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
+        let (home_shard, request_time) = (id.get_shard(), self.get_runtime().now());
+        let mut reports = Vec::new();
+        let mut inode = match self.find_inode(id).filter(|inode| !inode.partitions.is_empty()) {
+            Some(inode) => inode,
+            None => {
+                reports.push(self.fetch_report(home_shard, id).await?);
+                reports[0].inode.clone().ok_or(Errno::Stale)?
+            }
+        };
+        if inode.link_count == 0 {
+            return Ok(inode);
+        }
+        let (mut partitions, mut shards) = (Vec::new(), Vec::new());
+        for &shard in
+            inode.partitions.iter().filter(|shard| reports.is_empty() || **shard != home_shard)
+        {
+            match self.access_cache(shard, |cache| cache.find_partition_attributes(id)) {
+                Some((attributes, _)) => partitions.push(attributes),
+                None => shards.push(shard),
+            }
+        }
+        // The home shard has the link count of a hot directory. Other requests spread over all shards.
+        let cache_id = self.get_cache_id().0 as u16;
+        shards.sort_by_key(|shard| (*shard != home_shard, shard.0 ^ cache_id));
+        let (mut remaining_shards, mut batch_length) = (&shards[..], FIRST_BATCH_LENGTH);
+        while !remaining_shards.is_empty() && !is_hot(&inode, &reports) {
+            let batch;
+            (batch, remaining_shards) =
+                remaining_shards.split_at(batch_length.min(remaining_shards.len()));
+            reports.extend(
+                try_join_all(batch.iter().map(|shard| self.fetch_report(*shard, id))).await?,
+            );
+            batch_length *= BATCH_GROWTH_FACTOR;
+        }
+
+        let hot_time = is_hot(&inode, &reports).then_some(request_time);
+        self.access_cache(home_shard, |cache| {
+            cache.set_hot_time(id, hot_time);
+            cache.request_inode_leases(&inode);
+        });
+        if hot_time.is_some() {
+            return Ok(self.advance_times(inode));
+        }
+        if !inode.partitions.is_empty() {
+            for &shard in &inode.partitions {
+                self.access_cache(shard, |cache| cache.request_lease(LeaseKey::Contents(id)));
+            }
+            partitions.extend(reports.iter().map(|report| report.attributes));
+            merge_partitions(Arc::make_mut(&mut inode), &partitions);
+            self.clock.observe_time(inode.ctime);
+        }
+        Ok(inode)
+    }
+
+    async fn fetch_report(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> Result<Report> {
+        let request = GetPartitionReport { shard, directory, cache: self.get_cache_id() };
+        let (reply, request_time) = self.query_shard(shard, &request).await?;
+        let (index, report) = (reply.index, reply.value);
+        Ok(self.access_cache(shard, |cache| Report {
+            inode: report.inode.map(|inode| {
+                let inode = self.insert_inode(cache, inode, index, request_time);
+                cache.overlay_directory(inode)
+            }),
+            attributes: cache.insert_partition_attributes(directory, report.attributes, index),
+            recent_writers: report.recent_writers,
+        }))
+    }
+
+    /// Call after an own change of an entry. The kernel drops the directory's attributes itself, but
+    /// would still cache those of a reply that is on its way.
+    pub(super) fn refresh_directory_times(&self, directory: InodeId) {
+        if let Some(kernel) = self.get_kernel_cache() {
+            kernel.refresh_times(directory);
+        }
+    }
+}

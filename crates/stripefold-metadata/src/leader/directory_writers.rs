@@ -1,0 +1,64 @@
+//! Which caches are changing a directory at this moment.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{GetPartitionReport, PartitionReport, Versioned};
+use stripefold_protocol::{CacheId, InodeId, Result};
+
+use super::Leader;
+
+const RECENT_PERIOD: Duration = Duration::from_millis(200);
+const MAX_CHANGE_COUNT: usize = 16;
+
+/// The latest changes of each directory, oldest first.
+#[derive(Default)]
+pub struct DirectoryWriters(FxHashMap<InodeId, VecDeque<(Instant, CacheId)>>);
+
+impl DirectoryWriters {
+    pub fn record_changes(&mut self, now: Instant, changes: &[(InodeId, CacheId)]) {
+        for &(directory, cache) in changes {
+            let history = self.0.entry(directory).or_default();
+            if history.len() == MAX_CHANGE_COUNT {
+                history.pop_front();
+            }
+            history.push_back((now, cache));
+        }
+    }
+
+    fn list_recent_writers(&self, now: Instant, directory: InodeId) -> Vec<CacheId> {
+        let changes = self.0.get(&directory).into_iter().flatten();
+        changes.filter(|(time, _)| now - *time < RECENT_PERIOD).map(|(_, cache)| *cache).collect()
+    }
+
+    pub fn remove_idle_directories(&mut self, now: Instant) {
+        self.0.retain(|_, history| {
+            history.back().is_some_and(|(time, _)| now - *time < RECENT_PERIOD)
+        });
+    }
+}
+
+impl Leader {
+    pub async fn report_partition(
+        self: Arc<Self>,
+        GetPartitionReport { directory, cache, .. }: GetPartitionReport,
+    ) -> Result<Versioned<PartitionReport>> {
+        let leader = self.clone();
+        let query = self.query(move |reader| {
+            leader.check_no_deferred_creates(reader, directory, cache)?;
+            let is_home = directory.get_shard() == leader.shard;
+            Ok(PartitionReport {
+                inode: if is_home { reader.read_inode(directory)? } else { None },
+                attributes: reader.read_partition_attributes(directory)?,
+                recent_writers: Vec::new(),
+            })
+        });
+        let mut report = query.await?;
+        report.value.recent_writers =
+            self.directory_writers.lock().list_recent_writers(self.runtime.now(), directory);
+        Ok(report)
+    }
+}

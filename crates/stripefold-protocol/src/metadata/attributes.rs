@@ -1,0 +1,70 @@
+//! Changes of attributes. A client applies them to what it shows, and the shard to what it stores.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Inode, MODE_MASK, Timestamp};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub atime: Option<TimeChange>,
+    pub mtime: Option<TimeChange>,
+    /// The time of the last change of data, which becomes the mtime unless `mtime` is set.
+    #[serde(default)]
+    pub write_time: Option<Timestamp>,
+    /// The time of the last change of any kind, which becomes the ctime. Without it the shard dates
+    /// the changes.
+    #[serde(default)]
+    pub change_time: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeChange {
+    Now,
+    At(Timestamp),
+}
+
+impl AttributeChanges {
+    /// These changes as made at `time`.
+    pub fn with_time(self, time: Timestamp, has_data_changes: bool) -> Self {
+        let resolve =
+            |change| if change == TimeChange::Now { TimeChange::At(time) } else { change };
+        Self {
+            atime: self.atime.map(resolve),
+            mtime: self.mtime.map(resolve),
+            write_time: has_data_changes.then_some(time),
+            change_time: Some(time),
+            ..self
+        }
+    }
+
+    /// Adds changes that were made after these.
+    pub fn merge_later(&mut self, later: Self) {
+        *self = Self {
+            mode: later.mode.or(self.mode),
+            uid: later.uid.or(self.uid),
+            gid: later.gid.or(self.gid),
+            atime: later.atime.or(self.atime),
+            mtime: later.mtime.or(self.mtime.filter(|_| later.write_time.is_none())),
+            write_time: later.write_time.or(self.write_time),
+            change_time: later.change_time.or(self.change_time),
+        };
+    }
+
+    /// Idempotent, so `inode` may include the changes already.
+    pub fn apply_to(&self, inode: &mut Inode) {
+        let change_time = self.change_time.unwrap_or(inode.ctime);
+        let resolve = |change| match change {
+            TimeChange::Now => change_time,
+            TimeChange::At(time) => time,
+        };
+        inode.mode = self.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
+        inode.uid = self.uid.unwrap_or(inode.uid);
+        inode.gid = self.gid.unwrap_or(inode.gid);
+        inode.atime = self.atime.map_or(inode.atime, resolve);
+        inode.mtime = self.mtime.map(resolve).or(self.write_time).unwrap_or(inode.mtime);
+        inode.ctime = inode.ctime.max(change_time);
+    }
+}

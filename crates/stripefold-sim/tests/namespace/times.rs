@@ -1,0 +1,183 @@
+//! The times of files and directories.
+
+use futures::future::join;
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode, TimeChange};
+use stripefold_protocol::{NodeKind, Timestamp};
+
+use crate::*;
+
+/// With 16, a directory from [`create_directory`] is split.
+const SPLIT_ENTRY_COUNTS: [u64; 2] = [8192, 16];
+
+async fn read_times(mount: &SimulatedMount, inode: InodeId) -> (Timestamp, Timestamp) {
+    let inode = mount.get_attributes(inode).await.unwrap();
+    (inode.mtime, inode.ctime)
+}
+
+fn run_directory_scenarios(test: impl AsyncFn(&Scenario, InodeId)) {
+    for entry_count in SPLIT_ENTRY_COUNTS {
+        let configure = |settings: &mut Settings| settings.directory_split_entries = entry_count;
+        run_scenario(1, configure, async |scenario| {
+            test(scenario, create_directory(scenario, entry_count).await).await;
+        });
+    }
+}
+
+async fn create_directory(scenario: &Scenario, split_entry_count: u64) -> InodeId {
+    let directory = scenario.a.make_directory(ROOT, "directory").await.unwrap();
+    create_files(&scenario.a, directory, "initial", 32).await;
+    scenario.sleep(PROPAGATION_DELAY).await;
+    let inode = scenario.b.client.get_attributes(directory).await.unwrap().inode;
+    assert_eq!(inode.partitions.is_empty(), split_entry_count > 32);
+    directory
+}
+
+/// Returns the times once `mount` answers them without a message.
+async fn wait_for_local_times(
+    scenario: &Scenario,
+    mount: &SimulatedMount,
+    directory: InodeId,
+) -> (Timestamp, Timestamp) {
+    for _ in 0..100 {
+        scenario.sleep(PROPAGATION_DELAY).await;
+        if let Some(reply) = mount.client.get_attributes(directory).now_or_never() {
+            let reply = reply.unwrap();
+            if reply.validity.get_timeout(mount.client.get_runtime().now()) > Duration::ZERO {
+                return (reply.inode.mtime, reply.inode.ctime);
+            }
+        }
+        read_times(mount, directory).await;
+    }
+    panic!("the attributes of {directory} are never leased");
+}
+
+#[test]
+fn directory_shows_each_change_of_one_mount_at_once_and_then_stays() {
+    run_directory_scenarios(async |scenario, directory| {
+        let Scenario { a, b, .. } = scenario;
+        let mut times = wait_for_local_times(scenario, b, directory).await;
+        for index in 0..120 {
+            let [name, new_name] = ["file", "new"]
+                .map(|prefix| create_location(directory, format!("{prefix}-{}", index / 4)));
+            match index % 4 {
+                0 => _ = a.write_file(&name, b"module").await.unwrap(),
+                1 => a.rename(&name, &new_name, RenameMode::Replace).await.unwrap(),
+                2 => a.unlink(&new_name).await.unwrap(),
+                _ => _ = a.make_directory(directory, format!("child-{index}")).await.unwrap(),
+            }
+            let previous_times = std::mem::replace(&mut times, read_times(a, directory).await);
+            assert!(times.0 > previous_times.0 && times.1 > previous_times.1, "change {index}");
+            assert_eq!(read_times(b, directory).await, times, "change {index}");
+            let link_count = b.get_attributes(directory).await.unwrap().link_count;
+            assert_eq!(link_count, 2 + (index + 1) / 4);
+            if index % 13 == 0 {
+                assert_eq!(wait_for_local_times(scenario, b, directory).await, times);
+                assert_eq!(wait_for_local_times(scenario, a, directory).await, times);
+            }
+        }
+
+        let mtime = Some(TimeChange::At(Timestamp(7)));
+        b.client
+            .set_attributes(directory, None, AttributeChanges { mtime, ..Default::default() })
+            .await
+            .unwrap();
+        assert_eq!(wait_for_local_times(scenario, a, directory).await.0, Timestamp(7));
+        a.write_file(&create_location(directory, "last"), b"").await.unwrap();
+        assert!(read_times(b, directory).await.0 > times.0);
+    });
+}
+
+#[test]
+fn hot_directory_keeps_path_walks_local_and_never_looks_unchanged() {
+    run_directory_scenarios(async |scenario, directory| {
+        let mut writers = Vec::new();
+        for index in 0..4 {
+            writers.push(scenario.cluster.add_mount(&format!("writer-{index}")).await);
+        }
+        let end_time = scenario.now() + Duration::from_secs(4);
+        let changes = writers.iter().enumerate().map(|(writer_index, writer)| async move {
+            for index in (0..).take_while(|_| scenario.now() < end_time) {
+                let location = create_location(directory, format!("{writer_index}-{index}"));
+                writer.make_node(&location, FileKind::Regular).await.unwrap();
+                scenario.sleep(Duration::from_millis(20)).await;
+            }
+        });
+        let walks = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            let mut mtime = read_times(&scenario.b, directory).await.0;
+            while scenario.now() < end_time {
+                let reply = scenario.b.client.get_attributes(directory).now_or_never();
+                let reply = reply.expect("a path walk waited for a message").unwrap();
+                assert!(reply.inode.mtime > std::mem::replace(&mut mtime, reply.inode.mtime));
+                let now = scenario.b.client.get_runtime().now();
+                assert_eq!(reply.validity.get_timeout(now), Duration::ZERO);
+                scenario.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        join(join_all(changes), walks).await;
+        scenario.sleep(2 * PROPAGATION_DELAY).await;
+        let times = read_times(&scenario.b, directory).await;
+        assert_eq!(wait_for_local_times(scenario, &scenario.a, directory).await, times);
+    });
+}
+
+#[test]
+fn commit_keeps_the_shown_times_unless_another_mount_wrote_later() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let location = create_location(ROOT, "file");
+        let inode = a.write_file(&location, b"old").await.unwrap();
+        let file = a.open_for_writing(inode).await.unwrap();
+        a.client.write(file.handle, 0, b"a").await.unwrap();
+        let times = read_times(a, inode).await;
+        let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
+        a.client.set_attributes(inode, None, changes).await.unwrap();
+        let times = (times.0, read_times(a, inode).await.1);
+        scenario.sleep(PROPAGATION_DELAY).await;
+        a.client.fsync(file.handle).await.unwrap();
+        assert!(times.1 > times.0);
+        assert_eq!([read_times(a, inode).await, read_times(b, inode).await], [times; 2]);
+
+        a.client.write(file.handle, 0, b"a").await.unwrap();
+        let other_file = b.open_for_writing(inode).await.unwrap();
+        b.client.write(other_file.handle, 1, b"b").await.unwrap();
+        other_file.close().await.unwrap();
+        let times = read_times(b, inode).await;
+        file.close().await.unwrap();
+        let new_times = read_times(b, inode).await;
+        assert!(new_times.0 > times.0 && new_times.1 > times.1);
+    });
+}
+
+#[test]
+fn writes_are_dated_in_real_order_whatever_the_wall_clocks_show() {
+    for sign in [1, -1] {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, cluster } = scenario;
+            let mut files = Vec::new();
+            for index in 0..12 {
+                let directory = a.make_directory(ROOT, format!("{index}")).await.unwrap();
+                files.push(a.write_file(&create_location(directory, "file"), b"").await.unwrap());
+            }
+            for (node, minutes) in cluster.get_nodes(NodeKind::Metadata).iter().zip([0, 2, 4]) {
+                node.machine.shift_wall_clock(minutes * 60_000);
+            }
+            a.machine.shift_wall_clock(sign * 3_600_000);
+            b.machine.shift_wall_clock(-sign * 3_600_000);
+            scenario.sleep(2 * LEASE_TERM).await;
+
+            // Neither mount sees a time of the other.
+            let mut previous_time = Timestamp::default();
+            for (inode, mount) in files.into_iter().zip([a, b].into_iter().cycle()) {
+                let file = mount.open_for_writing(inode).await.unwrap();
+                mount.client.write(file.handle, 0, b"new").await.unwrap();
+                file.close().await.unwrap();
+                let (mtime, _) = read_times(mount, inode).await;
+                let child = mount.make_directory(ROOT, format!("child-{inode}")).await.unwrap();
+                let (child_time, _) = read_times(mount, child).await;
+                assert!(previous_time < mtime && mtime < child_time);
+                previous_time = child_time;
+            }
+        });
+    }
+}

@@ -1,0 +1,161 @@
+//! Mappings, direct writes and `splice` calls on one file agree with each other.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::fs::{FallocateFlags, SeekFrom};
+
+use super::shared_mapping::SharedMapping;
+use super::support::*;
+use crate::harness::TestCluster;
+
+const PAGE_LENGTH: usize = 4096;
+
+fn create_mapped_file(path: &Path, length: usize) -> (File, SharedMapping) {
+    let file = open_read_write(path);
+    file.set_len(length as u64).unwrap();
+    let mapping = SharedMapping::new(&file, length, true).unwrap();
+    (file, mapping)
+}
+
+#[test]
+fn sparse_copies_include_stores_that_were_not_written_back() {
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    let copies = ["cp $1 copy", "mkdir -p out; tar -cS $1 | tar -xC out; mv out/$1 copy"];
+    for (index, copy) in copies.into_iter().enumerate() {
+        let mut command = build_shell_command(&a, &format!("read; set -- file-{index}; {copy}"));
+        // Started first, since `exec` closes the inherited descriptor and so writes the pages back.
+        let mut child = command.stdin(std::process::Stdio::piped()).spawn().unwrap();
+        let path = a.join(format!("file-{index}"));
+        let (_file, mapping) = create_mapped_file(&path, 1 << 20);
+        warm_caches(|| assert_eq!(fs::metadata(&path).unwrap().blocks(), 0));
+        mapping.store_bytes(100_000, b"hello");
+        std::io::Write::write_all(child.stdin.as_mut().unwrap(), b"\n").unwrap();
+        assert!(child.wait().unwrap().success());
+        assert_eq!(&fs::read(a.join("copy")).unwrap()[100_000..][..5], b"hello", "{copy}");
+    }
+
+    let (file, mapping) = create_mapped_file(&a.join("seek"), 8 * PAGE_LENGTH);
+    mapping.store_bytes(2 * PAGE_LENGTH, b"data");
+    assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(0)), Ok(2 * PAGE_LENGTH as u64));
+    mapping.store_bytes(3 * PAGE_LENGTH, b"data");
+    let hole_start = rustix::fs::seek(&file, SeekFrom::Hole(2 * PAGE_LENGTH as u64));
+    assert_eq!(hole_start, Ok(4 * PAGE_LENGTH as u64));
+}
+
+#[test]
+fn write_back_of_a_mapped_page_keeps_concurrent_direct_changes() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let modes =
+        [("write", 0), ("O_DIRECT", libc::O_DIRECT), ("append", libc::O_APPEND), ("hole", 0)];
+    for (name, flags) in modes {
+        // Opened first, so that nothing announces the mapping to this descriptor.
+        let writer = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .custom_flags(flags)
+            .open(a.join(name));
+        let (writer, (file, _)) = (writer.unwrap(), create_mapped_file(&a.join(name), 1));
+        let mapping = SharedMapping::new(&file, PAGE_LENGTH, true).unwrap();
+        let length = if name == "write" { 1000 } else { 200 };
+        let mut expected = generate_content(1, length);
+        match name {
+            "append" => {}
+            "hole" => file.write_all_at(&expected, 0).unwrap(),
+            _ => file.set_len(length as u64).unwrap(),
+        }
+        let store = |_, iteration: usize| {
+            mapping.store_bytes(0, &[iteration as u8]);
+            std::thread::sleep(std::time::Duration::from_micros(20));
+            if name == "hole" {
+                rustix::fs::fstat(&file).unwrap();
+            }
+        };
+        repeat_during(2, store, || {
+            for offset in 1..length {
+                if name == "hole" {
+                    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                    rustix::fs::fallocate(&writer, flags, offset as u64, 1).unwrap();
+                    expected[offset] = 0;
+                } else {
+                    writer.write_all_at(&expected[offset..][..1], offset as u64).unwrap();
+                }
+            }
+        });
+        expected[0] = mapping.load_bytes(0, 1)[0];
+        file.sync_all().unwrap();
+        let content = fs::read(b.join(name)).unwrap();
+        let lost_count =
+            content.iter().zip(&expected).filter(|(left, right)| left != right).count();
+        assert_eq!((content.len(), lost_count), (length, 0), "{name}");
+    }
+}
+
+#[test]
+fn lock_hands_over_stores_and_growth_to_every_kind_of_read() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let expected = generate_content(1, 25_000);
+    for name in ["sendfile", "copy_file_range", "mmap"] {
+        save_file(a.join(name), &expected[..5000]).unwrap();
+        let (reader, writer) = (File::open(b.join(name)).unwrap(), open_read_write(a.join(name)));
+        let output = open_read_write(b.join(format!("{name}.copy")));
+        writer.lock().unwrap();
+        let (_file, mapping) = create_mapped_file(&a.join(name), expected.len());
+        mapping.store_bytes(5000, &expected[5000..]);
+        writer.unlock().unwrap();
+
+        reader.lock_shared().unwrap();
+        let length = match name {
+            "sendfile" => rustix::fs::sendfile(&output, &reader, None, 1 << 20).unwrap(),
+            "mmap" => {
+                let mapping = SharedMapping::new(&reader, expected.len(), false).unwrap();
+                output.write_at(&mapping.load_bytes(0, expected.len()), 0).unwrap()
+            }
+            _ => rustix::fs::copy_file_range(&reader, None, &output, None, 1 << 20).unwrap(),
+        };
+        assert_eq!(length, expected.len(), "{name}");
+        assert!(fs::read(b.join(format!("{name}.copy"))).unwrap() == expected, "{name}");
+    }
+}
+
+#[test]
+fn permissions_of_a_mapped_file_follow_the_other_mount() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (file, _mapping) = create_mapped_file(&a, PAGE_LENGTH);
+    // This path needs no LOOKUP, so only GETATTR can deliver the mode.
+    let is_readable = || {
+        let mut command = Command::new("test");
+        command.args(["-r", "/dev/stdin"]).stdin(file.try_clone().unwrap()).uid(1000).gid(1000);
+        command.status().unwrap().success()
+    };
+    for mode in [0o644, 0o600, 0o644] {
+        fs::set_permissions(&b, fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(is_readable(), mode == 0o644, "mode {mode:o}");
+    }
+}
+
+#[test]
+fn syncfs_commits_writes_and_stores() {
+    let cluster = TestCluster::start();
+    if !cluster.read_log("mount-0").contains("is_syncfs_forwarded=true") {
+        return eprintln!("skipped: the kernel does not forward syncfs to this mount");
+    }
+    let [a, b] = cluster.get_mounts();
+    let (file, mapping) = create_mapped_file(&a.join("file"), 4);
+    mapping.store_bytes(0, b"sync");
+    file.write_all_at(b"fs", 4).unwrap();
+    rustix::fs::syncfs(&file).unwrap();
+    cluster.kill_process("mount-0");
+    assert_eq!(fs::read(b.join("file")).unwrap(), b"syncfs");
+}

@@ -1,0 +1,45 @@
+//! A shared mapping of a file that other threads and processes can change.
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
+
+pub struct SharedMapping(&'static [AtomicU8]);
+
+impl SharedMapping {
+    /// Maps `length` bytes from offset 0. An access beyond the end of the file raises `SIGBUS`.
+    pub fn new(file: &File, length: usize, is_writable: bool) -> io::Result<Self> {
+        let mut protection = ProtFlags::READ;
+        protection.set(ProtFlags::WRITE, is_writable);
+        // SAFETY: the kernel chooses an unused range, which stays mapped while `self` lends it.
+        // Atomics tolerate changes by other processes.
+        unsafe {
+            let hint = std::ptr::null_mut();
+            let address = rustix::mm::mmap(hint, length, protection, MapFlags::SHARED, file, 0)?;
+            Ok(Self(std::slice::from_raw_parts(address.cast(), length)))
+        }
+    }
+
+    pub fn load_bytes(&self, offset: usize, length: usize) -> Vec<u8> {
+        self.0[offset..][..length].iter().map(|byte| byte.load(Relaxed)).collect()
+    }
+
+    pub fn store_bytes(&self, offset: usize, data: &[u8]) {
+        self.0[offset..].iter().zip(data).for_each(|(byte, value)| byte.store(*value, Relaxed));
+    }
+
+    pub fn sync_pages(&self) -> io::Result<()> {
+        let address = self.0.as_ptr().cast_mut().cast();
+        // SAFETY: the range is mapped.
+        Ok(unsafe { rustix::mm::msync(address, self.0.len(), MsyncFlags::SYNC) }?)
+    }
+}
+
+impl Drop for SharedMapping {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the range outlives `self`.
+        unsafe { rustix::mm::munmap(self.0.as_ptr().cast_mut().cast(), self.0.len()) }.unwrap();
+    }
+}

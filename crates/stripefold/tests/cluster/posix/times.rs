@@ -1,0 +1,50 @@
+//! Programs that take an unchanged time for unchanged content.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use super::support::*;
+use crate::harness::TestCluster;
+
+#[test]
+fn git_index_matches_the_files_after_a_clone() {
+    let cluster = TestCluster::start();
+    let source = cluster.get_state_directory().join("source");
+    fs::create_dir(&source).unwrap();
+    (0..150).for_each(|index| save_file(source.join(index.to_string()), "line\n").unwrap());
+    run_script(
+        &source,
+        "git init -q; git add .; git -c user.name=a -c user.email=a@b commit -qm a",
+    );
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, &format!("git clone -q {} clone", source.display()));
+    // Most builds of git compare whole seconds, which would hide most differences.
+    let recorded = run_script(&a, "git -C clone ls-files --debug | grep '[cm]time' | tr -d ' '");
+    for clone in [a.join("clone"), b.join("clone")] {
+        assert_eq!(run_script(&clone, "git diff-index HEAD"), "");
+        let describe_times = |name: &str| {
+            let status = fs::metadata(clone.join(name)).unwrap();
+            let ctime = format!("ctime:{}:{}", status.ctime(), status.ctime_nsec());
+            format!("{ctime}\nmtime:{}:{}", status.mtime(), status.mtime_nsec())
+        };
+        let times: Vec<_> =
+            run_script(&clone, "git ls-files").lines().map(describe_times).collect();
+        assert_eq!(times.join("\n"), recorded);
+    }
+}
+
+/// Python lists a directory again only if its mtime has changed.
+#[test]
+fn directory_mtime_shows_each_file_that_the_other_mount_has_closed() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let read_mtime = |directory| fs::metadata(directory).unwrap().modified().unwrap();
+    warm_caches(|| _ = read_mtime(&b));
+    for index in 0..50 {
+        let previous_mtime = read_mtime(&b);
+        save_file(a.join(format!("module{index}.py")), "value = 1").unwrap();
+        let mtime = read_mtime(&b);
+        assert!(mtime > previous_mtime, "file {index}");
+        assert_eq!(read_mtime(&a), mtime, "file {index}");
+    }
+}

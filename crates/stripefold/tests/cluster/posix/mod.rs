@@ -3,6 +3,7 @@
 mod coherence;
 mod conformance;
 mod delayed_reply;
+mod differential;
 mod directory_lock;
 mod faults;
 mod features;

@@ -9,6 +9,7 @@ mod kernel;
 mod locks;
 mod metadata;
 mod page_cache;
+mod space;
 mod striped;
 mod types;
 

@@ -8,6 +8,7 @@ mod node;
 mod requests;
 mod routes;
 mod shard_metrics;
+mod space;
 mod state;
 mod stripe_states;
 

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use metrics::gauge;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_controller::Member;
@@ -18,12 +16,10 @@ use tokio::sync::{Notify, Semaphore};
 use crate::leader::{Leader, MAX_COLD_READ_COUNT};
 use crate::routes::add_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
+use crate::space::DiskSpaces;
 use crate::state::ShardState;
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
-/// The space that is kept for deletions and store compactions: this share of the disk, up to a limit.
-const RESERVED_SPACE_DIVISOR: u64 = 20;
-const MAX_RESERVED_BYTES: u64 = 2 << 30;
 
 /// Serves requests until the process ends.
 pub struct MetadataNode {
@@ -50,7 +46,7 @@ pub struct Shards {
     pub leader_started: Notify,
     /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     leadership_changed: Notify,
-    is_disk_full: AtomicBool,
+    disks: Arc<DiskSpaces>,
     cold_read_permits: Arc<Semaphore>,
 }
 
@@ -67,7 +63,7 @@ pub async fn start_metadata_node(
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
-            is_disk_full: AtomicBool::new(false),
+            disks: Arc::default(),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
         };
         add_routes(shards.insert(Arc::new(created)), router);
@@ -105,8 +101,15 @@ impl Shards {
         }
         let (cluster, permits) =
             (self.member.get_cluster().clone(), self.cold_read_permits.clone());
-        let leader =
-            Leader::start(shard, leadership.term, group, cluster, self.clock.clone(), permits);
+        let leader = Leader::start(
+            shard,
+            leadership.term,
+            group,
+            cluster,
+            self.clock.clone(),
+            permits,
+            self.disks.clone(),
+        );
         leaders.insert(shard, leader.clone());
         drop(leaders);
         self.leader_started.notify_waiters();
@@ -141,10 +144,6 @@ impl Shards {
         let leaders = self.leaders.read();
         let leaders = shards.iter().filter_map(|shard| Some((*shard, leaders.get(shard)?.clone())));
         leaders.filter(|(_, leader)| leader.is_current()).collect()
-    }
-
-    pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Ordering::Relaxed)
     }
 
     /// A leader has work to do, such as finishing transactions, before any request reaches it.
@@ -188,11 +187,7 @@ impl Shards {
             shard_metrics.export(self.sample_shards());
             let disk = platform.disk.clone();
             if let Ok(space) = platform.runtime.run_blocking(move || disk.get_space()).await {
-                let reserved_bytes =
-                    (space.capacity_bytes / RESERVED_SPACE_DIVISOR).min(MAX_RESERVED_BYTES);
-                self.is_disk_full.store(space.available_bytes < reserved_bytes, Ordering::Relaxed);
-                gauge!("stripefold_metadata_capacity_bytes").set(space.capacity_bytes as f64);
-                gauge!("stripefold_metadata_available_bytes").set(space.available_bytes as f64);
+                self.disks.record_space(space, self.member.watch_shards().borrow().len());
             }
             platform.runtime.sleep(MONITOR_INTERVAL).await;
         }

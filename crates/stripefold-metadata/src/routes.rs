@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::metadata::*;
+use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant};
 use stripefold_protocol::{Error, InodeId, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
@@ -45,6 +46,21 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     add_query_routes(&mut routes);
     add_mutation_routes(&mut routes);
     add_lock_routes(&mut routes);
+    add_space_routes(&mut routes);
+}
+
+fn add_space_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &CollectGarbage| request.shard,
+        |leader, _, _| async move { leader.collect_garbage_early().await },
+    );
+    routes.add(
+        |request: &RenewSpaceGrant| request.session.shard,
+        |leader, peer, RenewSpaceGrant { session }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.disks.renew_grant(leader.get_session_rank(session.id))
+        },
+    );
 }
 
 fn add_session_routes(routes: &mut Routes<'_>) {
@@ -119,10 +135,11 @@ async fn renew_sessions(
     shards: Arc<Shards>,
     peer: Peer,
     request: KeepAlive,
-) -> Result<Vec<Result<Vec<Revocation>>>> {
+) -> Result<Vec<Result<Renewal>>> {
     check_length("sessions", request.sessions.len(), MAX_BATCH_LENGTH)?;
-    let renew_session = async |session: SessionHandle| {
-        shards.get_leader(session.shard)?.renew_session(session.id, peer.certificate_id).await
+    let renew_session = async |(session, pin_request): (SessionHandle, u64)| {
+        let leader = shards.get_leader(session.shard)?;
+        leader.renew_session(session.id, peer.certificate_id, pin_request).await
     };
     let mut renewals = Vec::new();
     for session in request.sessions {
@@ -294,15 +311,12 @@ fn add_query_routes(routes: &mut Routes<'_>) {
 }
 
 fn add_mutation_routes(routes: &mut Routes<'_>) {
-    let shards = routes.shards.clone();
     routes.add(
         |request: &Mutate| request.session.shard,
-        move |leader, peer, request| {
-            let is_disk_full = shards.is_disk_full();
-            async move {
-                leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
-                leader.mutate(peer.certificate_id, is_disk_full, request).await
-            }
+        |leader, peer, request| async move {
+            let is_disk_full = leader.disks.should_refuse(&request.operation);
+            leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
+            leader.mutate(peer.certificate_id, is_disk_full, request).await
         },
     );
     routes.add(

@@ -113,7 +113,11 @@ impl ProcessIdentity {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageUsage {
+    /// The size of the disk, or `storage_capacity`.
+    pub disk_bytes: u64,
+    /// What clients can fill, parity included.
     pub capacity_bytes: u64,
+    /// The part of `capacity_bytes` that is free, or that a compaction frees.
     pub available_bytes: u64,
     /// Live fragments, parity included.
     pub stored_bytes: u64,

@@ -6,6 +6,7 @@
 pub mod controller;
 pub mod history;
 pub mod metadata;
+pub mod space;
 pub mod storage;
 pub mod version_1;
 

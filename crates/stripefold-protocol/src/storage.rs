@@ -19,6 +19,8 @@ pub struct WriteFragment {
     pub stripe: Stripe,
     pub fragment_index: u8,
     pub group_epoch: u64,
+    /// The client has acknowledged the bytes under a grant, and found no other space.
+    pub may_use_reserve: bool,
     pub latency_sample: Option<LatencySample>,
 }
 define_request!(200, WriteFragment => (), Role::ANY);

@@ -144,7 +144,8 @@ async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdi
 }
 
 fn measure_usage(node: &Node) -> Result<StorageUsage> {
-    let space = node.store.limits.measure_space(&node.store.index)?;
+    let space = node.store.limits.predict_compacted_space(&node.store.index)?;
+    let capacity_bytes = space.get_usable_capacity(node.get_storage_node_count());
     let expected_slot_bytes = node.reports.expected_slot_bytes.lock().clone();
     let estimates: Vec<u64> = expected_slot_bytes.values().flatten().copied().collect();
     let mean_estimate = estimates.iter().sum::<u64>() / estimates.len().max(1) as u64;
@@ -154,8 +155,9 @@ fn measure_usage(node: &Node) -> Result<StorageUsage> {
         estimate.unwrap_or(mean_estimate).saturating_sub(summary.get_stored_bytes(*slot))
     });
     Ok(StorageUsage {
-        capacity_bytes: space.capacity_bytes,
-        available_bytes: space.available_bytes,
+        disk_bytes: space.disk_bytes,
+        capacity_bytes,
+        available_bytes: space.get_usable_bytes(node.get_storage_node_count()).min(capacity_bytes),
         stored_bytes: summary.total.stored_bytes,
         fragment_count: summary.total.fragment_count,
         damaged_fragment_count,

@@ -91,7 +91,7 @@ impl Launcher {
         let _server =
             Server::start_in_cluster(&self.cluster, &*network, address, router, 1).await?;
         let disk_tasks = futures::future::join(
-            maintenance::compact_log(node.clone()),
+            maintenance::reclaim_space(node.clone()),
             maintenance::check_files(node.clone(), self.platform.clone()),
         );
         let tasks = vec![

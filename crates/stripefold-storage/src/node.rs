@@ -16,6 +16,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::heartbeat::Reports;
+use crate::maintenance::Reclamation;
 use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Decoders, Pacer, SourceLoads};
 use crate::store::{SlotId, Store};
 
@@ -36,6 +37,7 @@ pub struct Node {
     pub pacer: Pacer,
     pub reports: Reports,
     pub damage: DamageQueue,
+    pub reclamation: Reclamation,
     /// Set once the controller has accepted the node and the map reflects that. Until then the
     /// log must not grow, because that could hide a rollback (I8).
     has_joined: SetOnce<()>,
@@ -59,6 +61,7 @@ impl Node {
             store,
             reports: Reports::default(),
             damage: DamageQueue::default(),
+            reclamation: Reclamation::default(),
             has_joined: SetOnce::new(),
             client_reads: Semaphore::new(CLIENT_READ_CONCURRENCY),
             repair_reads: Semaphore::new(REPAIR_READ_CONCURRENCY),

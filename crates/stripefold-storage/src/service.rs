@@ -14,8 +14,8 @@ use stripefold_protocol::{ClusterMap, Error, PlacementGroup, PlacementGroupId, R
 use stripefold_rpc::Router;
 
 use crate::node::{MAP_TIMEOUT, Node, find_slot};
-use crate::repair;
 use crate::store::{ClientWrite, Fragment, measure_parts};
+use crate::{maintenance, repair};
 
 /// A longer copy from the page cache would delay the other requests of the connection.
 const MAX_INLINE_READ_LENGTH: usize = 256 << 10;
@@ -76,6 +76,9 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, node, |node, request, _| async move {
         repair::serve_decoding(&node, request).await
     });
+    add_route(&mut router, node, |node, request, _| async move {
+        Ok((maintenance::serve_space_request(&node, request).await?, Vec::new()))
+    });
     router
 }
 
@@ -107,7 +110,9 @@ impl Service {
         let (start, length) = (node.runtime.now(), payload.len() as u64);
         let (group_epoch, storage_node_count) =
             (request.group_epoch, node.get_storage_node_count());
-        let write = ClientWrite { fragment, payload, group_epoch, storage_node_count };
+        let may_use_reserve = request.may_use_reserve;
+        let write =
+            ClientWrite { fragment, payload, group_epoch, storage_node_count, may_use_reserve };
         if let Err(error) = node.store.write_fragment(write).await {
             // A fence that was raised in the meantime is reported with its placement group.
             self.check_assignment(&fragment, group_epoch).await?;

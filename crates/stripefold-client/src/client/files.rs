@@ -7,15 +7,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
 
 use super::Client;
 use super::growth::Padding;
 use super::mappings::Mappings;
+use super::pins::Pin;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
+use crate::metadata::Metadata;
 use crate::page_cache::KernelState;
 use crate::striped::Striped;
 use crate::{AllocateMode, FileHandle, OpenOptions, OpenReply, SeekTarget};
@@ -32,7 +33,7 @@ pub(super) struct OpenHandle {
 /// What the handles of one inode share.
 pub(super) struct OpenInode {
     pub id: InodeId,
-    open_time: Instant,
+    pub pin: Pin,
     pub has_xattrs: AtomicBool,
     pub padding: Padding,
     pub mappings: Mappings,
@@ -47,22 +48,26 @@ impl OpenInodes {
         self.0.lock(id.0).get(&id).map(|(_, inode)| inode.clone())
     }
 
-    /// The inodes that have been open since `time`.
-    pub fn list_open_since(&self, time: Instant) -> Vec<InodeId> {
-        let mut ids = Vec::new();
+    pub fn list_all(&self) -> Vec<Arc<OpenInode>> {
+        let mut all = Vec::new();
         for inodes in self.0.lock_each() {
-            let old_inodes = inodes.values().filter(|(_, inode)| inode.open_time <= time);
-            ids.extend(old_inodes.map(|(_, inode)| inode.id));
+            all.extend(inodes.values().map(|(_, inode)| inode.clone()));
         }
-        ids
+        all
     }
 
-    fn add_handle(&self, inode: &Inode, min_kernel_size: u64, now: Instant) -> Arc<OpenInode> {
+    fn add_handle(
+        &self,
+        inode: &Inode,
+        min_kernel_size: u64,
+        metadata: &Arc<Metadata>,
+    ) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
             let has_xattrs = AtomicBool::default();
             let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
-            (0, Arc::new(OpenInode { id: inode.id, open_time: now, has_xattrs, padding, mappings }))
+            let pin = Pin::new(metadata, inode.id);
+            (0, Arc::new(OpenInode { id: inode.id, pin, has_xattrs, padding, mappings }))
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -81,6 +86,8 @@ impl OpenInodes {
 
 impl Client {
     pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
+        // The shard asks only sessions for their pins.
+        let _session = self.0.metadata.get_session(inode.get_shard()).await?;
         let inode = self.0.metadata.get_inode(inode).await?;
         match inode.kind {
             FileKind::Regular => {}
@@ -108,7 +115,7 @@ impl Client {
             }
         };
         let needs_confirmation = has_kernel && !is_page_cache_current;
-        let open_inode = self.0.open_inodes.add_handle(&inode, min_size, self.get_runtime().now());
+        let open_inode = self.0.open_inodes.add_handle(&inode, min_size, &self.0.metadata);
         if options.should_truncate {
             open_inode.padding.record_truncation(0);
         }

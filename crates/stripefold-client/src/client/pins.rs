@@ -1,8 +1,11 @@
 //! Pins keep an open inode after its last unlink. An unlinked inode lasts for `garbage_retention`
-//! anyway, so only one that stays open for half that time needs a log write.
+//! anyway, so only one that stays open for half that time needs a log write, unless its shard is
+//! short of space and asks for all pins.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation};
@@ -13,6 +16,37 @@ use super::files::OpenInodes;
 use crate::metadata::{Metadata, Session};
 
 const CHECKS_PER_RETENTION: u32 = 8;
+/// Combines the closes of a burst into one log entry.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The pin of an open inode.
+pub(super) struct Pin {
+    metadata: Arc<Metadata>,
+    /// Keeps the session from being closed as idle.
+    _session: Option<Arc<Session>>,
+    open_time: Instant,
+    is_required: AtomicBool,
+}
+
+impl Pin {
+    pub fn new(metadata: &Arc<Metadata>, inode: InodeId) -> Self {
+        Self {
+            metadata: metadata.clone(),
+            _session: metadata.find_shard_session(inode.get_shard()),
+            open_time: metadata.get_runtime().now(),
+            is_required: AtomicBool::new(false),
+        }
+    }
+}
+
+impl Drop for Pin {
+    /// The space of an unlinked file returns only after the unpin.
+    fn drop(&mut self) {
+        if *self.is_required.get_mut() {
+            self.metadata.pins_outdated.notify_one();
+        }
+    }
+}
 
 #[derive(Default)]
 struct ShardPins {
@@ -26,28 +60,50 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
     let mut shards = BTreeMap::<ShardId, Arc<Mutex<ShardPins>>>::new();
     loop {
         let retention = metadata.get_garbage_retention();
-        runtime.sleep(retention / CHECKS_PER_RETENTION).await;
+        runtime.sleep(MIN_CHECK_INTERVAL).await;
+        let interval = retention / CHECKS_PER_RETENTION;
+        drop(runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await);
         shards.retain(|_, pins| !pins.try_lock().is_ok_and(|pins| pins.inodes.is_empty()));
+        // Read first, so that the list has every inode that was open at a request.
+        let mut requests = list_pin_requests(&metadata);
         let mut required: BTreeMap<_, BTreeSet<_>> =
-            shards.keys().map(|shard| (*shard, BTreeSet::new())).collect();
-        for inode in
-            open_inodes.list_open_since(Instant(runtime.now().0.saturating_sub(retention / 2)))
-        {
-            required.entry(inode.get_shard()).or_default().insert(inode);
+            shards.keys().chain(requests.keys()).map(|shard| (*shard, BTreeSet::new())).collect();
+        for inode in open_inodes.list_all() {
+            let shard = inode.id.get_shard();
+            let is_due = requests.contains_key(&shard)
+                || runtime.now() - inode.pin.open_time >= retention / 2;
+            if inode.pin.is_required.fetch_or(is_due, Ordering::Relaxed) || is_due {
+                required.entry(shard).or_default().insert(inode.id);
+            }
         }
         for (shard, inodes) in required {
             // A shard that is still busy with the previous round does not delay the others.
             let Ok(mut pins) = shards.entry(shard).or_default().clone().try_lock_owned() else {
                 continue;
             };
-            let task_metadata = metadata.clone();
+            let (task_metadata, request) = (metadata.clone(), requests.remove(&shard));
             metadata.spawn_background(async move {
-                if let Err(error) = pins.reconcile_pins(&task_metadata, shard, inodes).await {
-                    tracing::debug!(%shard, %error, "cannot update the pins of open files");
+                match pins.reconcile_pins(&task_metadata, shard, inodes).await {
+                    Ok(()) => request.into_iter().for_each(|(session, index)| {
+                        session.fulfilled_pin_request.fetch_max(index, Ordering::AcqRel);
+                    }),
+                    Err(error) => {
+                        tracing::debug!(%shard, %error, "cannot update the pins of open files");
+                    }
                 }
             });
         }
     }
+}
+
+/// The requests that are not fulfilled yet.
+fn list_pin_requests(metadata: &Metadata) -> BTreeMap<ShardId, (Arc<Session>, u64)> {
+    let requests = metadata.iterate_sessions().filter_map(|session| {
+        let index = session.pin_request.load(Ordering::Acquire);
+        let is_open = index > session.fulfilled_pin_request.load(Ordering::Acquire);
+        is_open.then(|| (session.get_handle().shard, (session, index)))
+    });
+    requests.collect()
 }
 
 impl ShardPins {

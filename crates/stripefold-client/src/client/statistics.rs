@@ -50,15 +50,10 @@ impl Client {
         });
         let status_call = cluster.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline);
         let (status, shards) = try_join(status_call, try_join_all(shard_calls)).await?;
-        let code =
-            map.placement_groups.iter().rfind(|group| group.is_writable).map(|group| group.code);
-        let to_user_bytes = |bytes: u64| {
-            code.map_or(0, |code| bytes / code.get_width() as u64 * u64::from(code.data_count))
-        };
         let inode_count: u64 = shards.iter().map(|shard| shard.inode_count).sum();
         Ok(FileSystemStatistics {
-            capacity_bytes: to_user_bytes(status.usage.capacity_bytes),
-            available_bytes: to_user_bytes(status.usage.available_bytes),
+            capacity_bytes: map.convert_to_user_bytes(status.usage.capacity_bytes),
+            available_bytes: map.convert_to_user_bytes(status.usage.available_bytes),
             inode_count: inode_count * u64::from(map.shard_count) / u64::from(sampled_count),
         })
     }

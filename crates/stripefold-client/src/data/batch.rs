@@ -13,6 +13,7 @@ use super::budget::Charge;
 use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::stripe_writer::StoredData;
 use crate::metadata::Session;
+use crate::space::Reservation;
 
 /// Keeps linear searches of a batch short.
 const MAX_CHANGE_COUNT: usize = 512;
@@ -69,6 +70,7 @@ pub(super) struct Batch {
     pub attributes: AttributeChanges,
     pub buffer: Buffer,
     pub charge: Charge,
+    pub reservation: Reservation,
     /// The session that holds the file's locks. No other session may commit the batch.
     pub fence: Option<Arc<Session>>,
     pub start_time: Instant,
@@ -86,6 +88,7 @@ impl Batch {
             attributes: AttributeChanges::default(),
             buffer: Buffer::Open(PooledBuffer::default()),
             charge: Charge::default(),
+            reservation: Reservation::default(),
             fence,
             start_time,
             is_acknowledged: false,

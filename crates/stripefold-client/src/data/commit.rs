@@ -14,7 +14,7 @@ use stripefold_protocol::{Error, Result};
 
 use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
-use super::stripe_writer::{StoredData, store_data};
+use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
 /// How long a batch stays open without a flush. Its upload and commit follow within about 1 s.
@@ -94,10 +94,10 @@ impl File {
     ) -> Result<StoredData> {
         let deadline = self.context.compute_deadline();
         let session = self.get_session(&fence).await?;
-        store_data(&self.context, &session, &data, deadline).await
+        self.context.store_in_any_space(&session, &data, deadline, true).await
     }
 
-    async fn get_session(&self, fence: &Option<Arc<Session>>) -> Result<Arc<Session>> {
+    pub(super) async fn get_session(&self, fence: &Option<Arc<Session>>) -> Result<Arc<Session>> {
         match fence {
             Some(session) if session.is_expired() => Err(Error::SessionExpired),
             Some(session) => Ok(session.clone()),
@@ -159,7 +159,8 @@ impl File {
                 let stored = part.stored.as_mut()?;
                 let (session, data) = (&session, &part.data);
                 (!stored.is_committable(&context.nodes, session)).then_some(async move {
-                    store_data(context, session, data, deadline).await.map(|new| *stored = new)
+                    let result = context.store_in_any_space(session, data, deadline, true).await;
+                    result.map(|new| *stored = new)
                 })
             });
             let results = join_all(rewrites.collect::<Vec<_>>()).await;

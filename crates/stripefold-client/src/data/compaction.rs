@@ -15,6 +15,7 @@ use stripefold_protocol::{Error, Extent, Inode, InodeId, Result};
 use super::Context;
 use super::batch::{Change, convert_changes};
 use super::extents::ExtentView;
+use super::placement::SpaceClass;
 use super::read::concatenate;
 use super::stripe_writer::store_data;
 
@@ -131,7 +132,7 @@ impl Context {
         let deadline = self.compute_deadline();
         let data = concatenate(self.read_extents(view, run.clone(), deadline).await?);
         let session = self.metadata.get_session(inode.get_shard()).await?;
-        let stored = store_data(self, &session, &data, deadline).await?;
+        let stored = store_data(self, &session, &data, deadline, SpaceClass::Unreserved).await?;
         if !stored.is_committable(&self.nodes, &session) {
             return Err(Error::Conflict);
         }

@@ -11,6 +11,7 @@ use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use crate::cache::DeferredCreate;
 use crate::metadata::Session;
+use crate::space::Demand;
 use crate::{AllocateMode, SeekTarget};
 
 /// One handle of a regular file.
@@ -103,12 +104,18 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Reserves no space: every write goes to a new stripe.
+    /// Checks that the range fits, but keeps no space for it: every write goes to a new stripe.
     pub async fn allocate(&self, offset: u64, length: u64, mode: AllocateMode) -> Result<()> {
         if length == 0 {
             return Err(Errno::InvalidArgument.into());
         }
         let end = compute_end(offset, length)?;
+        if !matches!(mode, AllocateMode::PunchHole) {
+            // At least this much of the range has no data yet.
+            let inode = self.file.state.lock().inode.clone();
+            let present_bytes = inode.allocated_bytes.min(inode.size.saturating_sub(offset));
+            self.file.context.space.check_allocation(length.saturating_sub(present_bytes)).await?;
+        }
         let changes = match mode {
             AllocateMode::KeepSize => {
                 // Only the times change, so it commits with the data that follows.
@@ -158,12 +165,21 @@ impl OpenFile {
         let budget = &file.context.write_budget;
         let relieve_pressure = || file.context.relieve_write_pressure();
         let charge = budget.charge(&file.budget, data.len(), relieve_pressure).await;
+        let (space, settings) = (&file.context.space, file.context.get_settings());
+        let demand = Demand::for_data(data.len(), 1, settings);
+        let reservation =
+            space.reserve(file.id.get_shard(), demand, || file.context.seal_open_batches()).await?;
+        let stored = match reservation.covers_stripes() {
+            true => None,
+            false => Some(Box::pin(file.store_before_acknowledging(data)).await?),
+        };
         let mut state = file.state.lock();
         self.check_failure(&state)?;
         let open_batch = state.batches.back().filter(|batch| batch.is_open());
         if open_batch.is_some_and(|batch| {
             !batch.get_bytes().is_empty()
-                && batch.get_bytes().len() + data.len() > budget.batch_capacity
+                && (stored.is_some()
+                    || batch.get_bytes().len() + data.len() > budget.batch_capacity)
         }) {
             file.seal_batch(&mut state);
         }
@@ -171,7 +187,11 @@ impl OpenFile {
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
         batch.add_data(offset, data, &file.context.batch_buffers);
-        if batch.is_full(budget.batch_capacity) {
+        let total = Demand::for_data(batch.get_bytes().len(), batch.changes.len(), settings);
+        batch.reservation.grow(reservation, total);
+        if let Some(stored) = stored {
+            file.seal_stored_batch(&mut state, stored);
+        } else if batch.is_full(budget.batch_capacity) {
             file.seal_batch(&mut state);
         }
         Ok(())

@@ -7,6 +7,7 @@ mod commit;
 mod compaction;
 mod extents;
 mod file;
+mod full_storage;
 mod handle;
 mod hedge;
 mod nodes;
@@ -36,6 +37,7 @@ use self::nodes::StorageNodes;
 use self::readahead::Prefetches;
 use self::written_stripes::WrittenStripes;
 use crate::metadata::Metadata;
+use crate::space::Space;
 use crate::striped::Striped;
 
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
@@ -52,6 +54,7 @@ struct Context {
     nodes: Arc<StorageNodes>,
     files: Striped<FxHashMap<InodeId, Weak<File>>>,
     write_budget: WriteBudget,
+    space: Space,
     batch_buffers: Arc<BufferPool>,
     parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
@@ -71,6 +74,7 @@ impl Files {
         let batch_capacity = write_budget.batch_capacity;
         Self(Arc::new(Context {
             runtime: cluster.get_runtime().clone(),
+            space: Space::new(metadata.clone()),
             metadata,
             nodes: StorageNodes::new(cluster),
             files: Striped::default(),
@@ -162,7 +166,11 @@ impl Context {
         };
         let open_length: u64 = files.iter().map(get_open_length).sum();
         if open_length >= self.get_settings().write_buffer_size.as_u64() / 2 {
-            files.iter().for_each(|file| file.seal_batch(&mut file.state.lock()));
+            self.seal_open_batches();
         }
+    }
+
+    fn seal_open_batches(&self) {
+        self.list_files().iter().for_each(|file| file.seal_batch(&mut file.state.lock()));
     }
 }

@@ -35,6 +35,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const RESPONSE_VALIDITY: Duration = Duration::from_secs(1);
 /// How long a stalled, failing or full disk is avoided.
 const DISK_PENALTY: Duration = Duration::from_secs(1);
+/// Lets a write try every node of a full cluster before the first one counts as free again.
+const FULL_PENALTY_PER_NODE: Duration = Duration::from_millis(25);
 /// A slow node's latency decays, so that the node is tried again.
 const BULK_LATENCY_HALF_LIFE: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
@@ -146,6 +148,13 @@ impl StorageNodes {
 
     pub fn is_full(&self, node: NodeId, now: Instant) -> bool {
         self.update_node(node, |state| now < state.full_until)
+    }
+
+    pub fn set_full(&self, node: NodeId, is_full: bool) {
+        let penalty = FULL_PENALTY_PER_NODE * self.cluster.get_map().nodes.len() as u32;
+        let until =
+            self.runtime.now() + if is_full { penalty.max(DISK_PENALTY) } else { Duration::ZERO };
+        self.update_node(node, |state| state.full_until = until);
     }
 
     /// Grows with the recent latency and with the number of this client's bulk requests to `node`.
@@ -362,12 +371,13 @@ impl StorageNodes {
                 state.suspicion = None;
                 state.last_response = Some(now);
                 state.latest_answered_start = state.latest_answered_start.max(start);
-                match error {
-                    Some(Error::Posix(Errno::NoSpace)) => state.full_until = now + DISK_PENALTY,
-                    Some(Error::Disk(_)) => state.impaired_until = now + DISK_PENALTY,
-                    _ => {}
+                if let Some(Error::Disk(_)) = error {
+                    state.impaired_until = now + DISK_PENALTY;
                 }
             }),
+        }
+        if let Some(Error::Posix(Errno::NoSpace)) = error {
+            self.set_full(node.id, true);
         }
     }
 

@@ -31,12 +31,30 @@ pub(super) struct GroupAffinity {
     remaining_stripe_count: u32,
 }
 
+/// The part of the storage nodes' space that a stripe may use.
+pub(super) enum SpaceClass {
+    Unreserved,
+    /// Includes the write reserve, which only `full_nodes` are known to have used up.
+    Reserved {
+        full_nodes: Vec<NodeId>,
+    },
+}
+
+impl SpaceClass {
+    pub fn record_refusal(&mut self, node: NodeId) {
+        if let Self::Reserved { full_nodes } = self {
+            full_nodes.push(node);
+        }
+    }
+}
+
 /// Exactly k + m slots of one group, at one epoch.
 pub(super) struct Placement {
     pub group: Arc<PlacementGroup>,
     /// Slot indexes with their holders.
     members: Vec<(usize, Arc<Node>)>,
     rotation: u8,
+    pub may_use_reserve: bool,
 }
 
 impl Placement {
@@ -78,6 +96,7 @@ struct Search<'a> {
     map: Arc<ClusterMap>,
     now: Instant,
     excluded_nodes: &'a [NodeId],
+    class: &'a SpaceClass,
     /// The k at which fragments still have `min_fragment_size`.
     max_data_count: usize,
     choice_count: usize,
@@ -88,6 +107,7 @@ pub(super) fn choose_placement(
     nodes: &Arc<StorageNodes>,
     length: usize,
     excluded_nodes: &[NodeId],
+    class: &SpaceClass,
 ) -> Result<Placement> {
     let min_fragment_size = nodes.cluster.get_settings().min_fragment_size.as_u64() as usize;
     let search = Search {
@@ -95,6 +115,7 @@ pub(super) fn choose_placement(
         map: nodes.cluster.get_map(),
         now: nodes.runtime.now(),
         excluded_nodes,
+        class,
         max_data_count: (length / min_fragment_size).max(1),
         choice_count: if length < MAX_AFFINITY_LENGTH { CHOICE_COUNT } else { LOAD_CHOICE_COUNT },
     };
@@ -133,6 +154,13 @@ impl Search<'_> {
         Some(placement)
     }
 
+    fn is_full(&self, node: NodeId) -> bool {
+        match self.class {
+            SpaceClass::Unreserved => self.nodes.is_full(node, self.now),
+            SpaceClass::Reserved { full_nodes } => full_nodes.contains(&node),
+        }
+    }
+
     fn get_data_count(&self, group: &PlacementGroup) -> usize {
         self.max_data_count.min(group.code.data_count.into())
     }
@@ -157,14 +185,15 @@ impl Search<'_> {
                 !self.excluded_nodes.contains(&node.id)
                     && self.nodes.check_health(node, self.now) <= worst_health
                     && (node.is_up || worst_health < Health::Down)
-                    && (should_use_full_nodes || !self.nodes.is_full(node.id, self.now))
+                    && (should_use_full_nodes || !self.is_full(node.id))
             })
             .take(self.get_data_count(group) + parity_count)
             .map(|(slot, node)| (slot, node.clone()))
             .collect();
         (members.len() > parity_count).then(|| {
             let rotation = self.nodes.runtime.generate_index(members.len()) as u8;
-            Placement { group: group.clone(), members, rotation }
+            let may_use_reserve = matches!(self.class, SpaceClass::Reserved { .. });
+            Placement { group: group.clone(), members, rotation, may_use_reserve }
         })
     }
 

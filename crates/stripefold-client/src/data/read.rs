@@ -84,7 +84,9 @@ impl File {
                     backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
                     if matches!(error, Error::Unavailable(_)) {
+                        let version = view.get_inode().version;
                         view = self.refetch_extent_view(position).await?;
+                        refusal_deadline.take_if(|_| view.get_inode().version != version);
                     }
                 }
             }

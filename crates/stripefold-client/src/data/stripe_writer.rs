@@ -18,7 +18,7 @@ use super::Context;
 use super::buffer_pool::PooledBuffer;
 use super::hedge::RequestClass;
 use super::nodes::{Call, StorageNodes};
-use super::placement::{Placement, choose_placement};
+use super::placement::{Placement, SpaceClass, choose_placement};
 use crate::metadata::{Backoff, Session, StripeReservation};
 
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -68,6 +68,7 @@ pub(super) async fn store_data(
     session: &Arc<Session>,
     data: &Bytes,
     deadline: Instant,
+    mut class: SpaceClass,
 ) -> Result<StoredData> {
     let nodes = &context.nodes;
     let _permit = match data.len() {
@@ -94,7 +95,7 @@ pub(super) async fn store_data(
             let late_nodes = attempts.iter().flat_map(|attempt| &attempt.late_nodes);
             let excluded_nodes: Vec<_> =
                 late_nodes.copied().chain(failed_nodes.drain(..)).collect();
-            match choose_placement(nodes, data.len(), &excluded_nodes) {
+            match choose_placement(nodes, data.len(), &excluded_nodes, &class) {
                 Ok(placement) => {
                     if next_id > 0 {
                         counter!("stripefold_client_stripe_rewrites_total").increment(1);
@@ -134,7 +135,9 @@ pub(super) async fn store_data(
                     _ => failed_nodes.push(node),
                 }
                 // Each `NoSpace` removes one node from the choice, so those retries need no delay.
-                if error != Errno::NoSpace.into() {
+                if error == Errno::NoSpace.into() {
+                    class.record_refusal(node);
+                } else {
                     next_attempt_time = nodes.runtime.now() + backoff.take_delay(&nodes.runtime);
                 }
                 last_error = error;
@@ -182,6 +185,7 @@ async fn write_stripes(
                 stripe,
                 fragment_index,
                 group_epoch,
+                may_use_reserve: placement.may_use_reserve,
                 latency_sample,
             };
             let payload = encoded.get_payload(fragment_index);

@@ -21,6 +21,9 @@ impl Metadata {
         inode: &NewInode,
     ) -> Option<Arc<DeferredCreate>> {
         let partition = self.locate_name(parent.id, name);
+        if !crate::space::try_reserve_create(self, partition.shard) {
+            return None;
+        }
         let time = self.clock.choose_time();
         let create = self.access_cache(partition.shard, |cache| {
             cache.defer_create(partition, name, inode, time)

@@ -51,6 +51,7 @@ pub(crate) struct Metadata {
     pub page_cache: PageCacheVersions,
     /// Set once a shard has lost changes that this client has seen.
     rollback: OnceLock<Error>,
+    pub pins_outdated: Notify,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
     stopped: Shared<oneshot::Receiver<()>>,
 }
@@ -98,6 +99,7 @@ impl Metadata {
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
             rollback: OnceLock::new(),
+            pins_outdated: Notify::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stopped: stopped.shared(),
         });

@@ -3,13 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join3;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Revocation, SessionHandle,
+    KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Renewal, SessionHandle,
 };
 use stripefold_protocol::{Error, NodeId, Request, Result};
 use tokio::sync::Notify;
@@ -41,8 +42,6 @@ struct NodeSessions {
     followed: Mutex<BTreeSet<SessionHandle>>,
     followed_grown: Notify,
 }
-
-type SessionResults = Vec<Result<Vec<Revocation>>>;
 
 impl Metadata {
     pub(super) fn start_renewing(self: &Arc<Self>, session: SessionHandle) {
@@ -184,12 +183,14 @@ impl Metadata {
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
-            let (request, request_time) =
-                (KeepAlive { sessions: vec![handle] }, self.get_runtime().now());
+            let (request, request_time) = (
+                KeepAlive { sessions: vec![session.describe_renewal()] },
+                self.get_runtime().now(),
+            );
             let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;
             match results.pop().unwrap_or(Err(Error::Busy)) {
-                Ok(revocations) => {
-                    self.apply_renewal(handle, &revocations, request_time);
+                Ok(renewal) => {
+                    self.apply_renewal(handle, &renewal, request_time);
                     break;
                 }
                 Err(Error::SessionExpired) => self.record_session_expiry(handle),
@@ -203,11 +204,15 @@ impl Metadata {
     fn apply_renewal(
         self: &Arc<Self>,
         handle: SessionHandle,
-        revocations: &[Revocation],
+        renewal: &Renewal,
         request_time: Instant,
     ) {
-        self.apply_revocations(handle, revocations);
+        self.apply_revocations(handle, &renewal.revocations);
         if let Some(session) = self.find_session(handle) {
+            if renewal.pin_request > session.fulfilled_pin_request.load(Ordering::Acquire) {
+                session.pin_request.fetch_max(renewal.pin_request, Ordering::AcqRel);
+                self.pins_outdated.notify_one();
+            }
             let term_end = session.record_renewal(request_time);
             self.access_cache(handle.shard, |cache| cache.extend_term(handle.id, term_end));
         }
@@ -220,7 +225,7 @@ impl Metadata {
             sessions.cursors.lock().retain(|handle, _| {
                 let Some(session) = self.find_session(*handle) else { return false };
                 lease_term = Some(session.get_terms().lease_term);
-                request.sessions.push(*handle);
+                request.sessions.push(session.describe_renewal());
                 true
             });
             let Some(lease_term) = lease_term else {
@@ -233,13 +238,13 @@ impl Metadata {
             let results = tokio::select! {
                 biased;
                 results = self.call_node(node, &request, session_count, interval) => results,
-                leader = self.wait_for_other_leader(node, request.sessions[0]) => {
+                leader = self.wait_for_other_leader(node, request.sessions[0].0) => {
                     vec![Err(Error::NotLeader { leader: Some(leader) }); session_count]
                 }
             };
-            for (handle, result) in request.sessions.into_iter().zip(results) {
+            for ((handle, _), result) in request.sessions.into_iter().zip(results) {
                 match result {
-                    Ok(revocations) => self.apply_renewal(handle, &revocations, request_time),
+                    Ok(renewal) => self.apply_renewal(handle, &renewal, request_time),
                     Err(error) => self.handle_session_error(sessions, handle, &error),
                 }
             }
@@ -275,13 +280,13 @@ impl Metadata {
     }
 
     /// Returns one result per session.
-    async fn call_node<R: Request<Response = SessionResults>>(
+    async fn call_node<T: Clone, R: Request<Response = Vec<Result<T>>>>(
         &self,
         node: NodeId,
         request: &R,
         session_count: usize,
         timeout: Duration,
-    ) -> SessionResults {
+    ) -> Vec<Result<T>> {
         let result = self.cluster.call_node(node, request, timeout).await;
         result.unwrap_or_else(|error| vec![Err(error); session_count])
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,6 +14,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{Error, Result, ShardId, StripeId};
 
 use super::Metadata;
+use crate::space::Grant;
 
 /// The share of the lease term that the client uses. The rest covers clock drift and the delay
 /// with which the kernel starts a timeout.
@@ -35,6 +36,10 @@ impl SessionSlot {
 
 pub(crate) struct Session {
     terms: SessionTerms,
+    pub grant: Grant,
+    /// The shard's latest `pin_request`, and the latest one that is fulfilled.
+    pub pin_request: AtomicU64,
+    pub fulfilled_pin_request: AtomicU64,
     is_expired: AtomicBool,
     state: Mutex<SessionState>,
 }
@@ -97,6 +102,11 @@ pub(super) struct MutationNumbers {
 impl Session {
     pub fn get_handle(&self) -> SessionHandle {
         self.terms.session
+    }
+
+    /// The session's entry in a `KeepAlive`.
+    pub(super) fn describe_renewal(&self) -> (SessionHandle, u64) {
+        (self.get_handle(), self.fulfilled_pin_request.load(Ordering::Acquire))
     }
 
     pub fn get_terms(&self) -> &SessionTerms {
@@ -215,8 +225,14 @@ impl Metadata {
         let stripes = Sequences { next, ..Sequences::default() };
         let state =
             SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
-        let session =
-            Arc::new(Session { terms, is_expired: false.into(), state: Mutex::new(state) });
+        let session = Arc::new(Session {
+            terms,
+            grant: Grant::new(terms.granted_bytes),
+            pin_request: 0.into(),
+            fulfilled_pin_request: 0.into(),
+            is_expired: false.into(),
+            state: Mutex::new(state),
+        });
         let term_end = session.record_renewal(request_time);
         self.access_cache(shard, |cache| {
             cache.set_session(Some(terms.session.id), term_end);
@@ -228,14 +244,21 @@ impl Metadata {
 
     /// The shards' setting overrides the client's.
     pub fn get_garbage_retention(&self) -> Duration {
-        let sessions = self.iterate_shards().filter_map(|shard| shard.session.get_session());
-        let retention = sessions.map(|session| session.terms.garbage_retention).min();
+        let retention =
+            self.iterate_sessions().map(|session| session.terms.garbage_retention).min();
         retention.unwrap_or(self.cluster.get_settings().garbage_retention)
     }
 
+    pub fn iterate_sessions(&self) -> impl Iterator<Item = Arc<Session>> {
+        self.iterate_shards().filter_map(|shard| shard.session.get_session())
+    }
+
+    pub fn find_shard_session(&self, shard: ShardId) -> Option<Arc<Session>> {
+        self.get_shard(shard).session.get_session()
+    }
+
     pub fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
-        let session = self.get_shard(handle.shard).session.get_session();
-        session.filter(|session| session.get_handle() == handle)
+        self.find_shard_session(handle.shard).filter(|session| session.get_handle() == handle)
     }
 
     /// Stops using the session of `shard` if `should_end` accepts it.

@@ -7,6 +7,7 @@ mod observations;
 mod probes;
 mod requests;
 mod slow_nodes;
+mod space;
 mod status;
 
 use std::collections::BTreeSet;

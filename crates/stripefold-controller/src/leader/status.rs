@@ -46,6 +46,7 @@ pub fn build_status(
     builder.check_drains();
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
+    super::space::add_space(&mut builder.status);
     for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
         let text = format!("metadata node {:?} leads no shards because it was slow", node.name);
         builder.add_finding(Health::Ok, text);
@@ -266,8 +267,7 @@ impl StatusBuilder<'_> {
 
 fn add_usage(total: &mut StorageUsage, usage: &StorageUsage) {
     let add = |sum: &mut u64, value| *sum = sum.saturating_add(value);
-    add(&mut total.capacity_bytes, usage.capacity_bytes);
-    add(&mut total.available_bytes, usage.available_bytes);
+    add(&mut total.disk_bytes, usage.disk_bytes);
     add(&mut total.stored_bytes, usage.stored_bytes);
     add(&mut total.fragment_count, usage.fragment_count);
     add(&mut total.damaged_fragment_count, usage.damaged_fragment_count);

@@ -129,8 +129,8 @@ pub fn admit_storage_node(
 pub fn record_usage(state: &mut ClusterState, id: NodeId, usage: &StorageUsage) {
     let record = state.node_records.entry(id).or_default();
     // Some file systems report a size that varies with their content.
-    if record.capacity_bytes.abs_diff(usage.capacity_bytes) > record.capacity_bytes / 20 {
-        record.capacity_bytes = usage.capacity_bytes;
+    if record.capacity_bytes.abs_diff(usage.disk_bytes) > record.capacity_bytes / 20 {
+        record.capacity_bytes = usage.disk_bytes;
     }
     let used_bytes = u128::from(usage.capacity_bytes.saturating_sub(usage.available_bytes));
     let used_percent = (100 * used_bytes / u128::from(usage.capacity_bytes.max(1))) as u8;

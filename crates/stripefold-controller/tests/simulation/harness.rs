@@ -320,6 +320,7 @@ async fn run_storage(
             log_counter,
             is_starting,
             usage: StorageUsage {
+                disk_bytes: 1 << 40,
                 capacity_bytes: 1 << 40,
                 available_bytes: 1 << 39,
                 stored_bytes: fragment_count * 1000,

@@ -8,13 +8,15 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
-use stripefold_protocol::{ClusterMap, NodeId, Result, Slot, Stripe, StripeId};
+use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, StripeId};
 
 use super::Leader;
 use super::index_clock::IndexClock;
 use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The time after an unlink in which an `open` that has already looked the name up completes.
+const MIN_UNLINKED_AGE: Duration = Duration::from_millis(500);
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small, because client requests wait while one batch is applied.
 const ENTRY_ITEM_COUNT: usize = 256;
@@ -29,6 +31,8 @@ struct Cursor {
 
 struct Collector {
     leader: Arc<Leader>,
+    retention_clock: IndexClock,
+    unlink_clock: IndexClock,
     unlinked_inodes: Cursor,
     hidden_extents: Cursor,
     retained_stripes: Cursor,
@@ -37,20 +41,19 @@ struct Collector {
 
 impl Leader {
     pub(super) async fn collect_garbage(self: Arc<Self>) {
-        let mut clock = IndexClock::new(self.cluster.get_settings().garbage_retention);
         let mut collector = Collector {
             leader: self.clone(),
+            retention_clock: IndexClock::new(self.cluster.get_settings().garbage_retention),
+            unlink_clock: IndexClock::new(MIN_UNLINKED_AGE),
             unlinked_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
             hidden_extents: Cursor { queue: GarbageQueue::HiddenExtents, index: 0 },
             retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
         };
         loop {
-            let (applied_index, has_garbage) =
-                self.read(|reader| (reader.index, reader.has_garbage()));
-            let old_index = clock.advance(self.runtime.now(), applied_index);
-            if !has_garbage || collector.collect_batch(old_index, applied_index).await != Ok(true) {
-                self.runtime.sleep(IDLE_INTERVAL).await;
+            if collector.run_round().await != Ok(true) {
+                let request = self.early_collection.requested.notified();
+                drop(self.runtime.run_with_timeout(IDLE_INTERVAL, request).await);
             }
         }
     }
@@ -118,11 +121,43 @@ impl Leader {
 
 impl Collector {
     /// Returns false if there was nothing to do.
-    async fn collect_batch(&mut self, old_index: u64, applied_index: u64) -> Result<bool> {
+    async fn run_round(&mut self) -> Result<bool> {
+        let leader = self.leader.clone();
+        let collection = &leader.early_collection;
+        let request = collection.find_request();
+        let (applied_index, has_garbage) =
+            leader.read(|reader| (reader.index, reader.has_garbage()));
+        let old_index = self.retention_clock.advance(leader.runtime.now(), applied_index);
+        let settled_index = self.unlink_clock.advance(leader.runtime.now(), applied_index);
+        let inode_index = old_index.max(leader.update_pinned_index());
+        // A reader that misses an overwritten stripe fetches the extents again.
+        let stripe_index = old_index.max(request.unwrap_or(0));
+        if has_garbage && self.collect_batch(inode_index, stripe_index, applied_index).await? {
+            return Ok(true);
+        }
+        if let Some(index) = request {
+            match leader.read_queue::<InodeId>(&mut self.unlinked_inodes, index).await?.first() {
+                None => collection.complete_request(index),
+                Some(item) if item.index <= settled_index => {
+                    collection.request_pins(settled_index, applied_index)
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns false if the queues have no item up to the indexes.
+    async fn collect_batch(
+        &mut self,
+        inode_index: u64,
+        stripe_index: u64,
+        applied_index: u64,
+    ) -> Result<bool> {
         let leader = &self.leader;
-        let inodes = leader.read_queue(&mut self.unlinked_inodes, old_index).await?;
+        let inodes = leader.read_queue(&mut self.unlinked_inodes, inode_index).await?;
         let mut stripes = leader.read_queue(&mut self.deletable_stripes, applied_index).await?;
-        stripes.extend(leader.read_queue(&mut self.retained_stripes, old_index).await?);
+        stripes.extend(leader.read_queue(&mut self.retained_stripes, stripe_index).await?);
         let extents = leader.read_queue(&mut self.hidden_extents, applied_index).await?;
         let has_work = !inodes.is_empty() || !extents.is_empty() || !stripes.is_empty();
         for chunk in inodes.chunks(ENTRY_ITEM_COUNT) {
@@ -130,7 +165,11 @@ impl Collector {
             leader.propose(Command::PurgeInodes(chunk.to_vec())).await?;
         }
         for chunk in extents.chunks(ENTRY_ITEM_COUNT) {
-            leader.propose(Command::PurgeExtents(chunk.to_vec())).await?;
+            let output = leader.propose(Command::PurgeExtents(chunk.to_vec())).await?;
+            // The stripes of these extents belong to the garbage that a request waits for.
+            if leader.early_collection.find_request().is_some() {
+                leader.early_collection.add_request(output.index);
+            }
         }
         if !stripes.is_empty() {
             let map = leader.cluster.get_map();

@@ -3,6 +3,7 @@
 mod cold_reads;
 mod contention;
 mod directory_writers;
+mod early_collection;
 mod exclusive;
 mod garbage;
 mod index_clock;
@@ -29,9 +30,11 @@ pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
 use self::directory_writers::DirectoryWriters;
+use self::early_collection::EarlyCollection;
 use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
+use crate::space::DiskSpaces;
 use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
 use crate::stripe_states::confirm_stripe_states;
 
@@ -56,10 +59,12 @@ pub struct Leader {
     runtime: Runtime,
     clock: Arc<ClusterClock>,
     cold_read_permits: Arc<Semaphore>,
+    pub disks: Arc<DiskSpaces>,
     timers: Mutex<SessionTimers>,
     contention: Mutex<ContentionTracker>,
     directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
+    early_collection: EarlyCollection,
     /// The directories whose exclusive lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     /// Also signals the end of a recall.
@@ -75,6 +80,7 @@ impl Leader {
         cluster: ClusterClient,
         clock: Arc<ClusterClock>,
         cold_read_permits: Arc<Semaphore>,
+        disks: Arc<DiskSpaces>,
     ) -> Arc<Self> {
         let term_ended = Arc::new(SetOnce::new());
         let stop_signal = term_ended.clone();
@@ -90,10 +96,12 @@ impl Leader {
             cluster,
             clock,
             cold_read_permits,
+            disks,
             timers: Mutex::default(),
             contention: Mutex::default(),
             directory_writers: Mutex::default(),
             drivers: Mutex::default(),
+            early_collection: EarlyCollection::default(),
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
             lock_queues: Mutex::default(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    AcquireLeases, Grant, LeaseKey, Revocation, SessionHandle, SessionTerms, Versioned,
+    AcquireLeases, Grant, LeaseKey, Renewal, Revocation, SessionHandle, SessionTerms, Versioned,
 };
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
 use tokio::sync::Notify;
@@ -131,21 +131,28 @@ impl Leader {
             return Err(Error::Busy);
         }
         let id = SessionId(self.propose(Command::OpenSession { owner }).await?.index);
-        let settings = self.cluster.get_settings();
+        let (settings, rank) = (self.cluster.get_settings(), self.get_session_rank(id));
         Ok(SessionTerms {
             session: SessionHandle { shard: self.shard, id },
             lease_term: settings.get_effective_lease_term(),
             session_timeout: settings.session_timeout,
             garbage_retention: settings.garbage_retention,
             time: self.choose_time_after(Default::default()),
+            rank,
+            granted_bytes: self.disks.compute_grant(rank),
         })
+    }
+
+    pub fn get_session_rank(&self, id: SessionId) -> u64 {
+        self.read(|reader| reader.state.sessions.range(..=id).count() as u64)
     }
 
     pub async fn renew_session(
         self: &Arc<Self>,
         id: SessionId,
         certificate_id: u64,
-    ) -> Result<Vec<Revocation>> {
+        fulfilled_pin_request: u64,
+    ) -> Result<Renewal> {
         self.confirm_leadership().await?;
         let (revocations, lapse) = self.update_timer(id, |timer, state| {
             state.authorize_session(id, certificate_id)?;
@@ -168,7 +175,8 @@ impl Leader {
                 Ok(())
             })?;
         }
-        Ok(revocations)
+        let pin_request = self.early_collection.record_pins(id, fulfilled_pin_request);
+        Ok(Renewal { revocations, pin_request })
     }
 
     /// Returns the unacknowledged revocations, and a future that completes when they can have changed.

@@ -42,6 +42,10 @@ pub struct SessionTerms {
     pub lease_term: Duration,
     pub session_timeout: Duration,
     pub garbage_retention: Duration,
+    /// The number of open sessions, this one included. See [`crate::space::compute_share`].
+    pub rank: u64,
+    /// The first result of [`crate::space::RenewSpaceGrant`], or 0.
+    pub granted_bytes: u64,
     /// The leader's wall clock.
     pub time: Timestamp,
 }
@@ -53,16 +57,26 @@ pub struct CloseSession {
 }
 define_request!(101, CloseSession => (), Role::ANY);
 
-/// Renews sessions in the shards that one node leads. Returns, per session, every revocation that
-/// is not acknowledged, or `NotLeader`, `SessionExpired` or another error.
+/// Renews sessions in the shards that one node leads. Each result is a renewal, or `NotLeader`,
+/// `SessionExpired` or another error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
-    pub sessions: Vec<SessionHandle>,
+    /// Each session is paired with the last `pin_request` that its client has fulfilled.
+    pub sessions: Vec<(SessionHandle, u64)>,
 }
-define_request!(102, KeepAlive => Vec<Result<Vec<Revocation>>>, Role::ANY);
+define_request!(102, KeepAlive => Vec<Result<Renewal>>, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    /// Every revocation that is not acknowledged.
+    pub revocations: Vec<Revocation>,
+    /// The shard wants to purge the inodes that were unlinked up to this log index. When it grows,
+    /// the client pins all inodes of the shard that it has open.
+    pub pin_request: u64,
+}
 
 /// Long poll. Returns when one of the sessions has an error or a revocation with a larger index
-/// than its cursor. The results are as for [`KeepAlive`], but nothing is renewed. A client resets
+/// than its cursor. The results are the revocations of [`KeepAlive`], without a renewal. A client resets
 /// a cursor to 0 after an error, since a new leader can have missed acknowledgements.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollRevocations {

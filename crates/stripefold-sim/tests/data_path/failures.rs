@@ -192,24 +192,3 @@ fn corrupt_fragment_is_decoded_around_and_reported() {
         },
     );
 }
-
-#[test]
-fn full_cluster_fails_a_close_quickly_with_no_space() {
-    let configure =
-        |settings: &mut Settings| settings.storage_capacity = Some(bytesize::ByteSize::mib(16));
-    run_test(1, configure, async |fixture| {
-        let data = fixture.generate_data(2 * MIB);
-        for _ in 0..100 {
-            let (_, handle) = fixture.create_file().await;
-            fixture.writer.write(handle, 0, &data).await.unwrap();
-            if let (Err(error), duration) =
-                fixture.measure_duration(close_file(&fixture.writer, handle)).await
-            {
-                assert_eq!(error.to_errno(), Errno::NoSpace);
-                assert!(duration < Duration::from_secs(1), "{duration:?}");
-                return;
-            }
-        }
-        panic!("200 MiB fitted into 8 nodes of 16 MiB");
-    });
-}

@@ -7,3 +7,4 @@ mod placement;
 mod requests;
 mod saturation;
 mod semantics;
+mod space;

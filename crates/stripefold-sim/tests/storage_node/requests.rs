@@ -44,6 +44,7 @@ fn create_write(
     let node = group.slots[stripe.iterate_slots().nth(fragment_index.into()).unwrap()].holder;
     (
         WriteFragment {
+            may_use_reserve: false,
             node,
             stripe,
             fragment_index,

@@ -1,7 +1,6 @@
 //! Index checkpoints, and the removal of segments after moving their live records.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_disk::LogPosition;
@@ -11,21 +10,21 @@ use stripefold_protocol::{Error, Result};
 use crate::node::Node;
 use crate::repair::Activity;
 use crate::store::{
-    Batch, Index, IndexEntry, MAX_PLAN_BYTES, MAX_PLAN_LENGTH, Record, SegmentUsage,
+    Batch, Index, IndexEntry, MAX_LIVE_SHARE_WHEN_FULL, MAX_PLAN_BYTES, MAX_PLAN_LENGTH, Record,
+    SegmentUsage,
 };
 
 /// Bounds the replay after a crash.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The live share up to which a segment is compacted. At 0.5, compaction at most doubles the bytes
 /// written.
 const MAX_LIVE_SHARE: f64 = 0.5;
-const MAX_LIVE_SHARE_WHEN_FULL: f64 = 0.95;
 /// The segment that receives appends is sealed early only for this much garbage.
 const MIN_ACTIVE_GARBAGE_BYTES: u64 = 256 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-struct Compactor {
+pub struct Compactor {
     /// The candidates of the previous round. One that is still shrinking is likely to become empty.
     previous_candidates: BTreeMap<u64, SegmentUsage>,
     /// Segments with a damaged record, which has to be repaired first.
@@ -33,54 +32,52 @@ struct Compactor {
     checkpoint_position: LogPosition,
 }
 
-/// Blocks on the disk.
-pub async fn compact_log(node: Arc<Node>) {
-    node.wait_until_joined().await;
-    let mut compactor = Compactor::default();
-    loop {
-        let round_end = node.runtime.now() + CHECKPOINT_INTERVAL;
-        if let Err(error) = compactor.run_round(&node, round_end).await {
-            tracing::warn!(%error, "compaction failed");
-        }
-        node.runtime.sleep_until(round_end).await;
-    }
+#[derive(Clone, Copy)]
+pub struct RoundResult {
+    pub reclaimed_bytes: u64,
+    /// False if the round ended before the last segment that is worth compacting.
+    pub is_complete: bool,
 }
 
 impl Compactor {
-    async fn run_round(&mut self, node: &Node, round_end: Instant) -> Result<()> {
+    /// Compacts for up to `CHECKPOINT_INTERVAL`, and writes a checkpoint. Blocks on the disk.
+    pub async fn run_round(&mut self, node: &Node, is_full: bool) -> Result<RoundResult> {
         let store = &node.store;
-        let space = store.limits.measure_space(&store.index)?;
-        let reserve = space.get_rebuild_reserve(node.get_storage_node_count());
-        let is_full = space.available_bytes < reserve + 4 * store.limits.segment_size;
-        for number in self.select_segments(node, is_full) {
-            if let Err(error) = compact_segment(node, number, is_full).await {
-                tracing::warn!(segment = number, %error, "cannot compact segment");
-                self.retry_times.insert(number, node.runtime.now() + RETRY_DELAY);
-            }
+        let round_end = node.runtime.now() + CHECKPOINT_INTERVAL;
+        let mut result = RoundResult { reclaimed_bytes: 0, is_complete: true };
+        for (number, usage) in self.select_segments(node, is_full) {
             if node.runtime.now() >= round_end {
+                result.is_complete = false;
                 break;
+            }
+            match compact_segment(node, number, is_full).await {
+                Ok(()) => result.reclaimed_bytes += usage.get_garbage_bytes(),
+                Err(error) => {
+                    tracing::warn!(segment = number, %error, "cannot compact segment");
+                    self.retry_times.insert(number, node.runtime.now() + RETRY_DELAY);
+                }
             }
         }
         let applied = store.index.lock_summary().cursors.applied;
         if applied == self.checkpoint_position {
-            return store.index.flush();
+            store.index.flush()?;
+        } else {
+            store.index.write_checkpoint().await?;
+            self.checkpoint_position = applied;
         }
-        store.index.write_checkpoint().await?;
-        self.checkpoint_position = applied;
-        Ok(())
+        Ok(result)
     }
 
     /// Returns the segments that are worth compacting, cheapest first.
-    fn select_segments(&mut self, node: &Node, is_full: bool) -> Vec<u64> {
+    fn select_segments(&mut self, node: &Node, is_full: bool) -> Vec<(u64, SegmentUsage)> {
         let now = node.runtime.now();
         self.retry_times.retain(|_, time| *time > now);
         let max_live_share = if is_full { MAX_LIVE_SHARE_WHEN_FULL } else { MAX_LIVE_SHARE };
         let summary = node.store.index.lock_summary();
         let is_candidate = |number: u64, usage: &SegmentUsage| {
-            let garbage_bytes = usage.written_bytes.saturating_sub(usage.live_bytes);
             let is_sealed = number < summary.cursors.applied.segment;
-            usage.live_bytes as f64 <= usage.written_bytes as f64 * max_live_share
-                && (is_sealed || garbage_bytes >= MIN_ACTIVE_GARBAGE_BYTES)
+            usage.has_live_share_up_to(max_live_share)
+                && (is_sealed || usage.get_garbage_bytes() >= MIN_ACTIVE_GARBAGE_BYTES)
         };
         let segments = summary.segments.iter().map(|(number, usage)| (*number, *usage));
         let candidates: BTreeMap<_, _> =
@@ -95,9 +92,9 @@ impl Compactor {
         segments.sort_by_key(|(_, usage)| {
             usage.live_bytes.saturating_mul(1024) / usage.written_bytes.max(1)
         });
-        let numbers = segments.into_iter().map(|(number, _)| *number).collect();
+        let segments = segments.into_iter().map(|(number, usage)| (*number, *usage)).collect();
         self.previous_candidates = candidates;
-        numbers
+        segments
     }
 }
 

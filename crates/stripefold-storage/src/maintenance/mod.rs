@@ -2,12 +2,13 @@
 
 mod compaction;
 mod files;
+mod reclamation;
 mod release;
 mod scrub;
 mod sweep;
 
-pub use compaction::compact_log;
 pub use files::check_files;
+pub use reclamation::{Reclamation, reclaim_space, serve_space_request};
 pub use release::release_slots;
 pub use scrub::scrub_fragments;
 pub use sweep::sweep_orphans;

@@ -30,7 +30,7 @@ pub async fn sweep_orphans(node: Arc<Node>) {
     loop {
         // After this delay most stripes are committed, and short-lived ones are already deleted.
         let end = node.store.index.lock_summary().cursors.applied;
-        node.runtime.sleep(node.cluster.get_settings().garbage_retention).await;
+        node.wait_for_sweep().await;
         if let Err(error) = sweep.advance(&node, end).await {
             tracing::warn!(%error, "orphan sweep failed");
         }

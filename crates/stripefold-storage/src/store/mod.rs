@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 pub use index::Index;
 pub use reader::Reader;
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
-pub use space::SpaceLimits;
+pub use space::{MAX_LIVE_SHARE_WHEN_FULL, SpaceLimits};
 pub use summary::SegmentUsage;
 pub use writer::{Batch, measure_parts};
 use writer::{Submission, Writer};
@@ -51,6 +51,7 @@ pub struct ClientWrite {
     pub payload: Bytes,
     pub group_epoch: u64,
     pub storage_node_count: usize,
+    pub may_use_reserve: bool,
 }
 
 impl Store {
@@ -128,7 +129,8 @@ impl Store {
     /// Stores verified fragments from rebuild or repair, in place of any earlier copies.
     pub async fn restore_fragments(&self, fragments: Vec<(Fragment, Vec<Bytes>)>) -> Result<()> {
         self.commit_plan(|_, batch| {
-            batch.require_space(fragments.iter().map(|(_, parts)| measure_parts(parts)).sum())?;
+            let length = fragments.iter().map(|(_, parts)| measure_parts(parts)).sum();
+            batch.require_space(length, batch.space.available_bytes)?;
             for (fragment, payload) in fragments {
                 batch.push_record(Record::Fragment(fragment), payload);
             }
@@ -166,8 +168,11 @@ impl ClientWrite {
             Some(_) => return Err(Error::Invalid(format!("stripe id {} is in use", stripe.id))),
             None => {}
         }
-        let reserve = batch.space.get_rebuild_reserve(self.storage_node_count);
-        batch.require_space(reserve + self.payload.len() as u64)?;
+        let limit = match self.may_use_reserve {
+            true => batch.space.available_bytes,
+            false => batch.space.get_usable_bytes(self.storage_node_count),
+        };
+        batch.require_space(self.payload.len() as u64, limit)?;
         // The fence records that this node's fragments can be as new as this epoch.
         plan_fence(index, batch, stripe.group, self.group_epoch);
         batch.push_record(Record::Fragment(self.fragment), vec![self.payload]);

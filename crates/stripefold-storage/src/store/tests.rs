@@ -25,6 +25,7 @@ fn create_write(sequence: u64, group_epoch: u64) -> ClientWrite {
         EncodedStripe::encode(&stripe, vec![sequence as u8; stripe.length as usize].into());
     let payload = encoded.unwrap().get_payload(0).concat().into();
     ClientWrite {
+        may_use_reserve: false,
         fragment: Fragment { stripe, index: 0 },
         payload,
         group_epoch,

@@ -42,9 +42,9 @@ impl Batch {
         self.buffers.push(payload);
     }
 
-    /// Fails with `NoSpace` unless `length` more bytes fit.
-    pub fn require_space(&self, length: u64) -> Result<()> {
-        if self.length + length > self.space.available_bytes {
+    /// Fails with `NoSpace` unless the batch and `length` more bytes are within `limit`.
+    pub fn require_space(&self, length: u64, limit: u64) -> Result<()> {
+        if self.length + length > limit {
             return Err(Errno::NoSpace.into());
         }
         Ok(())

@@ -1,0 +1,97 @@
+//! Stores data when the storage nodes are nearly full: in their reserve if a call has acknowledged
+//! it, and otherwise before that call returns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future};
+use stripefold_platform::Instant;
+use stripefold_protocol::{Errno, Error, Result};
+
+use super::Context;
+use super::file::{File, FileState};
+use super::placement::{SpaceClass, choose_placement};
+use super::stripe_writer::{StoredData, store_data};
+use crate::metadata::Session;
+use crate::space::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
+
+/// The groups whose nodes a waiting write asks to reclaim space. Garbage is deleted on all nodes.
+const RECLAIMING_GROUP_COUNT: usize = 4;
+
+impl Context {
+    /// Like `store_data`, but waits while garbage collection can still make room.
+    pub(super) async fn store_in_any_space(
+        &self,
+        session: &Arc<Session>,
+        data: &Bytes,
+        mut deadline: Instant,
+        is_acknowledged: bool,
+    ) -> Result<StoredData> {
+        let is_refused = |result: &Result<_>| matches!(result, Err(Error::Posix(Errno::NoSpace)));
+        let mut reclamation_deadline = None;
+        loop {
+            let mut result =
+                store_data(self, session, data, deadline, SpaceClass::Unreserved).await;
+            if !is_refused(&result) {
+                return result;
+            }
+            self.space.record_full_storage();
+            if is_acknowledged {
+                metrics::counter!("stripefold_client_reserve_writes_total").increment(1);
+                let class = SpaceClass::Reserved { full_nodes: Vec::new() };
+                result = store_data(self, session, data, self.compute_deadline(), class).await;
+            }
+            let reclamation_deadline = *reclamation_deadline
+                .get_or_insert_with(|| compute_reclamation_deadline(&self.nodes.cluster));
+            if !is_refused(&result) || !self.wait_for_space(data.len(), reclamation_deadline).await
+            {
+                return result;
+            }
+            deadline = self.compute_deadline();
+        }
+    }
+
+    /// Returns false once no garbage is left and `length` bytes still do not fit.
+    async fn wait_for_space(&self, length: usize, deadline: Instant) -> bool {
+        let cluster = &self.nodes.cluster;
+        // With k = 1 a node stores all bytes, and their checksums.
+        let required_bytes = (length + length / 64 + 1024) as u64;
+        while self.runtime.now() < deadline {
+            let (nodes, _) = list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
+            let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
+            let mut has_garbage = false;
+            while let Some((node, space)) = replies.next().await {
+                self.nodes.set_full(node.id, space.available_bytes < required_bytes);
+                // Other mounts can have taken the space that was reclaimed.
+                has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
+            }
+            if choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok() {
+                return true;
+            }
+            if !has_garbage {
+                break;
+            }
+        }
+        false
+    }
+}
+
+impl File {
+    /// Stores the bytes of a write that the mount's window does not cover.
+    pub(super) async fn store_before_acknowledging(&self, data: &[u8]) -> Result<StoredData> {
+        metrics::counter!("stripefold_client_unbuffered_writes_total").increment(1);
+        let (fence, deadline) = (self.state.lock().fence.clone(), self.context.compute_deadline());
+        let (session, data) = (self.get_session(&fence).await?, Bytes::copy_from_slice(data));
+        self.context.store_in_any_space(&session, &data, deadline, false).await
+    }
+
+    /// Closes the open batch, whose bytes are those of `stored`.
+    pub(super) fn seal_stored_batch(&self, state: &mut FileState, stored: StoredData) {
+        let batch = state.batches.back_mut().expect("an open batch exists");
+        let (upload, handle) = future::ready(Ok(stored)).remote_handle();
+        upload.now_or_never();
+        batch.seal();
+        batch.upload = Some(handle);
+        self.batch_ready.notify_one();
+    }
+}

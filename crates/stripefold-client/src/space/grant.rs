@@ -1,0 +1,135 @@
+//! The metadata bytes that a session may commit even if the shard's disks fill up meanwhile.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefold_protocol::space::RenewSpaceGrant;
+use stripefold_protocol::{Errno, Error, Result, ShardId};
+
+use super::storage::compute_reclamation_deadline;
+use crate::metadata::{Backoff, Metadata, Session};
+
+pub(crate) struct Grant {
+    state: Mutex<State>,
+    renewal: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// All but `granted_bytes` count from the start of the session.
+#[derive(Default)]
+struct State {
+    granted_bytes: u64,
+    used_bytes: u64,
+    /// The part of `used_bytes` whose commits have ended.
+    committed_bytes: u64,
+    /// `committed_bytes` at the request of the last grant, plus that grant.
+    limit: u64,
+}
+
+impl Grant {
+    pub fn new(granted_bytes: u64) -> Self {
+        let state = State { granted_bytes, limit: granted_bytes, ..State::default() };
+        Self { state: Mutex::new(state), renewal: Arc::default() }
+    }
+}
+
+pub(super) struct GrantShare {
+    session: Arc<Session>,
+    bytes: u64,
+}
+
+impl GrantShare {
+    pub fn create_empty(&self) -> Self {
+        Self { session: self.session.clone(), bytes: 0 }
+    }
+
+    pub fn grow(&mut self, total_bytes: u64) {
+        self.session.grant.state.lock().used_bytes += total_bytes.saturating_sub(self.bytes);
+        self.bytes = self.bytes.max(total_bytes);
+    }
+
+    /// Returns bytes that no commit will use.
+    pub fn cancel(mut self) {
+        self.session.grant.state.lock().used_bytes -= std::mem::take(&mut self.bytes);
+    }
+}
+
+impl Drop for GrantShare {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.session.grant.state.lock().committed_bytes += self.bytes;
+        }
+    }
+}
+
+/// A session without uncommitted changes can exceed a grant that is too small for one. Renews a
+/// grant that is half used.
+pub(super) fn try_take_share(
+    metadata: &Arc<Metadata>,
+    session: Arc<Session>,
+    bytes: u64,
+) -> Option<GrantShare> {
+    let mut state = session.grant.state.lock();
+    let remaining_bytes = state.limit.saturating_sub(state.used_bytes);
+    let is_idle = state.used_bytes == state.committed_bytes;
+    if remaining_bytes == 0 || (remaining_bytes < bytes && !is_idle) {
+        return None;
+    }
+    state.used_bytes += bytes;
+    let is_renewal_due = state.limit < state.committed_bytes + state.granted_bytes / 2;
+    drop(state);
+    if is_renewal_due && let Ok(guard) = session.grant.renewal.clone().try_lock_owned() {
+        let (task_metadata, session) = (metadata.clone(), session.clone());
+        metadata.spawn_background(async move {
+            // After a failure, the call that finds the grant exhausted asks again.
+            drop((renew_grant(&task_metadata, &session).await, guard));
+        });
+    }
+    Some(GrantShare { session, bytes })
+}
+
+pub(super) async fn take_share(
+    metadata: &Arc<Metadata>,
+    shard: ShardId,
+    bytes: u64,
+    start_commits: impl Fn(),
+) -> Result<GrantShare> {
+    let runtime = metadata.get_runtime();
+    let (mut deadline, mut backoff) = (None, Backoff::new());
+    loop {
+        let session = metadata.get_session(shard).await?;
+        if let Some(share) = try_take_share(metadata, session.clone(), bytes) {
+            return Ok(share);
+        }
+        match deadline {
+            None => deadline = Some(compute_reclamation_deadline(metadata.get_cluster())),
+            Some(deadline) if runtime.now() >= deadline => return Err(Errno::NoSpace.into()),
+            Some(_) => {
+                start_commits();
+                backoff.wait(runtime).await;
+            }
+        }
+        let _guard =
+            runtime.run_until(metadata.create_deadline(), session.grant.renewal.lock()).await?;
+        if let Some(share) = try_take_share(metadata, session.clone(), bytes) {
+            return Ok(share);
+        }
+        match renew_grant(metadata, &session).await {
+            Err(Error::SessionExpired) => metadata.record_session_expiry(session.get_handle()),
+            result => result?,
+        }
+    }
+}
+
+async fn renew_grant(metadata: &Metadata, session: &Session) -> Result<()> {
+    let (request, grant) = (RenewSpaceGrant { session: session.get_handle() }, &session.grant);
+    let committed_bytes = grant.state.lock().committed_bytes;
+    let (cluster, deadline) = (metadata.get_cluster(), metadata.create_deadline());
+    let result = cluster.call_leader(request.session.shard, &request, deadline).await;
+    let mut state = grant.state.lock();
+    match result {
+        Ok(bytes) => (state.granted_bytes, state.limit) = (bytes, committed_bytes + bytes),
+        Err(Error::Posix(Errno::NoSpace)) => (state.granted_bytes, state.limit) = (0, 0),
+        Err(_) => {}
+    }
+    result.map(drop)
+}

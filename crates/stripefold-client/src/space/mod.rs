@@ -1,0 +1,114 @@
+//! Reserves space before a call is acknowledged, so that its change can always be committed.
+//!
+//! A change needs bytes of the mount's window on the storage nodes, and bytes of its session's grant
+//! on the metadata nodes. Both are known in advance, so a reservation normally sends no request.
+//! See docs/design/space.md.
+
+mod grant;
+mod storage;
+mod window;
+
+use std::sync::Arc;
+
+use stripefold_protocol::{Result, Settings, ShardId};
+
+pub(crate) use self::grant::Grant;
+use self::grant::GrantShare;
+pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
+use self::window::{Window, WindowShare};
+use crate::metadata::Metadata;
+
+/// Upper estimates of what a shard stores for a commit or a create, and for one extent.
+const RECORD_BYTES: u64 = 1024;
+const EXTENT_BYTES: u64 = 256;
+/// The header and index entry of a fragment.
+const FRAGMENT_OVERHEAD_BYTES: u64 = 512;
+
+/// The space that a change needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// User bytes on the storage nodes.
+    stripe_bytes: u64,
+    metadata_bytes: u64,
+}
+
+impl Demand {
+    /// `length` bytes that are committed together, as `change_count` ranges.
+    pub fn for_data(length: usize, change_count: usize, settings: &Settings) -> Self {
+        let length = length as u64;
+        let inline_bytes = if length <= settings.inline_limit.as_u64() { length } else { 0 };
+        Self {
+            stripe_bytes: length + FRAGMENT_OVERHEAD_BYTES,
+            metadata_bytes: RECORD_BYTES + change_count as u64 * EXTENT_BYTES + inline_bytes,
+        }
+    }
+}
+
+/// Space for changes that are not committed yet. Drop it after their commit.
+#[derive(Default)]
+pub(crate) struct Reservation {
+    window: Option<WindowShare>,
+    grant: Option<GrantShare>,
+}
+
+impl Reservation {
+    /// If false, the bytes have to be stored before their call is acknowledged.
+    pub fn covers_stripes(&self) -> bool {
+        self.window.is_some()
+    }
+
+    /// Takes the space for `total` from `admitted`, and returns the rest of that. Changes that share
+    /// a commit need less than the sum of their demands.
+    pub fn grow(&mut self, admitted: Self, total: Demand) {
+        if let Some(share) = admitted.window {
+            self.window.get_or_insert_with(|| share.create_empty()).grow(total.stripe_bytes);
+        }
+        if let Some(share) = admitted.grant {
+            self.grant.get_or_insert_with(|| share.create_empty()).grow(total.metadata_bytes);
+            share.cancel();
+        }
+    }
+}
+
+pub(crate) struct Space {
+    metadata: Arc<Metadata>,
+    window: Arc<Window>,
+}
+
+impl Space {
+    pub fn new(metadata: Arc<Metadata>) -> Self {
+        Self { window: Window::new(metadata.clone()), metadata }
+    }
+
+    /// Fails with `NoSpace` if the metadata disks are full. Calls `start_commits` before it waits
+    /// for other reservations to end.
+    pub async fn reserve(
+        &self,
+        shard: ShardId,
+        demand: Demand,
+        start_commits: impl Fn(),
+    ) -> Result<Reservation> {
+        let grant = grant::take_share(&self.metadata, shard, demand.metadata_bytes, start_commits);
+        let grant = Some(grant.await?);
+        Ok(Reservation { window: self.window.take_share(demand.stripe_bytes).await, grant })
+    }
+
+    /// Call it when the storage nodes have refused a stripe, before their reserve is used.
+    pub fn record_full_storage(&self) {
+        self.window.close();
+    }
+
+    /// Fails with `NoSpace` unless the storage nodes have room for `length` more user bytes now.
+    pub async fn check_allocation(&self, length: u64) -> Result<()> {
+        match self.window.take_share(length).await {
+            Some(_) => Ok(()),
+            None => storage::check_allocation(self.metadata.get_cluster(), length).await,
+        }
+    }
+}
+
+/// False if a create in `shard` has to be committed before it is acknowledged.
+pub(crate) fn try_reserve_create(metadata: &Arc<Metadata>, shard: ShardId) -> bool {
+    let session = metadata.find_shard_session(shard);
+    session.and_then(|session| grant::try_take_share(metadata, session, RECORD_BYTES)).is_some()
+}

@@ -1,0 +1,121 @@
+//! Space that is granted in advance, and its reclamation. See docs/design/space.md.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::SessionHandle;
+use crate::{ClusterMap, MIN_PARITY_COUNT, Node, Role, ShardId, define_request};
+
+/// Exceeds the sum of 1 / rank over the 65,536 sessions that a shard can have.
+const HARMONIC_SUM: u64 = 12;
+
+/// The part of `total_bytes` for a session that `rank - 1` open sessions precede. A session's rank
+/// never grows, so the parts add up to at most `total_bytes` without a record of any of them.
+pub fn compute_share(total_bytes: u64, rank: u64) -> u64 {
+    total_bytes / HARMONIC_SUM / rank.max(1)
+}
+
+/// The part of the nodes' bytes that stripes can fill. A stripe needs m + 1 failure domains, so a
+/// domain that is much larger than the others cannot be filled.
+pub fn sum_usable_bytes<'a>(nodes: impl IntoIterator<Item = (&'a Node, u64)>) -> u64 {
+    let mut domains = BTreeMap::<&str, u64>::new();
+    for (node, bytes) in nodes {
+        let sum = domains.entry(&node.failure_domain).or_default();
+        *sum = sum.saturating_add(bytes);
+    }
+    let mut sizes: Vec<_> = domains.into_values().collect();
+    sizes.sort();
+    let copy_count = u64::from(MIN_PARITY_COUNT) + 1;
+    // Each of the largest domains holds at most one of a stripe's copies.
+    let limits = (1..=copy_count).rev().map(|remaining_count| {
+        let sum = sizes.iter().copied().fold(0, u64::saturating_add);
+        sizes.pop();
+        (u128::from(sum) * u128::from(copy_count) / u128::from(remaining_count))
+            .try_into()
+            .unwrap_or(u64::MAX)
+    });
+    limits.min().unwrap_or(0)
+}
+
+impl ClusterMap {
+    /// The file data that fits into `stored_bytes` as full stripes of the current code.
+    pub fn convert_to_user_bytes(&self, stored_bytes: u64) -> u64 {
+        let group = self.placement_groups.iter().rfind(|group| group.is_writable);
+        group.map_or(0, |group| {
+            stored_bytes / group.code.get_width() as u64 * u64::from(group.code.data_count)
+        })
+    }
+}
+
+/// Asks a storage node for its space. A node with less than `required_bytes` available first has
+/// the shards collect their garbage, and compacts its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStorageSpace {
+    pub required_bytes: u64,
+}
+define_request!(240, GetStorageSpace => StorageSpace, Role::ANY);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StorageSpace {
+    /// What the node accepts without its reserves.
+    pub available_bytes: u64,
+    /// The size of the reserve for writes that clients have acknowledged.
+    pub write_reserve_bytes: u64,
+    /// The garbage that this request has removed.
+    pub reclaimed_bytes: u64,
+    /// Garbage from before this request can still be left.
+    pub is_reclaiming: bool,
+}
+
+/// Deletes the shard's present garbage ahead of `garbage_retention`. Returns false if that is still
+/// in progress after a short wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectGarbage {
+    pub shard: ShardId,
+}
+define_request!(180, CollectGarbage => bool, Role::NODE);
+
+/// Returns the metadata bytes that the session may still commit, in place of its earlier grant.
+/// Fails with `NoSpace` if a metadata disk is full and has no garbage to remove.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewSpaceGrant {
+    pub session: SessionHandle,
+}
+define_request!(181, RenewSpaceGrant => u64, Role::ANY);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Membership, NodeId, NodeKind};
+
+    #[test]
+    fn shares_of_all_ranks_fit_into_the_total() {
+        let total_bytes = 1 << 50;
+        let sum: u64 = (1..=65_536).map(|rank| compute_share(total_bytes, rank)).sum();
+        assert!((total_bytes / 10 * 9..=total_bytes).contains(&sum), "{sum}");
+    }
+
+    #[test]
+    fn usable_bytes_exclude_the_surplus_of_large_domains() {
+        let sum_sizes = |sizes: &[(&str, u64)]| {
+            let create_node = |domain: &str| Node {
+                id: NodeId(0),
+                kind: NodeKind::Storage,
+                name: String::new(),
+                address: "".into(),
+                failure_domain: domain.to_owned(),
+                membership: Membership::In,
+                is_up: true,
+                used_percent: 0,
+                version: 0,
+            };
+            let nodes: Vec<_> = sizes.iter().map(|(domain, _)| create_node(domain)).collect();
+            sum_usable_bytes(nodes.iter().zip(sizes.iter().map(|(_, bytes)| *bytes)))
+        };
+        assert_eq!(sum_sizes(&[("a", 10), ("b", 10), ("c", 10), ("d", 10)]), 40);
+        assert_eq!(sum_sizes(&[("a", 900), ("b", 10), ("c", 10), ("d", 10)]), 45);
+        assert_eq!(sum_sizes(&[("a", 900), ("b", 900), ("c", 10), ("d", 10)]), 60);
+        assert_eq!(sum_sizes(&[("a", 10), ("a", 10), ("b", 10)]), 0);
+    }
+}

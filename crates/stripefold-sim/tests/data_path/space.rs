@@ -1,0 +1,201 @@
+//! Space grants and early garbage collection on full storage nodes.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use futures::future::join_all;
+use stripefold_client::{AllocateMode, OpenOptions};
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{Errno, InodeId, NodeKind, RaftGroupId, Settings};
+use stripefold_sim::{SimulatedMount, create_location, generate_content};
+
+use crate::fixture::*;
+
+fn limit_capacity(settings: &mut Settings) {
+    settings.storage_capacity = Some(ByteSize::mib(8));
+}
+
+/// Writes files until a `write` fails. Every `close` must succeed. Returns each file's content.
+async fn fill_cluster(mount: &SimulatedMount, prefix: &str) -> Vec<(InodeId, Vec<u8>)> {
+    let mut files = Vec::new();
+    loop {
+        let location = create_location(InodeId::ROOT, format!("{prefix}-{}", files.len()));
+        let file = mount.create_file(&location).await.unwrap();
+        let (inode, mut content, mut result) = (file.inode, Vec::new(), Ok(()));
+        while result.is_ok() && content.len() < 256 * KIB {
+            let length = 1 << mount.world.generate_in_range(9..=16);
+            let data = generate_content(inode.0 + content.len() as u64, length);
+            result = mount.client.write(file.handle, content.len() as u64, &data).await;
+            content.extend(result.iter().flat_map(|()| &data));
+        }
+        file.close().await.unwrap();
+        files.push((inode, content));
+        if let Err(error) = result {
+            assert_eq!(error, Errno::NoSpace.into());
+            return files;
+        }
+    }
+}
+
+#[test]
+fn every_successful_write_is_committed_when_many_mounts_fill_the_cluster() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mut mounts = Vec::new();
+        for index in 0..24 {
+            mounts.push(fixture.cluster.add_mount(&format!("mount-{index}")).await);
+        }
+        let fills = mounts.iter().map(|mount| fill_cluster(mount, mount.machine.get_name()));
+        let mut files = join_all(fills).await.concat();
+        assert!(fixture.take_count("stripefold_client_reserve_writes_total") > 0);
+        // Each new mount would use the reserve again if it started with an open window.
+        for index in 0..30 {
+            let mount = fixture.cluster.add_mount(&format!("late-{index}")).await;
+            files.extend(fill_cluster(&mount, mount.machine.get_name()).await);
+            mount.client.shut_down().await.unwrap();
+        }
+        for (inode, content) in &files {
+            fixture.assert_content(*inode, content).await;
+        }
+        let full = fixture.reader.get_statistics().await.unwrap();
+        assert!(full.available_bytes < full.capacity_bytes / 50, "{full:?}");
+        let status = fixture.cluster.get_status().await.unwrap();
+        assert!(status.warnings.concat().contains("storage is almost full"), "{status:?}");
+    });
+}
+
+#[test]
+fn write_is_refused_quickly_and_works_again_right_after_a_deletion() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let file_count = fill_cluster(&mount, "first").await.len();
+        let (_, handle) = fixture.create_file().await;
+        let data = fixture.generate_data(2 * MIB);
+        let (result, duration) =
+            fixture.measure_duration(fixture.writer.write(handle, 0, &data)).await;
+        assert_eq!(result, Err(Errno::NoSpace.into()));
+        assert!(duration < Duration::from_secs(1), "{duration:?}");
+        for index in 0..file_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("first-{index}"))).await.unwrap();
+        }
+        fixture.writer.write(handle, 0, &data).await.unwrap();
+        close_file(&fixture.writer, handle).await.unwrap();
+    });
+}
+
+#[test]
+fn rewrites_wait_for_reclamation_and_keep_open_files_readable() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let [target, temporary] = ["file", "new"].map(|name| create_location(InodeId::ROOT, name));
+        let (rewritten_inode, _) = fixture.write_file(1).await;
+        let rewritten = fixture.reader.open(rewritten_inode, OpenOptions::default()).await.unwrap();
+        let mut unlinked_files = Vec::new();
+        let start = fixture.world.now();
+        // Four times the capacity, within `garbage_retention`.
+        for round in 0..40 {
+            let data = fixture.generate_data(MIB);
+            let inode = mount.write_file(&temporary, &data).await.unwrap();
+            if round % 10 == 0 {
+                let reply = fixture.reader.open(inode, OpenOptions::default()).await.unwrap();
+                unlinked_files.push((reply.handle, data.clone()));
+            }
+            mount.rename(&temporary, &target, RenameMode::Replace).await.unwrap();
+            let handle = open_file(&fixture.writer, rewritten_inode).await;
+            fixture.writer.write(handle, 0, &data).await.unwrap();
+            close_file(&fixture.writer, handle).await.unwrap();
+            fixture.reader.read(rewritten.handle, 0, MIB).await.unwrap();
+        }
+        assert!(fixture.world.now() - start < fixture.cluster.get_settings().garbage_retention / 2);
+        for (handle, data) in unlinked_files {
+            assert!(fixture.reader.read(handle, 0, 2 * MIB).await.unwrap() == data);
+        }
+    });
+}
+
+#[test]
+fn early_purge_waits_for_a_paused_mount() {
+    run_test(1, limit_capacity, async |fixture| {
+        let (inode, data) = fixture.write_file(MIB).await;
+        let holder = fixture.cluster.add_mount("holder").await;
+        let file = holder.open_file(inode, OpenOptions::default()).await.unwrap();
+        let mount = fixture.cluster.add_mount("mount").await;
+        let name = mount.list_directory(InodeId::ROOT).await.unwrap().pop().unwrap().name;
+        mount.unlink(&(InodeId::ROOT, name)).await.unwrap();
+        holder.machine.pause();
+        let resume = async {
+            fixture.sleep_milliseconds(15_000).await;
+            holder.machine.resume();
+        };
+        futures::join!(fill_cluster(&mount, "file"), resume);
+        assert!(holder.read_to_end(&file).await.unwrap() == data);
+    });
+}
+
+#[test]
+fn fallocate_fails_if_the_range_cannot_fit() {
+    run_test(1, limit_capacity, async |fixture| {
+        // The first heartbeats precede the last nodes, so their rebuild reserve is larger.
+        fixture.sleep_milliseconds(2000).await;
+        let available_bytes = fixture.writer.get_statistics().await.unwrap().available_bytes;
+        let (inode, handle) = fixture.create_file().await;
+        for mode in [AllocateMode::Extend, AllocateMode::KeepSize, AllocateMode::ZeroRange] {
+            let result = fixture.writer.allocate(handle, 0, available_bytes + 4096, mode).await;
+            assert_eq!(result, Err(Errno::NoSpace.into()));
+        }
+        assert_eq!(fixture.get_committed_inode(inode).await.size, 0);
+        let length = available_bytes as usize / 10 * 9;
+        fixture.writer.allocate(handle, 0, length as u64, AllocateMode::Extend).await.unwrap();
+        let data = fixture.generate_data(length);
+        for (index, chunk) in data.chunks(256 * KIB).enumerate() {
+            fixture.writer.write(handle, (index * 256 * KIB) as u64, chunk).await.unwrap();
+        }
+        close_file(&fixture.writer, handle).await.unwrap();
+        fixture.assert_content(inode, &data).await;
+    });
+}
+
+#[test]
+fn ordinary_writes_send_no_request_for_space() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            fixture.write_file(1).await;
+            fixture.take_count("GetStorageSpace");
+            for length in [100, 10 * KIB, MIB].repeat(20) {
+                fixture.write_file(length).await;
+            }
+            let names =
+                ["GetStorageSpace", "RenewSpaceGrant", "stripefold_client_unbuffered_writes_total"];
+            assert_eq!(names.map(|name| fixture.take_count(name)), [0; 3]);
+        },
+    );
+}
+
+#[test]
+fn grants_and_reclamation_need_no_controller() {
+    let configure = |options: &mut stripefold_sim::ClusterOptions| {
+        limit_capacity(&mut options.settings);
+        options.metadata_node_count = 9;
+        options.settings.shard_count = Some(2);
+        options.settings.metadata_replica_count = Some(3);
+    };
+    run_test_on_cluster(1, configure, async |fixture| {
+        let map = fixture.cluster.get_admin().get_map();
+        for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+            let id = fixture.cluster.find_node_id(&node).unwrap();
+            if map.get_replicas(RaftGroupId::CONTROLLER)[..2].contains(&id) {
+                node.machine.kill();
+            }
+        }
+        fixture.cluster.get_status().await.unwrap_err();
+        let mount = fixture.cluster.add_mount("mount").await;
+        let file_count = fill_cluster(&mount, "first").await.len();
+        assert!(fixture.take_count("stripefold_client_reserve_writes_total") > 0);
+        for index in 0..file_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("first-{index}"))).await.unwrap();
+        }
+        let new_count = fill_cluster(&mount, "second").await.len();
+        assert!(new_count > file_count / 4 * 3, "{new_count} files fit, and {file_count} at first");
+    });
+}

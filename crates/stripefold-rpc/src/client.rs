@@ -122,6 +122,13 @@ impl RpcClient {
         }
     }
 
+    /// Until this has passed, a call to `address` fails without a new connection attempt.
+    pub(crate) fn get_reconnect_delay(&self, address: &Address) -> Duration {
+        self.find_connection(address)
+            .map(|connection| connection.get_reconnect_delay())
+            .unwrap_or_default()
+    }
+
     fn find_connection(&self, address: &Address) -> Option<Arc<ClientConnection>> {
         self.0.connections.read().get(address).cloned()
     }

@@ -159,6 +159,12 @@ impl ClientConnection {
         connection
     }
 
+    pub fn get_reconnect_delay(&self) -> Duration {
+        let reconnect_time =
+            self.state.lock().closure.as_ref().map(|closure| closure.reconnect_time);
+        reconnect_time.unwrap_or_default() - self.runtime.now()
+    }
+
     pub fn needs_replacement(&self) -> bool {
         let state = self.state.lock();
         state.closure.as_ref().is_some_and(|closure| self.runtime.now() >= closure.reconnect_time)

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::RpcClient;
 use crate::leader::LeaderRoute;
+use crate::outage::Outages;
 use crate::relay::Relays;
 
 const MAP_POLL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -50,6 +51,7 @@ pub(crate) struct ClusterState {
     address_moves: Mutex<FxHashMap<NodeId, (Address, Address)>>,
     pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
     pub relays: Mutex<Relays>,
+    pub outages: Outages,
 }
 
 impl ClusterClient {
@@ -66,6 +68,7 @@ impl ClusterClient {
             address_moves: Mutex::default(),
             routes: RwLock::default(),
             relays: Mutex::default(),
+            outages: Outages::default(),
         });
         let _map_task = Arc::new(state.runtime.spawn_scoped(state.clone().poll_map()));
         Self { state, _map_task }

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Error, NodeId, RaftGroupId, Request, Result};
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Request, Result, ShardId};
 use tokio::sync::Notify;
 
 use crate::ClusterClient;
@@ -103,7 +103,19 @@ impl ClusterClient {
         request: &R,
         deadline: Instant,
     ) -> Result<R::Response> {
-        let (group, runtime) = (group.into(), self.get_runtime());
+        let group = group.into();
+        self.call_until(group, request, deadline, group.to_shard()).await
+    }
+
+    /// Ends early during an outage of `monitored_shard`.
+    pub(crate) async fn call_until<R: Request>(
+        &self,
+        group: RaftGroupId,
+        request: &R,
+        deadline: Instant,
+        monitored_shard: Option<ShardId>,
+    ) -> Result<R::Response> {
+        let runtime = self.get_runtime();
         let (route, start) = (self.get_route(group), runtime.now());
         let mut attempts = FuturesUnordered::new();
         let mut retry_times = RetryTimes::default();
@@ -112,8 +124,12 @@ impl ClusterClient {
         let mut used_relay = None;
         loop {
             self.get_rpc().check_own_certificate()?;
+            if let Some(shard) = monitored_shard {
+                self.check_outage(shard).await?;
+            }
             let now = runtime.now();
             if now >= deadline {
+                monitored_shard.inspect(|shard| self.record_timeout(*shard, start));
                 // If nothing was sent, the cause is that the map is missing.
                 let map_error = || self.get_last_map_error().filter(|_| attempts.is_empty());
                 return Err(last_error.or_else(map_error).unwrap_or(Error::Timeout));

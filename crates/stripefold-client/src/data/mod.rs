@@ -11,6 +11,7 @@ mod full_storage;
 mod handle;
 mod hedge;
 mod nodes;
+mod outage;
 mod overlay;
 mod placement;
 mod read;

@@ -21,6 +21,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
 use super::hedge::{HedgePolicy, RequestClass};
+use super::outage::StorageOutage;
 use super::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -103,6 +104,7 @@ pub(super) struct StorageNodes {
     pub cluster: ClusterClient,
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
+    pub outage: StorageOutage,
     state: Mutex<State>,
     suspicion_raised: Notify,
     repair_permits: Arc<Semaphore>,
@@ -121,6 +123,7 @@ impl StorageNodes {
             runtime: cluster.get_runtime().clone(),
             cluster,
             affinity: Mutex::default(),
+            outage: StorageOutage::default(),
             state: Mutex::default(),
             suspicion_raised: Notify::new(),
             repair_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REPAIR_REQUESTS)),

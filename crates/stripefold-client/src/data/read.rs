@@ -68,12 +68,14 @@ impl File {
                     }
                     view = self.get_extent_view(position).await?;
                 }
+                Err(error @ Error::Posix(_)) => return Err(error),
                 Err(error) => {
                     let now = runtime.now();
                     let is_refused = !error.is_transient()
                         && now >= *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT);
                     if is_refused || now >= deadline {
                         tracing::error!(inode = %self.id, offset = position, %error, "read failed");
+                        Box::pin(self.context.nodes.record_read_failure()).await;
                         return Err(error);
                     }
                     // The map can lack the stripe's group or holders if its source is silent.

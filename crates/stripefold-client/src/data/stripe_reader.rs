@@ -1,5 +1,6 @@
 //! Verified reads of a range of one fragment, from its holders or by decoding (I4).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use metrics::counter;
 use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::storage::{ReadFragment, RepairFragment};
-use stripefold_protocol::{BLOCK_SIZE, Error, Node, Result, Stripe};
+use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe};
 
 use super::hedge::RequestClass;
 use super::nodes::{Call, Health, StorageNodes};
@@ -72,7 +73,7 @@ struct Source {
 }
 
 /// Asks each source at most once. If they do not suffice, the error is `Busy` or `Timeout` if a
-/// source can still answer, else `Unavailable`.
+/// source can still answer, `Io` during an established outage, else `Unavailable`.
 pub(super) async fn read_piece(
     nodes: &Arc<StorageNodes>,
     piece: Piece,
@@ -83,6 +84,17 @@ pub(super) async fn read_piece(
     let start = piece.start % stripe.get_fragment_length();
     let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);
     let mut sources = list_sources(nodes, &stripe, target);
+    let is_blocked_by = |failed_nodes: &BTreeSet<NodeId>| {
+        let usable = sources.iter().filter(|source| !failed_nodes.contains(&source.node.id));
+        let mask = usable.fold(0u32, |mask, source| mask | 1 << source.fragment_index);
+        // An outdated map can lack the sources.
+        sources.len() >= stripe.get_fragment_count()
+            && mask >> target & 1 == 0
+            && mask.count_ones() < stripe.data_count.into()
+    };
+    if nodes.has_read_outage(is_blocked_by).await {
+        return Err(Errno::Io.into());
+    }
     let mut decoder = Decoder::new(&stripe, blocks.clone());
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut responses = FuturesUnordered::new();

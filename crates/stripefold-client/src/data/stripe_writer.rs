@@ -85,6 +85,7 @@ pub(super) async fn store_data(
     loop {
         let now = nodes.runtime.now();
         if now >= deadline {
+            Box::pin(nodes.record_write_failure()).await;
             return Err(last_error);
         }
         let needs_attempt = |attempts: &[Attempt]| {
@@ -112,6 +113,12 @@ pub(super) async fn store_data(
                     return Err(error);
                 }
                 Err(error) => {
+                    if attempts.is_empty()
+                        && excluded_nodes.is_empty()
+                        && nodes.has_write_outage().await
+                    {
+                        return Err(error);
+                    }
                     last_error = error;
                     next_attempt_time = now + PLACEMENT_RETRY_DELAY;
                 }

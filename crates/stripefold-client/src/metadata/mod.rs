@@ -85,6 +85,7 @@ impl<T> LazyTable<T> {
 impl Metadata {
     /// The background tasks run until [`Self::stop`].
     pub fn start(cluster: ClusterClient) -> Arc<Self> {
+        cluster.enable_outage_detection();
         let runtime = cluster.get_runtime().clone();
         let cache_capacity = cluster.get_settings().metadata_cache_size.as_u64() as usize;
         let (stop_sender, stopped) = oneshot::channel();

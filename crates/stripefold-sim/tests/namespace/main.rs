@@ -8,6 +8,7 @@ mod lapsed_terms;
 mod leases;
 mod lock_grants;
 mod locks;
+mod outages;
 mod races;
 mod sessions;
 mod times;

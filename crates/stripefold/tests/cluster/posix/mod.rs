@@ -11,6 +11,7 @@ mod lock_sharing;
 mod locks;
 mod mappings;
 mod moved_directories;
+mod outages;
 mod shared_mapping;
 mod signals;
 pub mod support;

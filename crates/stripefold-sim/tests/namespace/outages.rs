@@ -1,0 +1,107 @@
+//! Calls fail at once during an established outage, and work as soon as it has ended.
+
+use stripefold_protocol::{Errno, NodeKind, Result};
+use stripefold_sim::generate_content;
+use stripefold_sim_platform::Machine;
+
+use crate::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+    /// The nodes answer clients, but not each other.
+    Separate,
+}
+
+/// Runs `call` with increasing arguments while all but one node of `kind` have `fault`.
+fn check_outage(
+    kind: NodeKind,
+    fault: Fault,
+    call: impl AsyncFn(&Scenario, InodeId, usize) -> Result<()>,
+) {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let inode = b
+            .write_file(&create_location(ROOT, "file"), &generate_content(1, 4 << 20))
+            .await
+            .unwrap();
+        a.make_directory(ROOT, "directory").await.unwrap();
+        let (nodes, network) = (cluster.get_nodes(kind), cluster.get_world().get_network());
+        let machines: Vec<Machine> = nodes.iter().map(|node| node.machine.clone()).collect();
+        for (index, machine) in machines.iter().enumerate().skip(1) {
+            match fault {
+                Fault::Kill => machine.kill(),
+                Fault::Pause => machine.pause(),
+                Fault::Separate => {
+                    network.partition_machines(&machines[..index], &machines[index..])
+                }
+            }
+        }
+        scenario.sleep(LEASE_TERM).await;
+        let mut delays = Vec::new();
+        for index in 0..12 {
+            let (result, delay) = scenario.measure_duration(call(scenario, inode, index)).await;
+            assert_eq!(result.unwrap_err().to_errno(), Errno::Io, "{fault:?}");
+            delays.push(delay);
+        }
+        let timeout = cluster.get_settings().request_timeout;
+        let total: Duration = delays.iter().sum();
+        assert!(total < timeout + Duration::from_secs(5), "{fault:?}: {delays:?}");
+        assert!(
+            delays[2..].iter().all(|delay| *delay < Duration::from_millis(500)),
+            "{fault:?}: {delays:?}"
+        );
+
+        match fault {
+            Fault::Kill => nodes[1..].iter().for_each(|node| node.start()),
+            Fault::Pause => machines.iter().for_each(|machine| machine.resume()),
+            Fault::Separate => network.heal_partitions(),
+        }
+        // A restarted node has to listen, and separated ones have to elect a leader.
+        let delay = match fault {
+            Fault::Kill => Duration::from_secs(1),
+            Fault::Pause => Duration::ZERO,
+            Fault::Separate => LEASE_TERM,
+        };
+        scenario.sleep(delay).await;
+        assert_eq!(call(scenario, inode, 100).await, Ok(()), "{fault:?}");
+    });
+}
+
+#[test]
+fn changes_in_all_shards_fail_at_once_without_a_metadata_majority() {
+    for fault in [Fault::Kill, Fault::Pause] {
+        check_outage(NodeKind::Metadata, fault, async |Scenario { a, cluster, .. }, _, index| {
+            let shard = ShardId(index as u16 % cluster.get_admin().get_map().shard_count);
+            let deadline = a.client.get_runtime().now() + cluster.get_settings().request_timeout;
+            a.client
+                .get_cluster()
+                .call_leader(shard, &GetShardStatistics { shard }, deadline)
+                .await?;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn creates_fail_at_once_without_a_leader() {
+    for fault in [Fault::Kill, Fault::Pause, Fault::Separate] {
+        check_outage(NodeKind::Metadata, fault, async |Scenario { a, .. }, _, index| {
+            a.write_file(&create_location(ROOT, index.to_string()), b"content").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn reads_and_writes_fail_at_once_without_storage_nodes() {
+    for fault in [Fault::Kill, Fault::Pause] {
+        check_outage(NodeKind::Storage, fault, async |Scenario { a, .. }, inode, _| {
+            a.read_file(inode).await.map(drop)
+        });
+        check_outage(NodeKind::Storage, fault, async |Scenario { a, .. }, _, index| {
+            let content = generate_content(2, 100_000);
+            a.write_file(&create_location(ROOT, index.to_string()), &content).await.map(drop)
+        });
+    }
+}

@@ -9,18 +9,26 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub const WORKERS_PER_CLIENT: u32 = 4;
+/// A worker's moved directory has one of this many paths, at first that of slot 0.
+pub const SLOT_COUNT: u32 = 3;
 
 /// A worker and its sequence number, which starts at 1. A worker runs one operation at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OperationId(pub u32, pub u32);
 
-/// A file that only one worker changes: that worker and an index.
+/// A file that only one worker changes: that worker, and an index if it has several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileId {
     /// Created and overwritten under its name, always with the same length.
     InPlace(u32, u32),
     /// Written under a temporary name and then renamed.
     Replaced(u32, u32),
+    /// Like `InPlace`, but saved by `fsync`. The descriptor stays open until the next write.
+    Synced(u32),
+    /// Like `InPlace`, with a tail that truncations remove.
+    Truncated(u32),
+    /// Like `InPlace`, but read through a hard link in another directory, which `Unlink` removes.
+    Linked(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +45,26 @@ pub enum Operation {
     /// Adds 1 to a shared counter under `flock`.
     Increment(u32),
     ReadCounter(u32),
+    /// Removes the tail of a `Truncated` file. Half of them then restore the size, which adds a hole.
+    Truncate(FileId),
+    Link(FileId),
+    /// Creates or removes a worker's name with an index, in a directory that all workers share.
+    SetName {
+        worker: u32,
+        index: u32,
+        is_present: bool,
+    },
+    ListNames,
+    /// Renames a worker's directory to the path of `slot`.
+    MoveDirectory {
+        worker: u32,
+        slot: u32,
+    },
+    /// Reads the file in that directory through the path of `slot`.
+    ProbeDirectory {
+        worker: u32,
+        slot: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +78,18 @@ pub enum Outcome {
         writes: Vec<OperationId>,
         is_complete: bool,
     },
+    /// Like `Content` for both parts of a `Truncated` file. `None` is a hole or the end of the file.
+    Parts {
+        head: Vec<Option<OperationId>>,
+        tail: Vec<Option<OperationId>>,
+    },
+    LinkedContent {
+        writes: Vec<OperationId>,
+        is_complete: bool,
+        link_count: u64,
+    },
+    /// The worker and index of each name.
+    Names(Vec<(u32, u32)>),
     Log(Vec<OperationId>),
     Claims(Vec<u32>),
     Counter(u64),
@@ -108,7 +148,15 @@ impl RecordWriter {
         let mut line = serde_json::to_vec(entry)?;
         line.push(b'\n');
         (&self.file).write_all(&line).context("cannot write the record")?;
-        if !matches!(entry, Entry::End(..) | Entry::Begin(_, _, Operation::Read(_))) {
+        if !matches!(
+            entry,
+            Entry::End(..)
+                | Entry::Begin(
+                    _,
+                    _,
+                    Operation::Read(_) | Operation::ListNames | Operation::ProbeDirectory { .. }
+                )
+        ) {
             self.file.sync_data().context("cannot sync the record")?;
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! The seeded workload, and the read-back that follows it.
 
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -10,13 +12,16 @@ use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::execute::RunDirectory;
+use crate::execute::{RunDirectory, list_fixed_reads};
 use crate::record::{
-    Entry, FileId, Operation, OperationId, Outcome, RecordWriter, WORKERS_PER_CLIENT, convert_time,
+    Entry, FileId, Operation, OperationId, Outcome, RecordWriter, SLOT_COUNT, WORKERS_PER_CLIENT,
+    convert_time,
 };
 
 /// Per worker and kind. In-place files with higher indexes are written once.
 const HOT_FILE_COUNT: u32 = 4;
+/// Per worker, in the directory that is listed.
+const NAME_COUNT: u32 = 8;
 const COUNTER_COUNT: u32 = 2;
 /// All workers move to the next log, and to the next claim, after these numbers of microseconds.
 const LOG_PERIOD: u64 = 2_000_000;
@@ -71,14 +76,22 @@ struct Worker {
     directory: RunDirectory,
     record: Arc<RecordWriter>,
     last_id: OperationId,
+    synced_file: Option<File>,
+    /// The files with a saved write.
+    existing_files: BTreeSet<FileId>,
 }
 
 impl Worker {
+    fn new(directory: RunDirectory, record: Arc<RecordWriter>, index: u32) -> Self {
+        let (synced_file, existing_files) = Default::default();
+        Self { directory, record, last_id: OperationId(index, 0), synced_file, existing_files }
+    }
+
     fn run_operation(&mut self, operation: Operation) -> Result<Outcome> {
         self.last_id.1 += 1;
         let id = self.last_id;
         self.record.append_entry(&Entry::Begin(id, self.record.get_time(), operation))?;
-        let outcome = self.directory.execute_operation(id, operation);
+        let outcome = self.directory.execute_operation(id, operation, &mut self.synced_file);
         self.record.append_entry(&Entry::End(id, self.record.get_time(), outcome.clone()))?;
         if matches!(outcome, Outcome::Failed { .. }) {
             thread::sleep(ERROR_DELAY);
@@ -105,7 +118,7 @@ impl Worker {
             }
             let (index, log) =
                 (random.random_range(0..HOT_FILE_COUNT), (elapsed / LOG_PERIOD) as u32);
-            let operation = match random.random_range(0..100) {
+            let operation = match random.random_range(0..130) {
                 0..10 => Operation::Write(FileId::InPlace(own, index)),
                 10..22 => Operation::Write(FileId::Replaced(own, index)),
                 22..26 => Operation::Unlink(FileId::Replaced(own, index)),
@@ -116,6 +129,11 @@ impl Worker {
                 57..63 => Operation::Increment(index % COUNTER_COUNT),
                 // Ends at a name that is about to be created, and leaves its absence cached.
                 63..83 => Operation::Read(FileId::InPlace(followed, followed_index)),
+                83..107 => self.choose_fixed_change(&mut random),
+                107..113 => {
+                    self.read_fixed_objects(random.random_range(0..worker_count))?;
+                    continue;
+                }
                 _ => {
                     self.read_hot_files(random.random_range(0..worker_count), index)?;
                     continue;
@@ -127,6 +145,7 @@ impl Worker {
                 {
                     created_index += 1
                 }
+                (Operation::Write(file), Outcome::Done) => _ = self.existing_files.insert(file),
                 (Operation::Read(_), Outcome::Content { is_complete: true, .. }) => {
                     followed_index += 1
                 }
@@ -136,13 +155,45 @@ impl Worker {
         }
     }
 
+    /// Changes an object that [`Self::read_fixed_objects`] reads.
+    fn choose_fixed_change(&self, random: &mut ChaCha8Rng) -> Operation {
+        let worker = self.last_id.0;
+        let (truncated, linked) = (FileId::Truncated(worker), FileId::Linked(worker));
+        match random.random_range(0..12) {
+            0..2 => Operation::Write(FileId::Synced(worker)),
+            2 if self.existing_files.contains(&truncated) => Operation::Truncate(truncated),
+            2..4 => Operation::Write(truncated),
+            4..6 if self.existing_files.contains(&linked) => Operation::Link(linked),
+            4..7 => Operation::Write(linked),
+            7 => Operation::Unlink(linked),
+            8..10 => Operation::MoveDirectory { worker, slot: random.random_range(0..SLOT_COUNT) },
+            _ => {
+                let (index, is_present) = (random.random_range(0..NAME_COUNT), random.random());
+                Operation::SetName { worker, index, is_present }
+            }
+        }
+    }
+
+    /// Within one page cache, Linux lets a read see a part of a concurrent write's block.
+    fn can_read_in_place(&self, writer: u32) -> bool {
+        let own = self.last_id.0;
+        writer == own || writer / WORKERS_PER_CLIENT != own / WORKERS_PER_CLIENT
+    }
+
+    fn read_fixed_objects(&mut self, writer: u32) -> Result<()> {
+        for read in list_fixed_reads(writer).chain([Operation::ListNames]) {
+            if !matches!(read, Operation::Read(_)) || self.can_read_in_place(writer) {
+                self.run_operation(read)?;
+            }
+        }
+        Ok(())
+    }
+
     /// What one file shows of `writer`'s progress is a lower bound for the next, without any clock.
     fn read_hot_files(&mut self, writer: u32, first_index: u32) -> Result<()> {
-        let own = self.last_id.0;
         for index in [first_index, (first_index + 1) % HOT_FILE_COUNT] {
             self.run_operation(Operation::Read(FileId::Replaced(writer, index)))?;
-            // Within one page cache, Linux lets a read see a part of a concurrent write's block.
-            if writer == own || writer / WORKERS_PER_CLIENT != own / WORKERS_PER_CLIENT {
+            if self.can_read_in_place(writer) {
                 self.run_operation(Operation::Read(FileId::InPlace(writer, index)))?;
             }
         }
@@ -163,7 +214,7 @@ impl RecordArguments {
             for worker in client * WORKERS_PER_CLIENT..(client + 1) * WORKERS_PER_CLIENT {
                 directory.create_directories(worker)?;
                 let (directory, record) = (directory.clone(), record.clone());
-                workers.push(Worker { directory, record, last_id: OperationId(worker, 0) });
+                workers.push(Worker::new(directory, record, worker));
             }
         }
         let start =
@@ -199,8 +250,7 @@ impl ReadBackArguments {
                 .zip(0..)
                 .map(|(chunk, index)| {
                     let (directory, record) = (directory.clone(), record.clone());
-                    let mut worker =
-                        Worker { directory, record, last_id: OperationId(u32::MAX - index, 0) };
+                    let mut worker = Worker::new(directory, record, u32::MAX - index);
                     scope.spawn(move || {
                         chunk.iter().try_for_each(|read| worker.run_operation(*read).map(drop))
                     })

@@ -84,8 +84,11 @@ impl History {
 
     fn collect_observations(&mut self) {
         for event in self.events.values() {
-            let (Some(Outcome::Content { writes, .. }) | Some(Outcome::Log(writes))) =
-                &event.outcome
+            let Some(
+                Outcome::Content { writes, .. }
+                | Outcome::LinkedContent { writes, .. }
+                | Outcome::Log(writes),
+            ) = &event.outcome
             else {
                 continue;
             };

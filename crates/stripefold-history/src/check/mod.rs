@@ -2,7 +2,9 @@
 
 mod files;
 mod history;
+mod names;
 mod shared;
+mod states;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +17,9 @@ use anyhow::{Result, ensure};
 use history::{Event, History};
 use rustix::io::Errno;
 
-use crate::record::{Operation, OperationId, Outage, Outcome, WORKERS_PER_CLIENT, read_record};
+use crate::record::{
+    FileId, Operation, OperationId, Outage, Outcome, WORKERS_PER_CLIENT, read_record,
+};
 
 const PRINTED_VIOLATION_COUNT: usize = 8;
 const PRINTED_STALL_COUNT: usize = 8;
@@ -29,7 +33,7 @@ pub struct CheckArguments {
     /// The largest difference between the clocks of two recorders
     #[arg(long, default_value = "250ms")]
     clock_uncertainty: humantime::Duration,
-    /// The limit for one operation, which is up to four calls, on a mount that is not stopped
+    /// The limit for one operation, which is a few calls, on a mount that is not stopped
     #[arg(long, default_value = "45s")]
     max_wait: humantime::Duration,
 }
@@ -41,13 +45,31 @@ enum Promise {
     Integrity,
     Appends,
     Exclusion,
+    Fsync,
+    Truncation,
+    Listings,
+    Links,
+    Moves,
     Availability,
     BoundedWait,
 }
 
-const PROMISES: [Promise; 7] = {
+const PROMISES: [Promise; 12] = {
     use Promise::*;
-    [Durability, CloseToOpen, Integrity, Appends, Exclusion, Availability, BoundedWait]
+    [
+        Durability,
+        CloseToOpen,
+        Integrity,
+        Appends,
+        Exclusion,
+        Fsync,
+        Truncation,
+        Listings,
+        Links,
+        Moves,
+        Availability,
+        BoundedWait,
+    ]
 };
 
 struct Checker<'a> {
@@ -78,6 +100,8 @@ impl<'a> Checker<'a> {
             Self { history, check_counts: BTreeMap::new(), violations: BTreeMap::new() };
         checker.check_files();
         checker.check_shared_objects();
+        checker.check_listings();
+        checker.check_moves();
         history.events.values().for_each(|event| checker.check_completion(event, max_wait));
         checker
     }
@@ -94,7 +118,17 @@ impl<'a> Checker<'a> {
     }
 
     fn get_visibility_promise(&self, read: &Event) -> Promise {
-        if self.history.is_read_back(read) { Promise::Durability } else { Promise::CloseToOpen }
+        match read.operation {
+            _ if self.history.is_read_back(read) => Promise::Durability,
+            Operation::Read(FileId::Synced(_)) => Promise::Fsync,
+            Operation::Read(FileId::Truncated(_)) => Promise::Truncation,
+            Operation::Read(FileId::Linked(_))
+            | Operation::Link(_)
+            | Operation::Unlink(FileId::Linked(_)) => Promise::Links,
+            Operation::ListNames | Operation::SetName { .. } => Promise::Listings,
+            Operation::ProbeDirectory { .. } => Promise::Moves,
+            _ => Promise::CloseToOpen,
+        }
     }
 
     fn report_stale_read(&mut self, read: &Event, saved: &Event) {

@@ -161,3 +161,129 @@ fn an_unfinished_operation_has_an_unknown_effect_and_a_bounded_wait() {
     assert_eq!(find_violations(&[], vec![begin.clone()]), []);
     assert_eq!(find_violations(&[], vec![begin, Entry::Finish(101 + MAX_WAIT)]), [BoundedWait]);
 }
+
+#[test]
+fn an_fsync_saves_a_write_and_shows_it_to_other_mounts() {
+    let file = FileId::Synced(0);
+    let steps = create_two_writes(file);
+    assert_violations(&steps, &[(READER, 400, Read(file), create_content(&[2]))], &[]);
+    assert_violations(&steps, &[(READER, 400, Read(file), create_content(&[1]))], &[Fsync]);
+    assert_violations(&steps, &[(READER, 200, Read(file), Absent)], &[Fsync]);
+    assert_violations(
+        &steps[..2],
+        &[(FINAL, 10_000, Read(file), create_content(&[1]))],
+        &[Durability],
+    );
+}
+
+#[test]
+fn a_truncation_removes_the_tail_and_nothing_else() {
+    let (file, written) = (FileId::Truncated(0), Some(OperationId(0, 1)));
+    let create_read = |worker, start, head, tail| {
+        (worker, start, Read(file), Parts { head: vec![head], tail: vec![tail] })
+    };
+    let steps = [
+        (0, 100, Write(file), Done),
+        (0, 300, Truncate(file), Done),
+        create_read(FINAL, 10_000, written, None),
+    ];
+    for (start, head, tail, expected) in [
+        (200, written, written, &[][..]),
+        (200, written, None, &[Truncation]),
+        (300, written, written, &[]),
+        (300, written, None, &[]),
+        (400, written, written, &[Truncation]),
+        (400, None, None, &[Truncation]),
+    ] {
+        assert_violations(&steps, &[create_read(READER, start, head, tail)], expected);
+    }
+    assert_violations(&steps[..2], &[create_read(FINAL, 10_000, written, written)], &[Durability]);
+}
+
+#[test]
+fn a_link_has_the_content_and_the_link_count_of_its_file() {
+    let file = FileId::Linked(0);
+    let create_outcome = |sequence, link_count| LinkedContent {
+        writes: vec![OperationId(0, sequence)],
+        is_complete: true,
+        link_count,
+    };
+    let steps = [
+        (0, 100, Write(file), Done),
+        (0, 300, Link(file), Done),
+        (0, 500, Write(file), Done),
+        (0, 700, Unlink(file), Done),
+        (FINAL, 10_000, Read(file), Absent),
+    ];
+    for (start, outcome, expected) in [
+        (200, Absent, &[][..]),
+        (200, create_outcome(1, 2), &[Links]),
+        (400, create_outcome(1, 2), &[]),
+        (400, Absent, &[Links]),
+        (400, create_outcome(1, 1), &[Links]),
+        (600, create_outcome(1, 2), &[Links]),
+        (700, create_outcome(3, 1), &[]),
+        (800, create_outcome(3, 2), &[Links]),
+    ] {
+        assert_violations(&steps, &[(READER, start, Read(file), outcome)], expected);
+    }
+    assert_violations(&steps, &[(0, 900, Link(file), Refused)], &[Durability, Links]);
+}
+
+#[test]
+fn a_listing_has_each_unchanged_name_exactly_once() {
+    let set_name =
+        |start, index, is_present| (0, start, SetName { worker: 0, index, is_present }, Done);
+    let steps = [set_name(100, 0, true), set_name(120, 1, true), set_name(300, 1, false)];
+    for (worker, start, indexes, expected) in [
+        (READER, 200, &[1, 0][..], &[][..]),
+        (READER, 200, &[0], &[Listings]),
+        (READER, 200, &[0, 1, 0], &[Listings]),
+        (READER, 200, &[0, 1, 2], &[Listings]),
+        (READER, 300, &[0], &[]),
+        (READER, 300, &[1, 0, 1], &[]),
+        (READER, 400, &[0, 1], &[Listings]),
+        (FINAL, 10_000, &[], &[Durability]),
+    ] {
+        let names = Names(indexes.iter().map(|index| (0, *index)).collect());
+        assert_violations(&steps, &[(worker, start, ListNames, names)], expected);
+    }
+}
+
+#[test]
+fn a_moved_directory_is_at_its_new_path_and_at_no_other() {
+    let move_directory = |outcome| [(0, 300, MoveDirectory { worker: 0, slot: 1 }, outcome)];
+    let create_probe =
+        |worker, start, slot, outcome| (worker, start, ProbeDirectory { worker: 0, slot }, outcome);
+    for (start, slot, outcome, expected) in [
+        (200, 0, Done, &[][..]),
+        (200, 0, Absent, &[Moves]),
+        (300, 0, Done, &[]),
+        (300, 1, Done, &[]),
+        (300, 2, Done, &[Moves]),
+        (400, 0, Done, &[Moves]),
+        (400, 1, Absent, &[Moves]),
+    ] {
+        assert_violations(
+            &move_directory(Done),
+            &[create_probe(READER, start, slot, outcome)],
+            expected,
+        );
+    }
+    assert_violations(&move_directory(Absent), &[], &[Moves]);
+    // A failed move leaves the directory at exactly one of the two paths.
+    for (outcomes, expected) in [
+        ([Done, Absent], &[][..]),
+        ([Done, Done], &[Durability]),
+        ([Absent, Absent], &[Durability]),
+    ] {
+        let probes = outcomes
+            .into_iter()
+            .zip(0..)
+            .map(|(outcome, slot)| create_probe(FINAL, 10_000, slot, outcome));
+        let steps =
+            Vec::from_iter(move_directory(create_error(Errno::IO)).into_iter().chain(probes));
+        let outage = Entry::Outage(Outage { client: None, start: 300, end: 310 });
+        assert_eq!(find_violations(&steps, vec![outage]), expected);
+    }
+}

@@ -13,8 +13,7 @@ mod space;
 mod striped;
 mod types;
 
-pub use cache::ChangeGuard;
 pub use client::{Client, DirectChange, Permissions, get_permissions};
-pub use kernel::{KernelCache, Validity};
+pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use types::*;

@@ -11,31 +11,27 @@ use rustc_hash::FxHashMap;
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply,
 };
+use stripefold_coherence::{Coherence, Location, Request};
 use stripefold_protocol::metadata::{AttributeChanges, NewInode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use crate::MountOptions;
-use crate::change_barrier::ChangeBarrier;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
-use crate::moved_directories::DirectoryLocations;
-use crate::procfs;
+use crate::procfs::{self, ProcessTable};
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
-use crate::retries::Retries;
 
 const MAX_CREATE_ATTEMPTS: usize = 8;
 const SETID_FILTER_WORDS: usize = 1024;
 
 pub struct Adapter {
     pub client: Client,
+    pub coherence: Coherence,
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
-    pub directory_locations: DirectoryLocations,
-    pub change_barrier: ChangeBarrier,
     pub readers: Arc<Readers>,
-    pub retries: Retries,
     /// See [`MountOptions::skip_read_only_flush`].
     pub skip_read_only_flush: bool,
     /// See [`MountOptions::defer_exclusive_creates`].
@@ -45,8 +41,6 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
-    /// See [`Self::prepare_suspend`].
-    pub uncached_until_seconds: AtomicU64,
     pub request_count: Counter,
     pub io_error_count: Counter,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
@@ -61,37 +55,39 @@ fn compute_unprivileged_mode(inode: &Inode) -> Option<u16> {
     (mode != inode.mode && inode.kind != FileKind::Directory).then_some(mode)
 }
 
-/// The kernel's check of the mode bits for an `open` with `flags`.
-fn check_access(inode: &Inode, uid: u32, groups: &[u32], flags: OpenFlags) -> Result<()> {
+/// True only if the kernel would let `caller`, with the ids of `owner`, open `inode` with `flags`.
+fn is_open_permitted(inode: &Inode, caller: Caller, owner: &NewInode, flags: OpenFlags) -> bool {
     let required_bits = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
         OpenAccMode::O_WRONLY => 0o2,
         _ => 0o6,
     };
-    let granted_bits = match uid {
+    let granted_bits = match owner.uid {
         0 => 0o6,
-        _ if uid == inode.uid => inode.mode >> 6,
-        _ if groups.contains(&inode.gid) => inode.mode >> 3,
-        _ => inode.mode,
+        uid if uid == inode.uid => inode.mode >> 6,
+        _ if owner.gid == inode.gid => inode.mode >> 3,
+        _ => match procfs::read_groups(caller.thread_id) {
+            Some(groups) if groups.contains(&inode.gid) => inode.mode >> 3,
+            Some(_) => inode.mode,
+            None => inode.mode >> 3 & inode.mode,
+        },
     };
-    if required_bits & !granted_bits == 0 { Ok(()) } else { Err(Errno::AccessDenied.into()) }
+    required_bits & !granted_bits == 0
 }
 
 impl Adapter {
     pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
+        let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open()));
         Self {
+            coherence: Coherence::start(client.clone(), kernel, threads),
             client,
             invalidator,
             interrupts: Interrupts::default(),
-            retries: Retries::default(),
-            directory_locations: DirectoryLocations::default(),
-            change_barrier: ChangeBarrier::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
             defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
-            uncached_until_seconds: AtomicU64::new(0),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             setid_filter: std::array::from_fn(|_| AtomicU64::new(0)),
@@ -156,59 +152,17 @@ impl Adapter {
         self.client.set_attributes(inode, size, changes).await
     }
 
-    /// Holds a path walk through `directory` while the kernel can have a wrong entry from a reply
-    /// that its thread has not applied in time.
-    pub async fn check_overdue_replies(&self, directory: InodeId) -> Result<()> {
-        for reply in self.invalidator.list_overdue_replies(directory) {
-            let check = async {
-                for (name, expected) in &reply.content.entries {
-                    let inode = self.client.resolve_name(directory, name).await;
-                    if inode.map(|inode| inode.map(|inode| (inode.id, inode.version)))
-                        != Ok(*expected)
-                    {
-                        return *reply.invalidation.wait().await;
-                    }
-                }
-            };
-            let timeout = self.client.get_cluster().get_settings().request_timeout;
-            self.client.get_runtime().run_with_timeout(timeout, Box::pin(check)).await?;
-        }
-        Ok(())
-    }
-
-    pub async fn lookup(
-        &self,
-        caller: Caller,
-        directory: InodeId,
-        name: &Name,
-    ) -> Result<LookupReply> {
-        let mut reply = self.client.lookup(directory, name).await?;
-        if let LookupReply::Found(EntryReply { attributes: AttributeReply { inode, .. }, .. }) =
-            &reply
-            && let Some(location) = self.directory_locations.find_old_location(directory, inode)
-        {
-            let inode = inode.id;
-            // An invalidation waits for the replies with a validity, and must not wait for this lock.
-            drop(reply);
-            Box::pin(self.prepare_move(caller, inode, location)).await;
-            reply = self.client.lookup(directory, name).await?;
-            if let LookupReply::Found(EntryReply { attributes, .. }) = &reply
-                && self
-                    .directory_locations
-                    .find_old_location(directory, &attributes.inode)
-                    .is_some()
-            {
-                self.record_move_attempt(caller, attributes.inode.id, (directory, name.clone()));
-            }
-        }
+    pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {
+        let directory = self.coherence.get_inode_id(location.0);
+        let reply = self.client.lookup(directory, &location.1).await?;
         if let LookupReply::Found(entry) = &reply {
+            self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
             self.announce_growth(entry.attributes.inode.id).await;
         }
         Ok(reply)
     }
 
-    /// The kernel has found `name` absent, but another mount can create it first. `is_retry` is
-    /// true if the kernel has already repeated its `open` after `ESTALE`.
+    /// The kernel has found `name` absent, but another mount can create it first.
     pub async fn create(
         &self,
         caller: Caller,
@@ -216,7 +170,6 @@ impl Adapter {
         name: &Name,
         inode: NewInode,
         flags: OpenFlags,
-        is_retry: bool,
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
             let is_exclusive = flags.0 & libc::O_EXCL != 0;
@@ -233,21 +186,17 @@ impl Adapter {
             let LookupReply::Found(mut entry) = self.client.lookup(directory, name).await? else {
                 continue;
             };
-            // The kernel checks no permission after CREATE. It repeats the open after ESTALE, but
-            // only once, so the common case of the caller's own file is handled here.
+            // The kernel checks no permission after CREATE. It does when it repeats the open after
+            // ESTALE, but that one repetition may have been used.
             let existing = entry.attributes.inode.clone();
-            let is_permitted = existing.uid == inode.uid && existing.mode & 0o6600 == 0o600;
+            let has_setid_bits = existing.mode & 0o6000 != 0;
             match existing.kind {
-                FileKind::Regular if is_permitted => {}
-                FileKind::Regular if is_retry && existing.mode & 0o6000 == 0 => {
-                    let groups = [vec![inode.gid], procfs::read_groups(caller.thread_id)].concat();
-                    check_access(&existing, inode.uid, &groups, flags)?;
-                }
+                FileKind::Regular
+                    if !has_setid_bits && is_open_permitted(&existing, caller, &inode, flags) => {}
                 FileKind::Directory => return Err(Errno::IsDirectory.into()),
                 _ => break,
             }
-            // An invalidation must not wait for this reply while the open waits for another mount.
-            entry.validity = Default::default();
+            // The kernel applies the attributes in this reply even after an invalidation.
             entry.attributes.validity = Default::default();
             let file = self.open(existing.id, flags).await?;
             if flags.0 & libc::O_TRUNC != 0 {
@@ -286,11 +235,7 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            let needs_lookup = |inode: &Inode| {
-                self.client.has_grown(inode.id)
-                    || self.directory_locations.find_old_location(directory, inode).is_some()
-            };
-            (entry, reply.filter(|reply| !needs_lookup(&reply.attributes.inode)))
+            (entry, reply.filter(|reply| !self.client.has_grown(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
     }

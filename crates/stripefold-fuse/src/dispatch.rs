@@ -8,7 +8,7 @@ use fuser::Request;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_coherence::{Change, ChangeOutcome, KernelId};
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -56,30 +56,26 @@ pub struct Call {
     pub caller: Caller,
     /// The inode that the request addresses: the directory, if it carries a name.
     pub inode: InodeId,
-    /// The entries that the request changes.
-    pub entries: Vec<(InodeId, Name)>,
+    /// The kernel's id of `inode`.
+    pub kernel_id: KernelId,
+    /// Set if the request uses or changes names or attributes that the kernel caches.
+    pub tracking: Option<stripefold_coherence::Request>,
     /// The name that the reply resolves, if any.
     pub name: Option<Name>,
-    /// Set for a rename, whose `entries` are the source and the target.
-    pub rename_mode: Option<RenameMode>,
-    /// The kernel repeats the system call after `ESTALE`.
-    pub can_repeat: bool,
+    pub change: Option<Change>,
 }
 
 impl Call {
-    pub fn new(adapter: &Arc<Adapter>, request: &Request, inode: InodeId) -> Self {
+    pub fn new(adapter: &Arc<Adapter>, request: &Request, kernel_id: KernelId) -> Self {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
-        adapter.invalidator.record_request(caller);
-        let (entries, name, rename_mode) = Default::default();
-        Self {
-            adapter: adapter.clone(),
-            caller,
-            inode,
-            entries,
-            name,
-            rename_mode,
-            can_repeat: true,
-        }
+        let inode = adapter.coherence.get_inode_id(kernel_id);
+        let (tracking, name, change) = Default::default();
+        Self { adapter: adapter.clone(), caller, inode, kernel_id, tracking, name, change }
+    }
+
+    /// Required before a reply with a timeout.
+    pub fn track_request(&mut self) -> stripefold_coherence::Request {
+        self.tracking.insert(self.adapter.coherence.begin_request(self.caller.thread_id)).clone()
     }
 
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
@@ -92,8 +88,8 @@ impl Call {
     {
         let adapter = self.adapter.clone();
         adapter.request_count.increment(1);
-        if let Some((source, target)) = self.entries.first().zip(self.entries.last()) {
-            adapter.change_barrier.begin_change(self.caller, [source.0, target.0]);
+        if let Some((request, change)) = self.tracking.as_ref().zip(self.change.as_ref()) {
+            adapter.coherence.begin_change(request, change);
         }
         let task = async move {
             let mut is_registered = false;
@@ -108,19 +104,21 @@ impl Call {
                     Either::Right(_) => None,
                 }
             };
-            if !self.entries.is_empty() {
-                self.adapter.end_change(self.caller);
+            if let Some((request, change)) = self.tracking.as_ref().zip(self.change.as_ref()) {
+                let is_applied = matches!(result, Some(Ok(_)));
+                let outcome =
+                    if is_applied { ChangeOutcome::Applied } else { ChangeOutcome::Failed };
+                self.adapter.coherence.end_change(request, change, outcome);
             }
             match result {
-                Some(Ok(response)) => self.release_gates(|| response.send(reply, &self)),
-                Some(Err(error)) => self.release_gates(|| self.send_error(reply, &error)),
+                Some(Ok(response)) => response.send(reply, &self),
+                Some(Err(error)) => self.send_error(reply, &error),
                 None => {
                     reply.send_error(Errno::Interrupted);
                     if let Ok(response) = operation.await {
                         response.discard(&self.adapter);
                         self.invalidate_changes().await;
                     }
-                    self.release_gates(|| {});
                 }
             }
             if is_registered {
@@ -133,55 +131,9 @@ impl Call {
         adapter.readers.leave_handler(is_answered);
     }
 
-    /// Like [`Self::run`] for a change of `entries`, which can first make the kernel repeat the
-    /// system call. The argument of `operation` is true if the kernel may not repeat it any more.
-    pub fn run_change<R, T, F>(self, reply: R, operation: impl FnOnce(bool) -> F + Send + 'static)
-    where
-        R: ErrorReply,
-        T: Response<R>,
-        F: Future<Output = Result<T>> + Send,
-    {
-        let (adapter, caller, entries) = (self.adapter.clone(), self.caller, self.entries.clone());
-        let retry =
-            adapter.retries.take_retry(caller, &entries, adapter.client.get_runtime().now());
-        let (rename_mode, can_repeat) = (self.rename_mode, self.can_repeat && retry.is_none());
-        self.run(reply, async move {
-            let (client, can_release) = (&adapter.client, can_repeat && caller.is_visible());
-            let _guard = client.begin_change(&entries, can_release);
-            let needs_lookup = match (rename_mode, &entries[..]) {
-                (Some(mode), [(source, name), (target, new_name)]) if can_repeat => {
-                    client.prepare_rename(*source, name, *target, new_name, mode).await
-                }
-                _ => false,
-            };
-            let result = if can_release && client.should_release_locks(&entries).await {
-                Err(Error::Conflict)
-            } else if needs_lookup {
-                Err(Errno::Stale.into())
-            } else {
-                operation(retry.is_some()).await
-            };
-            match result {
-                Err(Error::Conflict) if can_release => Err(adapter.release_locks(caller, &entries)),
-                result => result,
-            }
-        });
-    }
-
-    fn release_gates(&self, send_reply: impl FnOnce()) {
-        let invalidator = &self.adapter.invalidator;
-        let gated_directories: Vec<_> = (self.entries.iter().map(|(directory, _)| *directory))
-            .filter(|directory| invalidator.prepare_gate_release(*directory, self.caller))
-            .collect();
-        send_reply();
-        for directory in gated_directories {
-            invalidator.release_gate(directory, self.caller, self.rename_mode.is_some());
-        }
-    }
-
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {
         if error.to_errno() == Errno::Stale {
-            self.adapter.retries.record_retry(self.caller, self.adapter.client.get_runtime().now());
+            self.adapter.coherence.record_repetition(self.caller.thread_id);
         }
         if error.to_errno() == Errno::Io {
             self.adapter.io_error_count.increment(1);
@@ -202,12 +154,8 @@ impl Call {
 
     /// The kernel was told that the request failed, so its caches lack the request's effects.
     async fn invalidate_changes(&self) {
-        let invalidator = &self.adapter.invalidator;
-        let mut result = invalidator.drop_pages(self.inode).await;
-        for (directory, name) in self.entries.clone() {
-            result = result.and(invalidator.expire_entries(directory, vec![name]).await);
-        }
-        if let Err(error) = result {
+        self.change.iter().for_each(|change| self.adapter.coherence.invalidate_change(change));
+        if let Err(error) = self.adapter.invalidator.drop_pages(InodeId(self.kernel_id.0)).await {
             tracing::debug!(%error, "cannot invalidate after an interrupted request");
         }
     }

@@ -11,15 +11,16 @@ use bytes::Bytes;
 use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
-use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, RenameMode, XattrCondition};
-use stripefold_protocol::{FileKind, InodeId, Name};
+use stripefold_coherence::{Change, KernelId};
+use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
+use stripefold_protocol::{InodeId, Name};
 
 use crate::adapter::Adapter;
 use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
-use crate::suspend::SUSPEND_XATTR_NAME;
+use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 
 /// The kernel's default limit for one READ or WRITE.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -57,15 +58,6 @@ macro_rules! respond {
     }};
 }
 
-/// Like `respond`, for a call from `begin_change`.
-macro_rules! respond_to_change {
-    ($call:expr, $reply:ident, |$adapter:ident, $is_retry:pat_param| $operation:expr) => {{
-        let call: Call = $call;
-        let $adapter = call.adapter.clone();
-        call.run_change($reply, move |$is_retry| async move { $operation });
-    }};
-}
-
 /// Unwraps a converted argument, or answers `$reply` with the error and returns.
 macro_rules! validate {
     ($reply:ident, $result:expr) => {
@@ -76,6 +68,7 @@ macro_rules! validate {
     };
 }
 
+/// Not for a directory, which can have an alias: see [`Call::inode`].
 fn to_id(inode: INodeNo) -> InodeId {
     InodeId(inode.0)
 }
@@ -97,12 +90,21 @@ impl RequestHandler {
 
     fn begin_copy(&self, request: &Request, inode: INodeNo, length: usize) -> Call {
         self.0.readers.enter_handler(length);
-        Call::new(&self.0, request, to_id(inode))
+        Call::new(&self.0, request, KernelId(inode.0))
     }
 
-    fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> Call {
-        let entries = vec![(to_id(directory), name.clone())];
-        Call { entries, name: Some(name.clone()), ..self.begin(request, directory) }
+    /// Returns the call and its directory.
+    fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> (Call, InodeId) {
+        let change =
+            Some(Change { location: (KernelId(directory.0), name.clone()), rename_target: None });
+        let mut call = Call { change, name: Some(name.clone()), ..self.begin(request, directory) };
+        call.track_request();
+        let directory = call.inode;
+        (call, directory)
+    }
+
+    fn get_inode_id(&self, inode: INodeNo) -> InodeId {
+        self.0.coherence.get_inode_id(KernelId(inode.0))
     }
 
     fn make_node(
@@ -114,12 +116,8 @@ impl RequestHandler {
         reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        let mut call = self.begin_change(request, parent, &name);
-        // The kernel does not repeat `bind`.
-        call.can_repeat = inode.kind != FileKind::Socket;
-        respond_to_change!(call, reply, |adapter, _| {
-            adapter.client.make_node(to_id(parent), &name, inode).await
-        });
+        let (call, parent) = self.begin_change(request, parent, &name);
+        respond!(call, reply, |adapter| adapter.client.make_node(parent, &name, inode).await);
     }
 
     fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {
@@ -161,7 +159,7 @@ impl Filesystem for RequestHandler {
         let is_syncfs_forwarded = offered.contains(InitFlags::FUSE_HAS_SYNCFS);
         tracing::info!(protocol_version = %config.kernel_abi(), is_syncfs_forwarded, "connected to the kernel");
         if !offered.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY) {
-            tracing::warn!("kernel is older than 6.2: lease revocations wait for entry timeouts");
+            self.0.invalidator.shorten_name_timeouts("a kernel before 6.2 cannot expire names");
         }
         Ok(())
     }
@@ -173,33 +171,28 @@ impl Filesystem for RequestHandler {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = validate!(reply, parse_name(name));
-        let call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
-        let caller = call.caller;
-        respond!(call, reply, |adapter| {
-            adapter.wait_before_retry(caller).await;
-            adapter.lookup(caller, to_id(parent), &name).await
-        });
+        let mut call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
+        let (tracking, location) = (call.track_request(), (call.kernel_id, name));
+        respond!(call, reply, |adapter| adapter.lookup(&tracking, location).await);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        self.0.directory_locations.forget_inode(to_id(inode), lookup_count);
+        self.0.coherence.forget_inode(KernelId(inode.0), lookup_count);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let call = self.begin(request, inode);
-        let caller = call.caller;
+        let mut call = self.begin(request, inode);
+        let tracking = call.track_request();
+        let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
-            adapter.check_move_attempt(caller, to_id(inode)).await;
-            adapter.invalidator.pass_gate(to_id(inode)).await;
-            adapter.check_overdue_replies(to_id(inode)).await?;
-            adapter.wait_before_retry(caller).await;
-            let attributes = adapter.get_attributes(caller, to_id(inode));
+            adapter.coherence.pass_gate(&tracking, kernel_id).await?;
+            let attributes = adapter.get_attributes(caller, inode);
             // With a handle, the kernel needs only the size.
             let attributes = match handle {
                 Some(_) => attributes.await,
-                None => adapter.include_mapped_stores(to_id(inode), attributes).await,
+                None => adapter.include_mapped_stores(inode, attributes).await,
             };
-            adapter.announce_growth(to_id(inode)).await;
+            adapter.announce_growth(inode).await;
             attributes
         });
     }
@@ -209,8 +202,9 @@ impl Filesystem for RequestHandler {
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
         let changes = to_attribute_changes(&fields);
+        let id = self.get_inode_id(inode);
         respond!(self.begin(request, inode), reply, |adapter| {
-            let update = adapter.set_attributes(to_id(inode), fields.size, changes, should_clear_setid);
+            let update = adapter.set_attributes(id, fields.size, changes, should_clear_setid);
             update.await.map(ChangedAttributes)
         });
     }
@@ -250,23 +244,20 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
-            adapter.client.link(to_id(inode), to_id(parent), &name).await
-        });
+        let (call, parent) = self.begin_change(request, parent, &name);
+        respond!(call, reply, |adapter| adapter.client.link(to_id(inode), parent, &name).await);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
-            adapter.client.unlink(to_id(parent), &name).await
-        });
+        let (call, parent) = self.begin_change(request, parent, &name);
+        respond!(call, reply, |adapter| adapter.client.unlink(parent, &name).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        respond_to_change!(self.begin_change(request, parent, &name), reply, |adapter, _| {
-            adapter.client.remove_directory(to_id(parent), &name).await
-        });
+        let (call, parent) = self.begin_change(request, parent, &name);
+        respond!(call, reply, |adapter| adapter.client.remove_directory(parent, &name).await);
     }
 
     fn rename(
@@ -276,14 +267,12 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let new_name = validate!(reply, parse_name(new_name));
         let mode = validate!(reply, to_rename_mode(flags));
-        let mut call = self.begin_change(request, parent, &name);
-        call.entries.push((to_id(new_parent), new_name.clone()));
-        call.rename_mode = Some(mode);
-        respond_to_change!(call, reply, |adapter, _| {
-            let (source, target) = ((to_id(parent), name), (to_id(new_parent), new_name));
-            adapter.client.rename(source.0, &source.1, target.0, &target.1, mode).await?;
-            adapter.directory_locations.record_rename(source, target, mode == RenameMode::Exchange);
-            Ok(())
+        let (mut call, parent) = self.begin_change(request, parent, &name);
+        let rename_target = Some(((KernelId(new_parent.0), new_name.clone()), mode));
+        call.change = call.change.map(|change| Change { rename_target, ..change });
+        let new_parent = self.get_inode_id(new_parent);
+        respond!(call, reply, |adapter| {
+            adapter.client.rename(parent, &name, new_parent, &new_name, mode).await
         });
     }
 
@@ -293,14 +282,13 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, owner);
-        let call = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(request, parent, &name);
         let caller = call.caller;
-        respond_to_change!(call, reply, |adapter, is_retry| {
-            adapter.create(caller, to_id(parent), &name, inode, flags, is_retry).await
-        });
+        respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.0.coherence.end_path_walk(request.pid());
         respond!(self.begin(request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
@@ -385,7 +373,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = self.0.client.open_directory(to_id(inode));
+        let handle = self.0.client.open_directory(self.get_inode_id(inode));
         self.0.readers.run_handler(|| reply.opened(FileHandle(handle.0), FopenFlags::empty()));
     }
 
@@ -395,8 +383,9 @@ impl Filesystem for RequestHandler {
     ) {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIR_ENTRY_BYTES);
+        let id = self.get_inode_id(inode);
         respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.list_entries(to_id(inode), handle, cookie, max_count).await
+            adapter.list_entries(id, handle, cookie, max_count).await
         });
     }
 
@@ -406,8 +395,10 @@ impl Filesystem for RequestHandler {
     ) {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIRPLUS_ENTRY_BYTES);
-        respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.list_entries_with_attributes(to_id(inode), handle, cookie, max_count).await
+        let (mut call, id) = (self.begin(request, inode), self.get_inode_id(inode));
+        call.track_request();
+        respond!(call, reply, |adapter| {
+            adapter.list_entries_with_attributes(id, handle, cookie, max_count).await
         });
     }
 
@@ -419,9 +410,8 @@ impl Filesystem for RequestHandler {
     }
 
     fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        respond!(self.begin(request, inode), reply, |adapter| {
-            adapter.client.sync_directory(to_id(inode)).await
-        });
+        let id = self.get_inode_id(inode);
+        respond!(self.begin(request, inode), reply, |adapter| adapter.client.sync_directory(id).await);
     }
 
     fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
@@ -451,7 +441,7 @@ impl Filesystem for RequestHandler {
         if name == SUSPEND_XATTR_NAME && request.uid() == Some(0) {
             return respond!(self.begin(request, inode), reply, |adapter| {
                 if buffer_length > 0 {
-                    adapter.prepare_suspend().await;
+                    adapter.client.suspend_leases(MAX_SUSPEND_DELAY);
                 }
                 Ok(XattrData { bytes: Bytes::new(), buffer_length })
             });
@@ -459,17 +449,17 @@ impl Filesystem for RequestHandler {
         if !is_xattr_supported(name) {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
-        let name = name.to_owned();
+        let (id, name) = (self.get_inode_id(inode), name.to_owned());
         respond!(self.begin(request, inode), reply, |adapter| {
-            let bytes = adapter.client.get_xattr(to_id(inode), name.as_bytes()).await?;
+            let bytes = adapter.client.get_xattr(id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_length: u32, reply: ReplyXattr) {
-        let is_root = request.uid() == Some(0);
+        let (id, is_root) = (self.get_inode_id(inode), request.uid() == Some(0));
         respond!(self.begin(request, inode), reply, |adapter| {
-            let names = adapter.client.list_xattrs(to_id(inode)).await?;
+            let names = adapter.client.list_xattrs(id).await?;
             let visible = names.iter().filter(|name| is_root || !name.starts_with(b"trusted."));
             let bytes = visible.flat_map(|name| name.iter().copied().chain([0])).collect();
             Ok(XattrData { bytes, buffer_length })

@@ -2,7 +2,6 @@
 //! depends on.
 
 mod adapter;
-mod change_barrier;
 mod convert;
 mod dispatch;
 mod file_data;
@@ -10,12 +9,10 @@ mod filesystem;
 mod invalidation;
 mod locks;
 mod mount;
-mod moved_directories;
 mod procfs;
 mod readers;
 mod request_barrier;
 mod response;
-mod retries;
 mod suspend;
 
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

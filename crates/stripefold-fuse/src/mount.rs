@@ -16,6 +16,7 @@ use stripefold_client::Client;
 use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::invalidation::Invalidator;
+use crate::procfs::ProcessTable;
 use crate::suspend::watch_for_resume;
 
 #[derive(Clone, Debug)]
@@ -30,10 +31,6 @@ pub struct MountOptions {
     /// Lets device nodes be opened.
     pub allow_devices: bool,
     pub allow_exec: bool,
-    /// Ends the wait of two mounts that change one leased directory at once after 20 ms instead of
-    /// the entry timeout. Off because the kernel then detaches every mount below this one and can
-    /// fail `getcwd`. Turn it on where neither matters. See journal/kernel-invalidation.md.
-    pub use_epoch_invalidation: bool,
     /// Saves the request of a read-only `close`, for 1.4 times the warm reads/s. Off because that
     /// `close` then keeps the POSIX locks that the process took through other descriptors. Turn it
     /// on where no program unlocks in that way. See journal/fuse-requests.md.
@@ -59,7 +56,6 @@ impl Default for MountOptions {
             allow_suid: false,
             allow_devices: false,
             allow_exec: true,
-            use_epoch_invalidation: false,
             skip_read_only_flush: false,
             defer_exclusive_creates: false,
             thread_count: core_count.clamp(2, 16),
@@ -141,30 +137,30 @@ pub fn check_fuse_available() -> io::Result<()> {
 /// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.
 pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::Result<Mount> {
     check_fuse_available()?;
-    let invalidator =
-        Invalidator::new(client.get_runtime().clone(), options.use_epoch_invalidation);
-    let adapter = Adapter::new(client.clone(), invalidator.clone(), options);
+    let invalidator = Invalidator::new(client.get_runtime().clone());
+    if !ProcessTable::can_read_system_calls() {
+        invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
+    }
+    let adapter = Adapter::new(client, invalidator.clone(), options);
     let readers = adapter.readers.clone();
     let handler = RequestHandler(Arc::new(adapter));
     crate::locks::MountFiles::register(&handler.0);
     let adapter = Arc::downgrade(&handler.0);
     std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {
         if let Err(error) = watch_for_resume(&adapter) {
-            tracing::warn!(%error, "a resume from suspend is detected only after a second");
+            tracing::warn!(%error, "a step of the wall clock will not end the leases");
         }
     })?;
     let mut session = Session::new(handler, mountpoint, &options.to_config())
         .map_err(|error| explain_mount_error(error, mountpoint))?;
     readers.start(session.as_fd().try_clone_to_owned()?)?;
     invalidator.connect(session.notifier());
-    client.set_kernel_cache(Arc::new(invalidator.clone()));
 
     let unmounter = session.unmount_callable();
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();
         readers.close();
-        invalidator.disconnect();
         drop(sender.send(result));
     })?;
     if let Err(error) = raise_readahead(mountpoint) {

@@ -1,5 +1,11 @@
 //! The state of a thread that made a request, which the FUSE protocol does not report.
 
+use libc::c_long;
+use rustix::fs::Access;
+use rustix::io::Errno;
+use rustix::process::{Pid, getpriority_process};
+use stripefold_coherence::{SystemCall, ThreadId, Threads};
+
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -12,27 +18,106 @@ const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGTTOU,
 ];
 
-/// The kernel functions in which a thread sleeps for a directory lock, which depend on its version. None of
-/// them runs between a reply and its application.
-const DIRECTORY_LOCK_FUNCTIONS: [&str; 17] = [
-    "do_renameat2",
-    "do_rmdir",
-    "do_unlinkat",
-    "filename_create",
-    "filename_rmdir",
-    "filename_unlinkat",
-    "iterate_dir",
-    "lock_rename",
-    "lock_two_directories",
-    "lookup_open",
-    "lookup_slow",
-    "open_last_lookups",
-    "path_openat",
-    "rwsem_down_write_slowpath",
-    "start_dirop",
-    "start_renaming",
-    "walk_component",
+/// The calls that check a directory's mode under its lock, and that the kernel repeats after `ESTALE`.
+const CHANGING_CALLS: &[c_long] = &[
+    libc::SYS_openat2,
+    libc::SYS_unlinkat,
+    libc::SYS_setxattr,
+    libc::SYS_lsetxattr,
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
 ];
+const CREATING_CALLS: &[c_long] =
+    &[libc::SYS_mkdirat, libc::SYS_mknodat, libc::SYS_linkat, libc::SYS_symlinkat];
+
+/// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
+pub struct ProcessTable {
+    is_usable: bool,
+}
+
+impl ProcessTable {
+    pub fn open() -> Self {
+        // The field lists the process's id in each namespace from that of `/proc` down to its own.
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let is_usable =
+            find_field(&status, "NSpid:").is_some_and(|ids| ids.split_whitespace().count() == 1);
+        if !is_usable {
+            tracing::warn!(
+                "/proc is not that of this PID namespace, so the kernel caches no names"
+            );
+        }
+        Self { is_usable }
+    }
+
+    /// False if Yama lets only root read the system call of an unrelated process.
+    pub fn can_read_system_calls() -> bool {
+        let scope =
+            std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
+        scope.trim().parse().unwrap_or(0)
+            <= if rustix::process::geteuid().is_root() { 2 } else { 0 }
+    }
+
+    fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {
+        self.is_usable.then(|| read_thread_file(thread_id, name))?
+    }
+}
+
+impl Threads for ProcessTable {
+    fn is_observable(&self, thread_id: ThreadId) -> bool {
+        self.is_usable
+            && rustix::fs::access(format!("/proc/{thread_id}/status"), Access::READ_OK).is_ok()
+    }
+
+    /// The kernel applies a reply without an interruptible sleep and without handling a signal.
+    fn is_idle(&self, thread_id: ThreadId) -> bool {
+        // Not `stat`: reading it waits for an `execve`, which can be waiting for a FLUSH.
+        match self.read_file(thread_id, "status") {
+            Some(status) => find_field(&status, "State:")
+                .is_some_and(|state| state.starts_with(['S', 'T', 't', 'Z', 'X'])),
+            // `hidepid` reports a hidden thread as absent, too.
+            None => Pid::from_raw(thread_id as i32)
+                .is_some_and(|id| getpriority_process(Some(id)) == Err(Errno::SRCH)),
+        }
+    }
+
+    fn read_system_call(&self, thread_id: ThreadId) -> Option<SystemCall> {
+        parse_system_call(&self.read_file(thread_id, "syscall")?)
+    }
+}
+
+/// `line` has the number of the call and its arguments, unless the thread is running.
+fn parse_system_call(line: &str) -> Option<SystemCall> {
+    let mut fields = line.split_whitespace();
+    let number: c_long = fields.next()?.parse().ok()?;
+    let mut classify_open = |flags_index| {
+        let flags = u64::from_str_radix(fields.nth(flags_index)?.strip_prefix("0x")?, 16).ok()?;
+        Some(if flags & libc::O_CREAT as u64 == 0 { SystemCall::Other } else { SystemCall::Change })
+    };
+    Some(match number {
+        libc::SYS_openat => classify_open(2)?,
+        libc::SYS_renameat2 => SystemCall::Rename,
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        libc::SYS_renameat => SystemCall::Rename,
+        libc::SYS_bind => SystemCall::Bind,
+        _ if CHANGING_CALLS.contains(&number) => SystemCall::Change,
+        _ if CREATING_CALLS.contains(&number) => SystemCall::Create,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => classify_open(1)?,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => SystemCall::Rename,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_creat | libc::SYS_unlink | libc::SYS_rmdir => SystemCall::Change,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_link | libc::SYS_symlink => {
+            SystemCall::Create
+        }
+        _ => SystemCall::Other,
+    })
+}
+
+fn find_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
+}
 
 fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
     // The file contains the thread's name, which need not be UTF-8.
@@ -46,10 +131,7 @@ pub fn has_fatal_signal(thread_id: u32) -> bool {
 }
 
 fn parse_fatal_signals(status: &str) -> Option<u64> {
-    let get_mask = |key: &str| {
-        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
-        u64::from_str_radix(value.trim(), 16).ok()
-    };
+    let get_mask = |key| u64::from_str_radix(find_field(status, key)?, 16).ok();
     let pending = get_mask("SigPnd:")? | get_mask("ShdPnd:")?;
     let handled = get_mask("SigBlk:")? | get_mask("SigIgn:")? | get_mask("SigCgt:")?;
     let nonfatal: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
@@ -57,135 +139,32 @@ fn parse_fatal_signals(status: &str) -> Option<u64> {
 }
 
 /// The supplementary groups.
-pub fn read_groups(thread_id: u32) -> Vec<u32> {
-    let status = read_thread_file(thread_id, "status").unwrap_or_default();
-    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:")).unwrap_or_default();
-    groups.split_whitespace().filter_map(|group| group.parse().ok()).collect()
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub enum ThreadState {
-    Runnable,
-    /// In an uninterruptible sleep.
-    Blocked,
-    /// In an interruptible sleep, waiting for a directory lock, stopped or gone.
-    Inactive,
-}
-
-pub fn read_thread_state(thread_id: u32) -> ThreadState {
-    // Not `stat`: reading it waits for an `execve`, which can be waiting for a FLUSH.
-    let status = read_thread_file(thread_id, "status").unwrap_or_default();
-    match status.lines().find_map(|line| line.strip_prefix("State:")?.trim_start().chars().next()) {
-        Some('R') => ThreadState::Runnable,
-        Some('D') if !is_waiting_for_directory_lock(thread_id) => ThreadState::Blocked,
-        _ => ThreadState::Inactive,
-    }
-}
-
-fn is_waiting_for_directory_lock(thread_id: u32) -> bool {
-    let symbol = read_thread_file(thread_id, "wchan").unwrap_or_default();
-    // The compiler appends suffixes such as `.isra.0`.
-    let function = symbol.trim_start_matches('_').split('.').next().unwrap_or_default();
-    DIRECTORY_LOCK_FUNCTIONS.contains(&function)
-}
-
-pub fn read_cpu_nanoseconds(thread_id: u32) -> Option<u64> {
-    read_thread_file(thread_id, "schedstat")?.split(' ').next()?.parse().ok()
-}
-
-/// The id of the newest thread of this PID namespace. Ids increase until they wrap around.
-pub fn read_last_thread_id() -> Option<u32> {
-    std::fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().last()?.parse().ok()
+pub fn read_groups(thread_id: u32) -> Option<Vec<u32>> {
+    let status = read_thread_file(thread_id, "status")?;
+    find_field(&status, "Groups:")?.split_whitespace().map(|group| group.parse().ok()).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ffi::OsStr;
-    use std::fs::{self, File};
-    use std::path::Path;
-    use std::sync::mpsc::{Sender, channel};
+    use std::sync::mpsc::channel;
+    use std::thread;
     use std::time::{Duration, Instant};
-    use std::{io, thread};
 
-    use fuser::*;
-    use rustix::fs::RawDir;
+    use rustix::fs::{CWD, FileType, Mode, OFlags};
 
     use super::*;
-    use crate::convert::build_empty_attributes;
-
-    const TIMEOUT: Duration = Duration::from_secs(20);
-
-    /// Has the directory `child`, and hands the reply to each `mkdir` to the test.
-    struct PendingMkdirFileSystem(Sender<ReplyEntry>);
-
-    #[rustfmt::skip]
-    impl Filesystem for PendingMkdirFileSystem {
-        fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
-            let attributes = FileAttr { kind: FileType::Directory, ..build_empty_attributes(INodeNo(2)) };
-            match name == "child" {
-                true => reply.entry(&TIMEOUT, &attributes, Generation(0)),
-                false => reply.error(Errno::ENOENT),
-            }
-        }
-
-        fn mkdir(
-            &self, _: &Request, _: INodeNo, _: &OsStr, _: Mode, _: Mode, _: Owner,
-            _: &[SecurityContext<'_>], reply: ReplyEntry,
-        ) {
-            drop(self.0.send(reply));
-        }
-    }
 
     fn get_thread_id() -> u32 {
         // SAFETY: gettid has no preconditions.
         unsafe { libc::gettid() as u32 }
     }
 
-    fn list_directory(path: &Path) -> io::Result<()> {
-        let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
-        Ok(RawDir::new(File::open(path)?, &mut buffer).next().transpose().map(drop)?)
-    }
-
-    #[test]
-    fn waits_for_a_directory_lock_are_recognized_on_the_running_kernel() {
-        type Operation = fn(&Path) -> io::Result<()>;
-        let operations: [(&str, Operation); 10] = [
-            ("stat", |root| fs::metadata(root.join("a")).map(drop)),
-            ("open", |root| File::open(root.join("b")).map(drop)),
-            ("create", |root| File::create(root.join("c")).map(drop)),
-            ("symlink", |root| std::os::unix::fs::symlink("target", root.join("d"))),
-            ("unlink", |root| fs::remove_file(root.join("e"))),
-            ("rmdir", |root| fs::remove_dir(root.join("f"))),
-            ("getdents", list_directory),
-            ("rename", |root| fs::rename(root.join("g"), root.join("h"))),
-            ("rename between directories", |root| fs::rename(root.join("i"), root.join("child/i"))),
-            ("rename behind the mutex", |root| fs::rename(root.join("j"), root.join("child/j"))),
-        ];
-        let mountpoint = tempfile::tempdir().unwrap();
-        let (root, (sender, replies)) = (mountpoint.path(), channel());
-        let _session =
-            spawn_mount(PendingMkdirFileSystem(sender), root, &Config::default()).unwrap();
-        fs::read_link(root.join("child")).expect_err("caches the name of a directory");
-        thread::scope(|scope| {
-            scope.spawn(|| fs::create_dir(root.join("pending")));
-            // The kernel holds the lock of `root` until this is dropped.
-            let _reply = replies.recv_timeout(TIMEOUT).unwrap();
-            for (name, operation) in operations {
-                let (sender, thread_ids) = channel();
-                scope.spawn(move || {
-                    sender.send(get_thread_id()).unwrap();
-                    operation(root)
-                });
-                let (thread_id, deadline) = (thread_ids.recv().unwrap(), Instant::now() + TIMEOUT);
-                // The thread can first block elsewhere, as in a page fault.
-                while !is_waiting_for_directory_lock(thread_id) {
-                    let symbol = read_thread_file(thread_id, "wchan");
-                    assert!(Instant::now() < deadline, "{name} waits in the unknown {symbol:?}");
-                    thread::sleep(Duration::from_millis(1));
-                }
-                assert_eq!(read_thread_state(thread_id), ThreadState::Inactive, "{name}");
-            }
-        });
+    fn wait_until(description: &str, condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition() {
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     #[test]
@@ -204,10 +183,45 @@ mod tests {
     }
 
     #[test]
-    fn current_thread_is_running() {
-        let thread_id = get_thread_id();
-        assert_eq!(read_thread_state(thread_id), ThreadState::Runnable);
-        assert!(!has_fatal_signal(thread_id));
-        assert_eq!(read_thread_state(u32::MAX), ThreadState::Inactive);
+    fn thread_is_idle_only_on_evidence() {
+        let (table, unusable_table) = (ProcessTable::open(), ProcessTable { is_usable: false });
+        assert!(table.is_observable(get_thread_id()) && !table.is_idle(get_thread_id()));
+        assert!(!table.is_idle(0) && !has_fatal_signal(get_thread_id()));
+
+        let ((id_sender, ids), (stop_sender, stop)) = (channel(), channel::<()>());
+        let sleeper = thread::spawn(move || {
+            id_sender.send(get_thread_id()).unwrap();
+            stop.recv()
+        });
+        let thread_id = ids.recv().unwrap();
+        wait_until("the thread sleeps", || table.is_idle(thread_id));
+        assert!(!unusable_table.is_observable(thread_id) && !unusable_table.is_idle(thread_id));
+        drop(stop_sender);
+        sleeper.join().unwrap().unwrap_err();
+        wait_until("the thread is gone", || unusable_table.is_idle(thread_id));
+    }
+
+    #[test]
+    fn open_is_a_change_only_with_o_creat() {
+        let (table, directory) = (ProcessTable::open(), tempfile::tempdir().unwrap());
+        let path = directory.path().join("fifo");
+        rustix::fs::mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        for (flags, expected) in
+            [(OFlags::CREATE, SystemCall::Change), (OFlags::RDONLY, SystemCall::Other)]
+        {
+            let (sender, ids) = channel();
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    sender.send(get_thread_id()).unwrap();
+                    rustix::fs::open(&path, flags, Mode::RWXU).unwrap()
+                });
+                let thread_id = ids.recv().unwrap();
+                wait_until("the open blocks", || {
+                    table.read_system_call(thread_id) == Some(expected)
+                });
+                rustix::fs::open(&path, OFlags::WRONLY, Mode::RWXU).unwrap();
+            });
+        }
+        assert_eq!(parse_system_call("running\n"), None);
     }
 }

@@ -7,24 +7,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr,
+    FileAttr, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use stripefold_client::{
     AttributeReply, DirectoryEntry, EntryReply, FileHandle, FileSystemStatistics, LookupReply,
-    Validity,
 };
+use stripefold_coherence::{EntryTimeouts, ReplyKind};
 use stripefold_protocol::metadata::{FileLock, LockMode};
-use stripefold_protocol::{Errno, FileKind, InodeId, MAX_NAME_LENGTH};
+use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH, Name};
 
 use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
-use crate::invalidation::{Cached, ReplyContent};
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
+/// A READDIRPLUS entry without its name, which is padded to 8 bytes.
+const DIRENTPLUS_HEADER_BYTES: usize = 152;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no inode table to exhaust, but tools treat 0 free inodes as a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
@@ -47,7 +48,7 @@ implement_error_reply!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyD
 implement_error_reply!(ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs);
 implement_error_reply!(ReplyWrite, ReplyXattr);
 
-/// The result of a successful request. It outlives the write of its reply, as [`Validity`] requires.
+/// The result of a successful request.
 pub trait Response<R>: Send + Sized + 'static {
     fn send(&self, reply: R, call: &Call);
 
@@ -56,54 +57,24 @@ pub trait Response<R>: Send + Sized + 'static {
 }
 
 impl Call {
-    fn get_timeout(&self, validity: &Validity) -> Duration {
-        let now = self.adapter.client.get_runtime().now();
-        if self.adapter.is_suspend_imminent(now) {
-            Duration::ZERO
-        } else {
-            validity.get_timeout(now)
-        }
-    }
-
-    fn get_attribute_timeout(
+    /// The attributes and timeouts with which the kernel receives `entry` as `name`.
+    fn grant_entry(
         &self,
-        AttributeReply { inode, validity }: &AttributeReply,
-    ) -> Duration {
-        let Adapter { client, invalidator, change_barrier, directory_locations, .. } =
-            &*self.adapter;
-        let needs_getattr = inode.kind == FileKind::Directory && {
-            let now = client.get_runtime().now();
-            invalidator.is_gate_closed(inode.id)
-                || change_barrier.needs_getattr(inode.id, now)
-                || directory_locations.needs_getattr(inode.id, now)
-        };
-        if needs_getattr { Duration::ZERO } else { self.get_timeout(validity) }
+        kind: ReplyKind,
+        name: &Name,
+        entry: &EntryReply,
+    ) -> Option<(FileAttr, EntryTimeouts)> {
+        let (request, location) = (self.tracking.as_ref()?, (self.kernel_id, name.clone()));
+        let timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
+        let attributes = self.adapter.export_attributes(&entry.attributes.inode);
+        Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))
     }
 
-    /// The attribute timeout and the entry timeout.
-    fn get_timeouts(&self, entry: &EntryReply) -> [Duration; 2] {
-        [self.get_attribute_timeout(&entry.attributes), self.get_timeout(&entry.validity)]
-    }
-
-    /// Call it before the timeouts are computed.
-    fn create_content(&self) -> ReplyContent {
-        ReplyContent::new(self.inode, self.adapter.client.get_runtime().now())
-    }
-
-    fn send_cacheable(&self, cached: Cached, content: ReplyContent, send_reply: impl FnOnce()) {
-        self.adapter.invalidator.send_cacheable_reply(self.caller, cached, content, send_reply);
-    }
-
-    /// `send_reply` receives the result of [`Self::get_timeouts`].
-    fn send_entry(&self, entry: &EntryReply, send_reply: impl FnOnce([Duration; 2])) {
-        let (mut content, timeouts) = (self.create_content(), self.get_timeouts(entry));
-        let inode = &entry.attributes.inode;
-        if let Some(name) = &self.name {
-            content.add_entry(name, Some(inode), timeouts);
-            self.adapter.directory_locations.record_entry(self.inode, name, inode);
-        }
-        let cached = Cached::Entry { directory: self.inode, inode: inode.id };
-        self.send_cacheable(cached, content, || send_reply(timeouts));
+    /// For the name in the request.
+    fn grant_own_entry(&self, entry: &EntryReply) -> (FileAttr, EntryTimeouts) {
+        let kind = if self.change.is_some() { ReplyKind::Change } else { ReplyKind::Lookup };
+        let grant = self.name.as_ref().and_then(|name| self.grant_entry(kind, name, entry));
+        grant.expect("a request whose reply is an entry is tracked and has a name")
     }
 }
 
@@ -134,10 +105,8 @@ impl Response<ReplyLseek> for u64 {
 /// The kernel itself discards a GETATTR reply that an invalidation has overtaken.
 impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        let (mut content, timeout) = (call.create_content(), call.get_attribute_timeout(self));
-        content.add_timeout(timeout);
-        let attributes = call.adapter.export_attributes(&self.inode);
-        call.send_cacheable(Cached::Nothing, content, || reply.attr(&timeout, &attributes));
+        let timeout = call.adapter.coherence.grant_attributes(call.kernel_id, self);
+        reply.attr(&timeout, &call.adapter.export_attributes(&self.inode));
     }
 }
 
@@ -152,10 +121,9 @@ impl Response<ReplyAttr> for ChangedAttributes {
 
 impl Response<ReplyEntry> for EntryReply {
     fn send(&self, reply: ReplyEntry, call: &Call) {
-        let attributes = call.adapter.export_attributes(&self.attributes.inode);
-        call.send_entry(self, |[attribute_timeout, entry_timeout]| {
-            reply.entry_with_ttls(&attribute_timeout, &entry_timeout, &attributes, GENERATION);
-        });
+        let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
+            call.grant_own_entry(self);
+        reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
     }
 }
 
@@ -163,13 +131,20 @@ impl Response<ReplyEntry> for LookupReply {
     fn send(&self, reply: ReplyEntry, call: &Call) {
         match self {
             Self::Found(entry) => entry.send(reply, call),
-            // The kernel applies this under the directory lock, so no invalidation overtakes it.
             Self::Absent(validity) => {
-                let attributes = build_empty_attributes(INodeNo(0));
-                let (mut content, timeout) = (call.create_content(), call.get_timeout(validity));
-                call.name.iter().for_each(|name| content.add_entry(name, None, [timeout; 2]));
-                let send_reply = || reply.entry(&timeout, &attributes, GENERATION);
-                call.send_cacheable(Cached::Nothing, content, send_reply);
+                let timeout =
+                    call.tracking.as_ref().zip(call.name.clone()).map(|(request, name)| {
+                        call.adapter.coherence.grant_absence(
+                            request,
+                            (call.kernel_id, name),
+                            validity,
+                        )
+                    });
+                reply.entry(
+                    &timeout.unwrap_or_default(),
+                    &build_empty_attributes(INodeNo(0)),
+                    GENERATION,
+                );
             }
         }
     }
@@ -194,21 +169,21 @@ impl Response<ReplyOpen> for OpenedFile {
 impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (entry, file) = self;
-        let attributes = call.adapter.export_attributes(&entry.attributes.inode);
-        call.send_entry(entry, |[attribute_timeout, entry_timeout]| {
-            if attribute_timeout.is_zero() && call.caller.is_visible() {
-                let inode = entry.attributes.inode.id;
-                call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
-            }
-            reply.created_with_ttls(
-                &attribute_timeout,
-                &entry_timeout,
-                &attributes,
-                GENERATION,
-                fuser::FileHandle(file.handle.0),
-                file.flags,
-            );
-        });
+        let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
+            call.grant_own_entry(entry);
+        if attribute_timeout.is_zero() && call.caller.is_visible() {
+            let inode = entry.attributes.inode.id;
+            call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
+        }
+        let handle = fuser::FileHandle(file.handle.0);
+        reply.created_with_ttls(
+            &attribute_timeout,
+            &name_timeout,
+            &attributes,
+            GENERATION,
+            handle,
+            file.flags,
+        );
     }
 
     fn discard(self, adapter: &Arc<Adapter>) {
@@ -240,38 +215,39 @@ impl Response<ReplyDirectory> for Listing<DirectoryEntry> {
 
 impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply>)> {
     fn send(&self, mut reply: ReplyDirectoryPlus, call: &Call) {
-        let mut content = call.create_content();
         for (cookie, name, inode) in &self.dot_entries {
             let attributes = build_empty_attributes(INodeNo(inode.0));
             let _ = reply.add(*cookie, name, &Duration::ZERO, &attributes, GENERATION);
         }
         for (DirectoryEntry { name, entry, cookie }, found) in &self.entries {
-            let (entry_name, name) = (name, OsStr::from_bytes(name.as_bytes()));
-            let is_full = if let Some(found) = found {
-                let attributes = call.adapter.export_attributes(&found.attributes.inode);
-                let timeouts @ [attribute_timeout, entry_timeout] = &call.get_timeouts(found);
-                content.add_entry(entry_name, Some(&found.attributes.inode), *timeouts);
-                reply.add_with_ttls(
-                    *cookie,
-                    name,
-                    attribute_timeout,
-                    entry_timeout,
-                    &attributes,
-                    GENERATION,
-                )
-            } else {
-                let kind = to_file_type(entry.kind);
-                reply.add_without_attr(INodeNo(entry.inode.0), *cookie, kind, name)
-            };
-            if is_full {
+            // A grant counts as a lookup, so it is made only for an entry that fits.
+            let length = (DIRENTPLUS_HEADER_BYTES + name.as_bytes().len()).next_multiple_of(8);
+            if length > reply.remaining_capacity() {
                 break;
             }
-            if let Some(found) = found {
-                let locations = &call.adapter.directory_locations;
-                locations.record_entry(call.inode, entry_name, &found.attributes.inode);
-            }
+            let grant =
+                found.as_ref().and_then(|found| call.grant_entry(ReplyKind::Listing, name, found));
+            let name = OsStr::from_bytes(name.as_bytes());
+            let is_full = match grant {
+                Some((attributes, EntryTimeouts { attribute_timeout, name_timeout, .. })) => reply
+                    .add_with_ttls(
+                        *cookie,
+                        name,
+                        &attribute_timeout,
+                        &name_timeout,
+                        &attributes,
+                        GENERATION,
+                    ),
+                None => reply.add_without_attr(
+                    INodeNo(entry.inode.0),
+                    *cookie,
+                    to_file_type(entry.kind),
+                    name,
+                ),
+            };
+            debug_assert!(!is_full, "an entry is longer than {length} bytes");
         }
-        call.send_cacheable(Cached::Listing(call.inode), content, || reply.ok());
+        reply.ok();
     }
 }
 

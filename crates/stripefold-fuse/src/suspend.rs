@@ -1,8 +1,7 @@
-//! A machine suspend, during which the kernel's cache timeouts do not advance.
+//! A suspend or a pause of the machine, during which the kernel's cache timeouts do not advance.
 
 use std::io;
 use std::sync::Weak;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -11,40 +10,26 @@ use rustix::time::{
     timerfd_create, timerfd_settime,
 };
 
-use stripefold_platform::Instant;
-
 use crate::adapter::Adapter;
 
-/// Root reads this extended attribute to call [`Adapter::prepare_suspend`].
+/// Root reads this extended attribute to stop all caching until the next resume.
 pub const SUSPEND_XATTR_NAME: &str = "system.stripefold.suspend";
-/// How long after that call the suspend may begin. systemd waits 90 s for other sleep hooks.
-const MAX_SUSPEND_DELAY: Duration = Duration::from_secs(100);
+/// How long after that read the suspend may begin. systemd waits 90 s for other sleep hooks.
+pub const MAX_SUSPEND_DELAY: Duration = Duration::from_secs(100);
+/// The unused part of a lease term covers a shorter pause.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(100);
 
-impl Adapter {
-    /// Returns when the kernel has no valid name or attribute, and gives it none for a while.
-    pub async fn prepare_suspend(&self) {
-        let runtime = self.client.get_runtime();
-        let lease_term = self.client.get_cluster().get_settings().get_effective_lease_term();
-        let end_time = runtime.now() + lease_term + MAX_SUSPEND_DELAY;
-        self.uncached_until_seconds.store(end_time.0.as_secs(), SeqCst);
-        runtime.sleep(lease_term).await;
-    }
-
-    pub fn is_suspend_imminent(&self, now: Instant) -> bool {
-        now.0.as_secs() < self.uncached_until_seconds.load(SeqCst)
-    }
+pub fn read_clock(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }
 
-/// The time for which the machine has been suspended since it booted.
-pub fn read_suspended_duration() -> Duration {
-    // In this order, a preemption between the two reads cannot look like a suspend.
-    let [boot_time, running_time] = [ClockId::Boottime, ClockId::Monotonic]
-        .map(|clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default());
-    boot_time.saturating_sub(running_time)
+/// Grows by the length of each suspend, and of each pause of a virtual machine whose clocks stood
+/// still, once its wall clock is corrected.
+fn read_wall_clock_offset() -> Duration {
+    read_clock(ClockId::Realtime).saturating_sub(read_clock(ClockId::Monotonic))
 }
 
-/// Blocks, and wakes the client at each resume. A resume steps the wall clock, which cancels a
-/// timer that is set on it.
+/// Blocks, and ends all leases when the wall clock steps forward. A step cancels a timer on that clock.
 pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
     let timer = timerfd_create(TimerfdClockId::Realtime, TimerfdFlags::CLOEXEC)?;
     let never = Itimerspec {
@@ -52,17 +37,16 @@ pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
         it_value: Timespec { tv_sec: i64::MAX, tv_nsec: 0 },
     };
     timerfd_settime(&timer, TimerfdTimerFlags::ABSTIME | TimerfdTimerFlags::CANCEL_ON_SET, &never)?;
-    let mut duration = read_suspended_duration();
+    let mut offset = read_wall_clock_offset();
     loop {
         match rustix::io::read(&timer, &mut [0; 8]) {
             Ok(_) | Err(Errno::CANCELED | Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         let Some(adapter) = adapter.upgrade() else { return Ok(()) };
-        adapter.client.check_for_suspend();
-        let previous_duration = std::mem::replace(&mut duration, read_suspended_duration());
-        if duration > previous_duration + Duration::from_millis(100) {
-            adapter.uncached_until_seconds.store(0, SeqCst);
+        let previous_offset = std::mem::replace(&mut offset, read_wall_clock_offset());
+        if offset > previous_offset + MIN_PAUSE_DURATION {
+            adapter.client.suspend_leases(Duration::ZERO);
         }
     }
 }

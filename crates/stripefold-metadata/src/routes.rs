@@ -114,13 +114,6 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             }
         },
     );
-    routes.add(
-        |request: &HasOtherHolders| request.shard,
-        |leader, _, HasOtherHolders { key, cache, .. }| async move {
-            // The answer only avoids a delay, so it needs no confirmed leadership.
-            Ok(leader.read(|reader| reader.state.leases.has_other_holders(key, cache)))
-        },
-    );
     let shards = routes.shards.clone();
     routes.router.route(move |_, request| find_leader(shards.clone(), request));
     let shards = routes.shards.clone();

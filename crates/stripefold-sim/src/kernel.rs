@@ -1,13 +1,12 @@
-//! A model of the kernel's name, attribute and page caches above a client (I7).
+//! An ideal cache of names, attributes and pages above a client (I7), without locks or late replies.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefold_client::KernelCache;
-use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_client::{KernelCache, LeaseId, Validity};
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{Inode, InodeId, Name};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +25,8 @@ pub(crate) enum CachedValue {
 
 #[derive(Default)]
 struct CacheSlot {
-    /// The value and its expiry.
-    value: Option<(CachedValue, Instant)>,
+    /// Pages have no validity, and stay until they are dropped.
+    value: Option<(CachedValue, Option<Validity>)>,
     running_change_count: usize,
     last_change_end: Instant,
 }
@@ -56,16 +55,24 @@ impl SimulatedKernel {
     }
 
     pub fn get_value(&self, key: &CacheKey) -> Option<CachedValue> {
-        let (value, expiry) = self.slots.lock().get(key)?.value.clone()?;
-        (self.runtime.now() < expiry).then_some(value)
+        let (value, validity) = self.slots.lock().get(key)?.value.clone()?;
+        validity
+            .is_none_or(|validity| !validity.get_timeout(self.runtime.now()).is_zero())
+            .then_some(value)
     }
 
     /// Caches the reply to a request that began at `start`, unless a local change overlapped it.
-    pub fn insert_value(&self, key: CacheKey, value: CachedValue, start: Instant, ttl: Duration) {
+    pub fn insert_value(
+        &self,
+        key: CacheKey,
+        value: CachedValue,
+        start: Instant,
+        validity: Option<Validity>,
+    ) {
         let mut slots = self.slots.lock();
         let slot = slots.entry(key).or_default();
         if slot.running_change_count == 0 && slot.last_change_end <= start {
-            slot.value = Some((value, self.runtime.now() + ttl));
+            slot.value = Some((value, validity));
         }
     }
 
@@ -76,20 +83,6 @@ impl SimulatedKernel {
         slot.running_change_count += 1;
         LocalChange(self.clone(), key)
     }
-
-    /// Usually completes quickly, but sometimes blocks, as it does behind a directory lock.
-    fn invalidate_keys(&self, keys: Vec<CacheKey>) -> BoxFuture<'static, ()> {
-        let kernel = self.clone();
-        Box::pin(async move {
-            let max_microseconds =
-                if kernel.runtime.generate_index(50) == 0 { 3_000_000 } else { 500 };
-            let microseconds = kernel.runtime.generate_index(max_microseconds);
-            kernel.runtime.sleep(Duration::from_micros(microseconds as u64)).await;
-            for key in keys {
-                kernel.slots.lock().entry(key).or_default().value = None;
-            }
-        })
-    }
 }
 
 impl KernelCache for SimulatedKernel {
@@ -97,13 +90,9 @@ impl KernelCache for SimulatedKernel {
         self.slots.lock().entry(CacheKey::Attributes(directory)).or_default().value = None;
     }
 
-    fn invalidate_attributes(&self, inodes: Vec<InodeId>) -> BoxFuture<'static, ()> {
-        self.invalidate_keys(inodes.into_iter().map(CacheKey::Attributes).collect())
-    }
+    /// A value keeps its validity, which ends with the lease.
+    fn revoke_lease(&self, _: LeaseId) {}
 
-    fn invalidate_entries(&self, directory: InodeId, names: Vec<Name>) -> BoxFuture<'static, ()> {
-        self.invalidate_keys(
-            names.into_iter().map(|name| CacheKey::Entry(directory, name)).collect(),
-        )
-    }
+    /// A name is dropped when its change begins.
+    fn hide_previous_name(&self, _: InodeId, _: &Name) {}
 }

@@ -1,7 +1,6 @@
 //! A production client under a simulated kernel, with whole-file helpers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
@@ -93,8 +92,7 @@ impl SimulatedMount {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => return Ok(None),
             Err(error) => return Err(error),
         };
-        let ttl = validity.get_timeout(self.client.get_runtime().now());
-        self.kernel.insert_value(key, CachedValue::Entry(inode), start, ttl);
+        self.kernel.insert_value(key, CachedValue::Entry(inode), start, Some(validity));
         Ok(inode)
     }
 
@@ -106,8 +104,12 @@ impl SimulatedMount {
         }
         let start = self.client.get_runtime().now();
         let reply = self.client.get_attributes(inode).await?;
-        let ttl = reply.validity.get_timeout(self.client.get_runtime().now());
-        self.kernel.insert_value(key, CachedValue::Attributes(reply.inode.clone()), start, ttl);
+        self.kernel.insert_value(
+            key,
+            CachedValue::Attributes(reply.inode.clone()),
+            start,
+            Some(reply.validity),
+        );
         Ok(reply.inode)
     }
 
@@ -227,7 +229,7 @@ impl SimulatedMount {
             return Ok(content);
         }
         let content = self.read_to_end(&file).await?;
-        self.kernel.insert_value(key, CachedValue::Pages(content.clone()), start, Duration::MAX);
+        self.kernel.insert_value(key, CachedValue::Pages(content.clone()), start, None);
         Ok(content)
     }
 }

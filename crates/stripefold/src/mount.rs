@@ -37,9 +37,6 @@ pub struct MountArguments {
     /// Source column of the mount table [default: the cluster id]
     #[arg(long, value_name = "TEXT")]
     source: Option<String>,
-    /// Drop all cached names at once when a single name cannot be invalidated
-    #[arg(long = "epoch-invalidation")]
-    use_epoch_invalidation: bool,
     /// Save one request per read-only close; such a close then does not release all POSIX locks
     #[arg(long, env = "STRIPEFOLD_SKIP_READ_ONLY_FLUSH")]
     skip_read_only_flush: bool,
@@ -79,7 +76,6 @@ impl MountArguments {
             is_read_only: self.is_read_only,
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
-            use_epoch_invalidation: self.use_epoch_invalidation,
             skip_read_only_flush: self.skip_read_only_flush,
             defer_exclusive_creates: self.defer_exclusive_creates,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),

@@ -125,7 +125,6 @@ impl ShardCache {
             start_time: self.now,
             grant_index,
         });
-        self.ensure_unit(LeaseKey::Contents(directory)).names.change_time = self.now;
         self.deferred.by_inode.insert(id, create.clone());
         self.deferred
             .by_directory

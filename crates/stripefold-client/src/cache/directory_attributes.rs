@@ -45,9 +45,9 @@ impl ShardCache {
         if !is_split && !self.is_inode_covered(id, LeaseKey::Contents(id)) {
             return None;
         }
-        let mut validity = self.allow_kernel_attributes(LeaseKey::Attributes(id), id);
+        let mut validity = self.create_validity(LeaseKey::Attributes(id));
         if !is_split {
-            validity = validity.intersect(self.allow_kernel_attributes(LeaseKey::Contents(id), id));
+            validity = validity.intersect(self.create_validity(LeaseKey::Contents(id)));
         }
         Some(AttributeReply { inode: self.overlay_directory(inode), validity })
     }
@@ -60,7 +60,7 @@ impl ShardCache {
         let (unit, unchanged_since) = self.find_leased_unit(LeaseKey::Contents(id))?;
         let (_, attributes) =
             unit.directory.attributes.filter(|(index, _)| *index >= unchanged_since)?;
-        let validity = self.allow_kernel_attributes(LeaseKey::Contents(id), id);
+        let validity = self.create_validity(LeaseKey::Contents(id));
         Some((self.overlay_partition(id, attributes), validity))
     }
 

@@ -83,11 +83,6 @@ impl ShardCache {
         Some(self.inodes.get(&id)?.inode.kind)
     }
 
-    /// The directory whose lease covers `id` in its last known state, whether or not that is valid.
-    pub fn guess_parent(&self, id: InodeId) -> Option<InodeId> {
-        Some(self.inodes.get(&id)?.inode.parent)
-    }
-
     /// Requests the leases that cover `inode`, and returns their keys.
     pub fn request_inode_leases(&mut self, inode: &Inode) -> [Option<LeaseKey>; 2] {
         let has_leased_times = inode.kind == FileKind::Directory && inode.partitions.is_empty();
@@ -154,14 +149,7 @@ impl ShardCache {
         let is_cached =
             self.inodes.get(&id).is_some_and(|cached| cached.inode.version == inode.version);
         let key = self.find_coverage(id).filter(|_| is_cached);
-        key.map(|key| self.allow_kernel_attributes(key, id)).unwrap_or_default()
-    }
-
-    /// Lets the kernel cache attributes of `id` for as long as the valid lease `key` lasts.
-    pub(super) fn allow_kernel_attributes(&mut self, key: LeaseKey, id: InodeId) -> Validity {
-        let deadline = self.term_end;
-        let records = self.find_kernel_records(key);
-        records.map(|records| records.record_inode(id, deadline)).unwrap_or_default()
+        key.map(|key| self.create_validity(key)).unwrap_or_default()
     }
 
     /// The extended attributes of this version of the inode.

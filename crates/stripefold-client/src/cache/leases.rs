@@ -1,15 +1,12 @@
 //! The life cycle of leases: request, grant, renewal, revocation and release.
 
-use futures::FutureExt;
-use futures::future::{OptionFuture, join};
 use stripefold_platform::Instant;
 use stripefold_protocol::SessionId;
 use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
 
-use super::{CacheRequest, Invalidation, KeyInvalidation, ShardCache};
-use crate::kernel::KernelRecords;
+use super::{CacheRequest, ShardCache};
 
 /// After this many unleased reads of a partition without an own change, its lease is requested
 /// despite the backoff.
@@ -76,7 +73,7 @@ impl ShardCache {
     }
 
     pub fn has_leases(&self) -> bool {
-        self.grant_count > 0 || self.is_sending_leases || !self.invalidations.is_empty()
+        self.grant_count > 0 || self.is_sending_leases
     }
 
     pub(super) fn start_sending_leases(&mut self) {
@@ -108,17 +105,15 @@ impl ShardCache {
     /// Ends the request for `key` that was sent in `generation`.
     pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
         let is_current = generation == Some(self.generation);
-        let now = self.now;
         let unit = self.ensure_unit(key);
         unit.is_requested = false;
         match grant {
-            None => self.context.refusals.record_refusal(key, now),
+            None => self.context.refusals.record_refusal(key, self.now),
             // The revocation has overtaken the grant.
             Some(grant) if grant.index < unit.revoked_index => {}
             Some(grant) if is_current => {
                 unit.grant = Some(grant);
                 unit.abandoned_grant_index = None;
-                (unit.names.change_time, unit.names.grant_time) = (now, now);
                 self.grant_count += 1;
                 self.consider_listing_fetch(key);
             }
@@ -147,8 +142,7 @@ impl ShardCache {
         }
     }
 
-    /// Returns the revocations that are not being acknowledged yet. Each has to wait until
-    /// [`Self::find_invalidation`] returns `None`.
+    /// Returns the revocations that are not being acknowledged yet.
     pub fn apply_revocations(
         &mut self,
         session: SessionId,
@@ -186,10 +180,9 @@ impl ShardCache {
         let Some(unit) = self.units.get_mut(&key) else { return };
         let Some(grant) = unit.grant.take() else { return };
         unit.abandoned_grant_index = Some(grant.index);
-        unit.is_first_holder = false;
         self.grant_count -= 1;
-        let records = std::mem::take(&mut unit.kernel);
-        self.start_invalidation(key, grant.index, records);
+        self.next_sweep = Instant::default();
+        self.revoke_kernel_lease(key);
     }
 
     pub fn abandon_all_leases(&mut self) {
@@ -197,39 +190,5 @@ impl ShardCache {
         for key in self.units.keys().copied().collect::<Vec<_>>() {
             self.abandon_lease(key);
         }
-    }
-
-    pub fn list_invalidations(&self) -> Vec<Invalidation> {
-        self.invalidations.keys().filter_map(|key| self.find_invalidation(*key)).collect()
-    }
-
-    /// The unfinished invalidation of everything that the kernel held under earlier leases of `key`.
-    pub fn find_invalidation(&self, key: LeaseKey) -> Option<Invalidation> {
-        Some(self.find_key_invalidation(key)?.completion.clone())
-    }
-
-    pub(super) fn find_key_invalidation(&self, key: LeaseKey) -> Option<&KeyInvalidation> {
-        self.invalidations.get(&key).filter(|invalidation| invalidation.completion.peek().is_none())
-    }
-
-    pub(super) fn start_invalidation(
-        &mut self,
-        key: LeaseKey,
-        grant_index: u64,
-        records: KernelRecords,
-    ) {
-        self.next_sweep = Instant::default();
-        let kernel = self.context.kernel.get().filter(|_| records.get_deadline() > self.now);
-        let Some(kernel) = kernel.cloned() else { return };
-        let previous = self.find_key_invalidation(key);
-        let previous_deadline =
-            previous.map(|previous| previous.names_deadline).unwrap_or_default();
-        let names_deadline = records.get_names_deadline().max(previous_deadline);
-        let runtime = &self.context.runtime;
-        let work = records.invalidate(runtime.clone(), kernel, key.get_directory());
-        let previous = OptionFuture::from(previous.map(|previous| previous.completion.clone()));
-        let completion = join(previous, work).map(drop).boxed().shared();
-        runtime.spawn(completion.clone());
-        self.invalidations.insert(key, KeyInvalidation { completion, names_deadline, grant_index });
     }
 }

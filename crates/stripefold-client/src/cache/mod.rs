@@ -3,33 +3,26 @@
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
-mod changes;
 mod deferred;
 mod directory_attributes;
 mod inodes;
-mod kernel_names;
+mod kernel;
 mod leases;
 mod names;
 mod refusals;
-mod suspend;
 mod sweep;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use futures::future::Shared;
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub use self::changes::ChangeGuard;
-use self::changes::PendingChanges;
 use self::deferred::DeferredCreates;
 pub(crate) use self::deferred::{DEFERRAL_PERIOD, DeferredCreate};
 use self::directory_attributes::DirectoryState;
@@ -41,40 +34,25 @@ pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
 pub(crate) use self::sweep::EvictionCandidate;
 use crate::KernelCache;
-use crate::kernel::KernelRecords;
-
-/// Completes when the kernel no longer answers from a dropped lease.
-pub(crate) type Invalidation = Shared<BoxFuture<'static, ()>>;
-
-/// The invalidation of everything that the kernel held under earlier leases of one key.
-struct KeyInvalidation {
-    completion: Invalidation,
-    /// The latest deadline of its names.
-    names_deadline: Instant,
-    /// The latest of those leases.
-    grant_index: u64,
-}
+use crate::kernel::KernelLease;
 
 /// State that the caches of all shards share.
 pub(crate) struct CacheContext {
     runtime: Runtime,
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
-    pub changes: PendingChanges,
     byte_count: Arc<AtomicUsize>,
-    /// A unit that the kernel depends on cannot be evicted, so these fill at most half the cache.
-    kernel_unit_permits: Arc<Semaphore>,
+    kernel_lease_count: AtomicU64,
 }
 
 impl CacheContext {
-    pub fn new(runtime: Runtime, capacity: usize) -> Self {
+    pub fn new(runtime: Runtime) -> Self {
         Self {
             runtime,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
-            changes: PendingChanges::default(),
             byte_count: Arc::default(),
-            kernel_unit_permits: Arc::new(Semaphore::new(capacity / 2 / UNIT_BYTES)),
+            kernel_lease_count: AtomicU64::new(0),
         }
     }
 
@@ -122,19 +100,15 @@ pub(crate) struct ShardCache {
     keys_to_acquire: Vec<LeaseKey>,
     leases_to_release: Vec<(LeaseKey, u64)>,
     is_sending_leases: bool,
-    invalidations: FxHashMap<LeaseKey, KeyInvalidation>,
+    has_kernel_leases: bool,
     unacknowledged: BTreeSet<Revocation>,
     requests: Vec<CacheRequest>,
     next_sweep: Instant,
-    /// The part of [`KernelCache::read_suspended_duration`] that has been handled.
-    suspended_duration: Duration,
 }
 
 /// One lease key: its lease, and the items that the lease covers or would cover.
 struct Unit {
     grant: Option<Grant>,
-    /// Every other holder got its lease after `grant` did. At most one client can know that.
-    is_first_holder: bool,
     /// A grant that is no longer used, but that the shard still records.
     abandoned_grant_index: Option<u64>,
     revoked_index: u64,
@@ -143,8 +117,8 @@ struct Unit {
     charge: Charge,
     names: Names,
     inodes: FxHashSet<InodeId>,
-    kernel: KernelRecords,
-    kernel_permit: Option<OwnedSemaphorePermit>,
+    /// Set once a reply has let the kernel cache something under `grant`.
+    kernel_lease: Option<Arc<KernelLease>>,
     /// For an `Attributes` key, the directory's partitions if it is known to be split.
     partitions: Option<Arc<[ShardId]>>,
     directory: DirectoryState,
@@ -193,17 +167,16 @@ impl ShardCache {
             keys_to_acquire: Vec::new(),
             leases_to_release: Vec::new(),
             is_sending_leases: false,
-            invalidations: FxHashMap::default(),
+            has_kernel_leases: false,
             unacknowledged: BTreeSet::new(),
             requests: Vec::new(),
             next_sweep: Instant::default(),
-            suspended_duration: Duration::ZERO,
         }
     }
 
     /// Runs `action` at the current time, and returns the background work that it caused.
     pub fn access<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> (T, Vec<CacheRequest>) {
-        self.advance_clock();
+        self.now = self.context.runtime.now();
         let result = action(self);
         (result, std::mem::take(&mut self.requests))
     }
@@ -215,7 +188,6 @@ impl ShardCache {
             charge.adjust(0, UNIT_BYTES);
             Unit {
                 grant: None,
-                is_first_holder: false,
                 abandoned_grant_index: None,
                 revoked_index: 0,
                 is_requested: false,
@@ -223,8 +195,7 @@ impl ShardCache {
                 charge,
                 names: Names::new(self.min_index),
                 inodes: FxHashSet::default(),
-                kernel: KernelRecords::default(),
-                kernel_permit: None,
+                kernel_lease: None,
                 partitions: None,
                 directory: DirectoryState::default(),
             }
@@ -242,18 +213,6 @@ impl ShardCache {
         Some((unit, unchanged_since))
     }
 
-    /// The records of `key`, if the kernel may cache a further reply under it.
-    fn find_kernel_records(&mut self, key: LeaseKey) -> Option<&mut KernelRecords> {
-        self.context.kernel.get()?;
-        let unit = self.units.get_mut(&key).filter(|unit| !unit.kernel.is_full())?;
-        if unit.kernel_permit.is_none() {
-            unit.kernel_permit =
-                Some(self.context.kernel_unit_permits.clone().try_acquire_owned().ok()?);
-        }
-        Some(&mut unit.kernel)
-    }
-
-    /// Keeps the lease, so the kernel needs no invalidation.
     fn drop_items(&mut self, key: LeaseKey) {
         let has_items = !matches!(key, LeaseKey::Exclusive(_));
         let Some(unit) = self.units.get_mut(&key).filter(|_| has_items) else { return };

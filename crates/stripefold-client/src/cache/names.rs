@@ -53,10 +53,6 @@ pub(super) struct Names {
     misses: Option<(Partition, u64)>,
     last_entry_count: u64,
     is_fetching: bool,
-    pub kernel_exclusion_end: Instant,
-    /// The time of the grant or of the last own change.
-    pub change_time: Instant,
-    pub grant_time: Instant,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
     /// The time of the last own create of a file that was not deferred.
@@ -245,12 +241,7 @@ impl ShardCache {
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
-        let now = self.now;
-        let unit = self.ensure_unit(LeaseKey::Contents(change.directory));
-        // The change has revoked all other leases.
-        unit.is_first_holder |= unit.grant.is_some_and(|grant| grant.index < change.index);
-        let names = &mut unit.names;
-        (names.change_time, names.unleased_read_count) = (now, 0);
+        self.ensure_unit(LeaseKey::Contents(change.directory)).names.unleased_read_count = 0;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 

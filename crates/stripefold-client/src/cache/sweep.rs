@@ -1,7 +1,4 @@
 //! Eviction, and the release of unused leases.
-//!
-//! Eviction drops items but keeps their lease until the kernel's timeouts have run out, so neither
-//! step needs an invalidation.
 
 use std::time::Duration;
 
@@ -36,10 +33,11 @@ impl ShardCache {
     /// Drops the items of `key` now, and its unit as soon as that is safe.
     pub fn evict_unit(&mut self, key: LeaseKey) {
         self.drop_items(key);
-        let is_in_use = self.find_invalidation(key).is_some()
-            || matches!(key, LeaseKey::Exclusive(directory) if self.has_deferred_creates(directory));
+        self.revoke_kernel_lease(key);
+        let is_in_use =
+            matches!(key, LeaseKey::Exclusive(directory) if self.has_deferred_creates(directory));
         let Some(unit) = self.units.get_mut(&key) else { return };
-        if unit.is_requested || is_in_use || unit.kernel.get_deadline() > self.now {
+        if unit.is_requested || is_in_use {
             unit.last_used = Instant::default();
             self.next_sweep = Instant::default();
             return;
@@ -59,15 +57,9 @@ impl ShardCache {
         if now < self.next_sweep {
             return;
         }
-        self.invalidations.retain(|_, invalidation| invalidation.completion.peek().is_none());
-        let mut next_sweep =
-            if self.invalidations.is_empty() { now + LEASE_IDLE_TIMEOUT } else { now };
+        let mut next_sweep = now + LEASE_IDLE_TIMEOUT;
         let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());
-        for (&key, unit) in &mut self.units {
-            unit.kernel.remove_expired(now);
-            if unit.kernel.get_deadline() <= now && !self.invalidations.contains_key(&key) {
-                unit.kernel_permit = None;
-            }
+        for (&key, unit) in &self.units {
             let idle_timeout =
                 if unit.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
             let expiry_time = unit.last_used + idle_timeout;
@@ -80,8 +72,7 @@ impl ShardCache {
             } else if has_useless_items {
                 unleased_keys.push(key);
             }
-            let kernel_deadline = Some(unit.kernel.get_deadline()).filter(|time| *time > now);
-            next_sweep = next_sweep.min(kernel_deadline.unwrap_or(expiry_time));
+            next_sweep = next_sweep.min(expiry_time);
         }
         self.next_sweep = next_sweep;
         unleased_keys.into_iter().for_each(|key| self.drop_items(key));

@@ -22,8 +22,7 @@ fn at_second(second: u64) -> Instant {
 /// Runs `test` at second 1 of a term that ends at second 5, with a request for `KEY` in flight.
 fn run_test(test: impl FnOnce(&mut ShardCache, &Name)) {
     Simulation::new(0).run(|world| async move {
-        let mut cache =
-            ShardCache::new(Arc::new(CacheContext::new(world.get_runtime().clone(), 1 << 20)));
+        let mut cache = ShardCache::new(Arc::new(CacheContext::new(world.get_runtime().clone())));
         cache.now = at_second(1);
         cache.set_session(Some(SESSION), at_second(5));
         cache.request_lease(KEY);
@@ -213,26 +212,5 @@ fn redirect_to_a_partition_survives_eviction() {
         cache.set_partitions(DIRECTORY, &partitions);
         cache.evict_unit(LeaseKey::Attributes(DIRECTORY));
         assert_eq!(cache.get_partitions(DIRECTORY).as_deref(), Some(&partitions[..]));
-    });
-}
-
-#[test]
-fn renamed_name_cannot_outlast_the_term_of_its_target() {
-    struct IdleKernel;
-    impl KernelCache for IdleKernel {
-        fn invalidate_attributes(&self, _: Vec<InodeId>) -> BoxFuture<'static, ()> {
-            Box::pin(async {})
-        }
-        fn invalidate_entries(&self, _: InodeId, _: Vec<Name>) -> BoxFuture<'static, ()> {
-            Box::pin(async {})
-        }
-        fn refresh_times(&self, _: InodeId) {}
-    }
-    run_test(|cache, name| {
-        cache.context.kernel.get_or_init(|| Arc::new(IdleKernel));
-        install_grant(cache, 10, 0);
-        assert!(!cache.reserve_kernel_name(DIRECTORY, name, at_second(6)));
-        assert!(cache.reserve_kernel_name(DIRECTORY, name, at_second(4)));
-        assert_eq!(cache.get_kernel_name_deadline(DIRECTORY, name), Some(at_second(4)));
     });
 }

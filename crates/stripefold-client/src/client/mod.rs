@@ -13,21 +13,22 @@ mod statistics;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stripefold_platform::{BoxFuture, Instant, Network, Runtime};
-use stripefold_protocol::{ClusterConfig, Errno, InodeId, Name, Result};
+use stripefold_platform::{Network, Runtime};
+use stripefold_protocol::{ClusterConfig, Errno, InodeId, Result};
 use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;
 use self::files::{OpenHandle, OpenInodes};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::statistics::RecentStatistics;
+use crate::KernelCache;
 use crate::data::Files;
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
-use crate::{ChangeGuard, KernelCache};
 
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
 /// mutation that has started then continues in the background.
@@ -88,34 +89,16 @@ impl Client {
         self.0.metadata.set_kernel_cache(kernel);
     }
 
-    /// Call it before a change of `names`, during which the kernel locks their directories and
-    /// cannot invalidate them. If `can_repeat` is set, the change can fail with `Conflict`, which
-    /// means the same as [`Self::should_release_locks`].
-    pub fn begin_change(&self, names: &[(InodeId, Name)], can_repeat: bool) -> ChangeGuard {
-        self.0.metadata.begin_change(names, can_repeat)
+    /// Returns once the kernel has no lease whose shard may have stopped waiting for it. A background
+    /// task does that in time, unless the process was stopped.
+    pub fn revoke_lapsed_leases(&self) {
+        self.0.metadata.revoke_lapsed_leases();
     }
 
-    /// True if the change has to wait for other clients, which can in turn be waiting for an
-    /// invalidation that its locks block. The caller should then call [`Self::surrender_names`],
-    /// release the locks until that invalidation has completed, and repeat the change.
-    pub async fn should_release_locks(&self, names: &[(InodeId, Name)]) -> bool {
-        self.0.metadata.should_release_locks(names).await
-    }
-
-    /// Starts the invalidation of the directories of `names`. The kernel gets no further name of
-    /// them until the guard is dropped or `deadline` has passed.
-    pub fn surrender_names(
-        &self,
-        names: &[(InodeId, Name)],
-        deadline: Instant,
-    ) -> (ChangeGuard, BoxFuture<'static, ()>) {
-        self.0.metadata.surrender_kernel_names(names, deadline)
-    }
-
-    /// Invalidates the kernel's cache if the machine has been suspended. Without this call that
-    /// happens within a second of the resume.
-    pub fn check_for_suspend(&self) {
-        self.0.metadata.check_for_suspend();
+    /// Ends all leases, in the kernel too, and uses none before a renewal that is sent `duration` from
+    /// now. Call it before and after a pause of the machine, which its clocks can miss.
+    pub fn suspend_leases(&self, duration: Duration) {
+        self.0.metadata.suspend_leases(duration);
     }
 
     /// The estimated memory of the cache that `metadata_cache_size` limits.

@@ -33,18 +33,9 @@ impl Client {
         }
     }
 
-    /// Reads `name` from its shard, and lets the kernel cache nothing.
-    pub async fn resolve_name(
-        &self,
-        directory: InodeId,
-        name: &Name,
-    ) -> Result<Option<Arc<Inode>>> {
-        let metadata = &self.0.metadata;
-        let attempt = || metadata.fetch_name(metadata.locate_name(directory, name), name);
-        match metadata.follow_splits(attempt).await? {
-            Some((entry, None)) => metadata.get_inode(entry.inode).await.map(Some),
-            found => Ok(found.and_then(|(_, inode)| inode)),
-        }
+    /// How long the kernel may cache that `name` refers to `entry`. Sends no message.
+    pub fn find_name_validity(&self, directory: InodeId, name: &Name, entry: Entry) -> Validity {
+        self.allow_kernel_name(self.0.metadata.locate_name(directory, name), name, Some(entry))
     }
 
     fn find_cached_name(&self, directory: InodeId, name: &Name) -> Option<LookupReply> {
@@ -270,7 +261,7 @@ impl Client {
     }
 }
 
-pub(super) fn find_entry_change<'a>(
+fn find_entry_change<'a>(
     effects: &'a Effects,
     directory: InodeId,
     name: &Name,

@@ -1,45 +1,19 @@
-//! New entries that another client's cache still denies. A file that this client closes below such
-//! an entry would be missing there.
+//! New entries that a cache still denies. A file that is closed below such an entry would be missing
+//! there.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{Shared, join_all};
-use parking_lot::Mutex;
-use stripefold_platform::BoxFuture;
-use stripefold_protocol::metadata::WaitForRevocations;
-use stripefold_protocol::{InodeId, ShardId};
+use stripefold_protocol::metadata::{Operation, Rename, RenameMode, WaitForRevocations};
+use stripefold_protocol::{FileKind, InodeId, ShardId};
 
 use super::Metadata;
-use crate::cache::{Partition, ShardCache};
-
-/// How long a read may block an invalidation of its directory.
-const MAX_BLOCKING_DURATION: Duration = Duration::from_millis(300);
-
-type Exposure = Shared<BoxFuture<'static, ()>>;
-
-/// The waits that mutations perform in place of reads, by partition and log index.
-#[derive(Default)]
-pub(super) struct Exposures(Mutex<BTreeMap<(InodeId, ShardId, u64), Exposure>>);
-
-impl Exposures {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
-    }
-
-    pub async fn wait_for_all(&self) {
-        let exposures: Vec<_> = self.0.lock().values().cloned().collect();
-        join_all(exposures).await;
-    }
-}
+use super::effects::list_changed_names;
+use crate::cache::Partition;
 
 impl Metadata {
-    /// Makes it safe to use the hidden entries that were read from `partition` at `index`.
+    /// Returns when no other client denies the hidden entries that were read from `partition` at `index`.
     pub(super) async fn expose_entries(self: &Arc<Self>, partition: Partition, index: u64) {
         let Partition { directory, shard, .. } = partition;
-        let (metadata, key) = (self.clone(), (directory, shard, index));
         let lease_term = self
             .get_shard(shard)
             .session
@@ -48,26 +22,52 @@ impl Metadata {
                 session.get_terms().lease_term
             });
         let deadline = self.get_runtime().now() + lease_term;
-        let exposure = async move {
-            let request = WaitForRevocations { shard, directory, index };
-            if metadata.cluster.call_leader(shard, &request, deadline).await.is_err() {
-                metadata.get_runtime().sleep_until(deadline).await;
+        let request = WaitForRevocations { shard, directory, index };
+        if self.cluster.call_leader(shard, &request, deadline).await.is_err() {
+            self.get_runtime().sleep_until(deadline).await;
+        }
+    }
+
+    /// Another client can use a new name, and close a file below it, before `operation` returns.
+    /// Call this once the cache has stopped giving timeouts to the operation's names.
+    pub(super) fn hide_previous_names(self: &Arc<Self>, shard: ShardId, operation: &Operation) {
+        let Some(kernel) = self.get_kernel_cache() else { return };
+        let names = match (operation, list_changed_names(shard, operation)) {
+            // The commit of another client revokes this client's lease on the file's directory.
+            (Operation::Create { inode, .. }, _) if inode.kind == FileKind::Regular => return,
+            (Operation::Link { directory, target, .. }, _)
+                if self.is_file_within_lease(shard, *directory, target.inode) =>
+            {
+                return;
             }
+            (Operation::Rename(rename), _) if self.is_rename_within_lease(shard, rename) => return,
+            (Operation::Rename(Rename { mode: RenameMode::Exchange, .. }), names) => names,
+            (_, [_, target]) => [None, target],
         };
-        // The kernel holds the directory lock during this read. If that blocks an invalidation for
-        // long, the wait moves to this client's mutations.
-        let is_blocking =
-            |cache: &ShardCache| cache.has_lasting_kernel_names(directory, MAX_BLOCKING_DURATION);
-        if self.list_shards(directory, is_blocking).is_empty() {
-            return exposure.await;
+        for (_, directory, name) in names.into_iter().flatten() {
+            kernel.hide_previous_name(directory, name);
         }
-        let exposure = exposure.boxed().shared();
-        if self.exposures.0.lock().insert(key, exposure.clone()).is_none() {
-            let metadata = self.clone();
-            self.spawn_background(async move {
-                exposure.await;
-                metadata.exposures.0.lock().remove(&key);
-            });
-        }
+    }
+
+    /// True if one lease covers both names and the file that `rename` moves.
+    fn is_rename_within_lease(self: &Arc<Self>, shard: ShardId, rename: &Rename) -> bool {
+        let directory = rename.source_directory;
+        let is_within_partition =
+            (shard, directory) == (rename.target_shard, rename.target_directory);
+        is_within_partition
+            && rename.mode != RenameMode::Exchange
+            && (self.access_cache(shard, |cache| cache.guess_entry(directory, &rename.source_name)))
+                .is_some_and(|entry| self.is_file_within_lease(shard, directory, entry.inode))
+    }
+
+    /// True if `id` is a regular file under the lease of the partition of `directory` in `shard`.
+    fn is_file_within_lease(
+        self: &Arc<Self>,
+        shard: ShardId,
+        directory: InodeId,
+        id: InodeId,
+    ) -> bool {
+        let inode = self.access_cache(shard, |cache| cache.find_inode(id));
+        inode.is_some_and(|inode| inode.kind == FileKind::Regular && inode.parent == directory)
     }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
     Revocation, SessionHandle,
@@ -14,7 +13,6 @@ use stripefold_protocol::{Error, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
-use crate::kernel::KERNEL_TIMEOUT_SLACK;
 
 /// How long a call waits for a lease that would save it later work.
 pub(super) const LEASE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -84,22 +82,6 @@ impl Metadata {
         self.access_cache(shard, |cache| cache.has_lease(key))
     }
 
-    /// Like `wait_for_lease`, and tries to make the lease last until `time`.
-    pub async fn wait_for_lasting_lease(
-        self: &Arc<Self>,
-        shard: ShardId,
-        key: LeaseKey,
-        time: Instant,
-    ) {
-        if self.wait_for_lease(shard, key).await
-            && let Some(session) = self.get_shard(shard).session.get_session()
-            && session.get_term_end() + KERNEL_TIMEOUT_SLACK < time
-        {
-            let deadline = self.get_runtime().now() + LEASE_WAIT_TIMEOUT;
-            drop(self.extend_term(&session, time, deadline).await);
-        }
-    }
-
     /// Returns once none of `keys` is being requested from `shard`.
     pub(super) async fn wait_for_lease_answers(
         self: &Arc<Self>,
@@ -117,7 +99,7 @@ impl Metadata {
         }
     }
 
-    /// Drops the revoked leases at once, and acknowledges each when the kernel has dropped it too.
+    /// Drops the revoked leases at once, in the kernel too, and acknowledges them.
     pub(super) fn apply_revocations(
         self: &Arc<Self>,
         session: SessionHandle,
@@ -129,22 +111,16 @@ impl Metadata {
         let pending = self
             .access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
         metrics::counter!("stripefold_client_revoked_leases_total").increment(pending.len() as u64);
-        let invalidations = pending.into_iter().map(|revocation| {
+        let completions = pending.into_iter().map(|revocation| {
             let metadata = self.clone();
             async move {
                 if let LeaseKey::Exclusive(directory) = revocation.key {
                     metadata.flush_inode_creates(session.shard, &[directory]).await;
                 }
-                // A rename can extend the invalidation.
-                while let Some(invalidation) = metadata
-                    .access_cache(session.shard, |cache| cache.find_invalidation(revocation.key))
-                {
-                    invalidation.await;
-                }
                 revocation
             }
         });
-        let mut batches = FuturesUnordered::from_iter(invalidations).ready_chunks(MAX_BATCH_LENGTH);
+        let mut batches = FuturesUnordered::from_iter(completions).ready_chunks(MAX_BATCH_LENGTH);
         let metadata = self.clone();
         self.spawn_background(async move {
             while let Some(revocations) = batches.next().await {

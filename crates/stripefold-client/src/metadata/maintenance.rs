@@ -9,8 +9,32 @@ use super::Metadata;
 use crate::cache::{EvictionCandidate, ShardCache};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Two intervals fit into the tenth of a term that the client does not use.
+const LAPSE_CHECKS_PER_TERM: u32 = 25;
 
 impl Metadata {
+    fn get_lapse_check_interval(&self) -> Duration {
+        self.cluster.get_settings().get_effective_lease_term() / LAPSE_CHECKS_PER_TERM
+    }
+
+    pub(super) async fn watch_terms(self: Arc<Self>) {
+        loop {
+            self.get_runtime().sleep(self.get_lapse_check_interval()).await;
+            self.revoke_lapsed_leases();
+        }
+    }
+
+    /// Does nothing within one interval of the last check.
+    pub fn revoke_lapsed_leases(self: &Arc<Self>) {
+        let now = self.get_runtime().now();
+        if now >= *self.next_lapse_check.read() {
+            for shard in self.iterate_shards() {
+                self.access_cache(shard.id, ShardCache::revoke_lapsed_kernel_leases);
+            }
+            *self.next_lapse_check.write() = now + self.get_lapse_check_interval();
+        }
+    }
+
     pub(super) async fn run_maintenance(self: Arc<Self>) {
         let cache_bytes = metrics::gauge!("stripefold_client_metadata_cache_bytes");
         loop {

@@ -5,7 +5,6 @@ mod directory_attributes;
 mod effects;
 mod exposure;
 mod history;
-mod kernel_names;
 mod leases;
 mod maintenance;
 mod mutation;
@@ -21,13 +20,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, select};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{CacheId, Error, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
-use self::exposure::Exposures;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
@@ -46,7 +44,9 @@ pub(crate) struct Metadata {
     cache_id: AtomicU64,
     pub clock: ChangeClock,
     renewals: Renewals,
-    exposures: Exposures,
+    /// A renewal that was sent before this time gives the cache no term.
+    min_renewal_time: Mutex<Instant>,
+    next_lapse_check: RwLock<Instant>,
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
     /// Set once a shard has lost changes that this client has seen.
@@ -87,16 +87,16 @@ impl Metadata {
     pub fn start(cluster: ClusterClient) -> Arc<Self> {
         cluster.enable_outage_detection();
         let runtime = cluster.get_runtime().clone();
-        let cache_capacity = cluster.get_settings().metadata_cache_size.as_u64() as usize;
         let (stop_sender, stopped) = oneshot::channel();
         let metadata = Arc::new(Self {
             clock: ChangeClock::new(ClusterClock::new(cluster.clone())),
             cluster,
             shards: LazyTable::new(),
             cache_id: AtomicU64::new(runtime.generate_u64()),
-            cache_context: Arc::new(CacheContext::new(runtime, cache_capacity)),
+            cache_context: Arc::new(CacheContext::new(runtime)),
             renewals: Renewals::default(),
-            exposures: Exposures::default(),
+            min_renewal_time: Mutex::default(),
+            next_lapse_check: RwLock::default(),
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
             rollback: OnceLock::new(),
@@ -132,17 +132,24 @@ impl Metadata {
         self.cluster.get_runtime()
     }
 
-    pub fn set_kernel_cache(&self, kernel: Arc<dyn KernelCache>) {
-        self.cache_context.kernel.get_or_init(|| kernel);
+    pub fn set_kernel_cache(self: &Arc<Self>, kernel: Arc<dyn KernelCache>) {
+        if self.cache_context.kernel.set(kernel).is_ok() {
+            self.spawn_background(self.clone().watch_terms());
+        }
     }
 
     pub fn get_kernel_cache(&self) -> Option<&Arc<dyn KernelCache>> {
         self.cache_context.kernel.get()
     }
 
-    /// Each access of a cache begins with the check for a suspend.
-    pub fn check_for_suspend(self: &Arc<Self>) {
-        self.iterate_shards().for_each(|shard| self.access_cache(shard.id, |_| {}));
+    pub fn suspend_leases(self: &Arc<Self>, duration: Duration) {
+        *self.min_renewal_time.lock() = self.get_runtime().now() + duration;
+        self.iterate_shards().for_each(|shard| self.access_cache(shard.id, ShardCache::end_term));
+    }
+
+    /// The part of `term_end` that the cache may use. Call it within an access of the cache.
+    fn limit_term(&self, term_end: Instant, request_time: Instant) -> Instant {
+        if request_time < *self.min_renewal_time.lock() { Instant::default() } else { term_end }
     }
 
     pub fn get_cache_bytes(&self) -> usize {

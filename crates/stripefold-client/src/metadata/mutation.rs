@@ -70,12 +70,6 @@ impl Metadata {
         mutation: impl Future<Output = Result<Effects>> + Send + 'static,
     ) -> Continuation<Result<Effects>> {
         let metadata = self.clone();
-        let mutation = async move {
-            let effects = mutation.await?;
-            metadata.exposures.wait_for_all().await;
-            Ok(effects)
-        };
-        let metadata = self.clone();
         Continuation::new(self.get_runtime(), mutation, move |result| {
             if let Ok(effects) = result {
                 metadata.invalidate_unreported_effects(&effects);
@@ -127,9 +121,6 @@ impl Metadata {
                         && self.get_runtime().now() < deadline =>
                 {
                     backoff.wait(self.get_runtime()).await;
-                    if self.should_report_conflict(session.get_handle().shard, operation) {
-                        return Err(Error::Conflict);
-                    }
                 }
                 result => return result,
             }

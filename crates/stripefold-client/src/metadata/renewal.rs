@@ -170,16 +170,7 @@ impl Metadata {
         session: &Session,
         deadline: Instant,
     ) -> Result<()> {
-        self.extend_term(session, self.get_runtime().now(), deadline).await
-    }
-
-    /// Renews `session` if its term ends by `time`.
-    pub(super) async fn extend_term(
-        self: &Arc<Self>,
-        session: &Session,
-        time: Instant,
-        deadline: Instant,
-    ) -> Result<()> {
+        let time = self.get_runtime().now();
         let (handle, mut backoff) = (session.get_handle(), Backoff::new());
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
@@ -214,7 +205,9 @@ impl Metadata {
                 self.pins_outdated.notify_one();
             }
             let term_end = session.record_renewal(request_time);
-            self.access_cache(handle.shard, |cache| cache.extend_term(handle.id, term_end));
+            self.access_cache(handle.shard, |cache| {
+                cache.extend_term(handle.id, self.limit_term(term_end, request_time))
+            });
         }
     }
 

@@ -235,7 +235,7 @@ impl Metadata {
         });
         let term_end = session.record_renewal(request_time);
         self.access_cache(shard, |cache| {
-            cache.set_session(Some(terms.session.id), term_end);
+            cache.set_session(Some(terms.session.id), self.limit_term(term_end, request_time));
             *slot.current.lock() = Some(session.clone());
         });
         self.start_renewing(terms.session);
@@ -305,7 +305,6 @@ impl Metadata {
         self.stop();
         let closures = self.iterate_shards().map(|shard| async {
             let session = self.end_session(shard.id, |_, _| true)?;
-            join_all(self.access_cache(shard.id, |cache| cache.list_invalidations())).await;
             self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT).await;
             Some(())
         });

@@ -21,8 +21,8 @@ use crate::state::{Command, Exposure, Reply, ShardState};
 
 /// The leader waits longer than a client trusts its lease, since their clocks run at different rates.
 const CLOCK_DRIFT_FACTOR: f64 = 1.01;
-/// How long a read waits for revocations. They can in turn be waiting for the directory lock that the
-/// reader's kernel holds.
+/// How long a read waits for revocations. The wait for a dead holder can exceed its deadline, so that
+/// is a request of its own.
 const EXPOSURE_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_SESSION_COUNT: usize = 65_536;
 const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;

@@ -87,15 +87,6 @@ impl Leases {
         self.revocations.contains_key(&(session, revocation))
     }
 
-    /// True if a change of `key` by `cache` would wait for a revocation.
-    pub fn has_other_holders(&self, key: LeaseKey, cache: CacheId) -> bool {
-        let mut holders = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
-        holders.any(|(_, holder)| holder.cache != cache)
-            || self.list_key_revocations(key, Default::default()).any(|(session, revocation)| {
-                self.get_revoked_cache(session, revocation) != Some(cache)
-            })
-    }
-
     pub fn list_session_revocations(&self, session: SessionId) -> impl Iterator<Item = Revocation> {
         let rows = self.revocations.range((session, FIRST_REVOCATION)..);
         rows.map_while(move |((holder, revocation), _)| (*holder == session).then_some(*revocation))

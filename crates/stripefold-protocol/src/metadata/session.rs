@@ -92,15 +92,6 @@ pub struct PollLeadership {
 }
 define_request!(108, PollLeadership => Vec<ShardId>, Role::ANY);
 
-/// Returns true if a change of `key` by `cache` would have to wait for another cache.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HasOtherHolders {
-    pub shard: ShardId,
-    pub key: LeaseKey,
-    pub cache: CacheId,
-}
-define_request!(109, HasOtherHolders => bool, Role::ANY);
-
 /// Sent once no cache of the client, the kernel's included, answers from the revoked leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcknowledgeRevocations {

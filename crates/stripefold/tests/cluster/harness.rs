@@ -14,13 +14,14 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use rand::{RngCore, SeedableRng};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use stripefold::local::{LaunchOptions, LocalCluster, ProcessRole, ProcessStatus, UpOptions};
 use stripefold::status::StatusReport;
 use stripefold_protocol::controller::Health;
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_stripefold");
+const ISOLATION_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/isolate-mount");
 /// The limit of every wait, chosen for a heavily loaded machine.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 15;
@@ -93,7 +94,8 @@ impl TestCluster {
     /// 3 metadata nodes, 8 storage nodes and 2 mounts, with segments of 4 MiB.
     pub fn configure() -> ClusterBuilder {
         let launch = LaunchOptions {
-            executable: EXECUTABLE.into(),
+            executable: if get_mount_isolation().is_some() { ISOLATION_SCRIPT } else { EXECUTABLE }
+                .into(),
             is_attached: true,
             ..LaunchOptions::detach().unwrap()
         };
@@ -128,11 +130,18 @@ impl TestCluster {
     }
 
     pub fn pause_process(&self, name: &str) {
-        self.local.send_signal(name, Signal::STOP).unwrap();
+        self.signal_process(name, Signal::STOP);
     }
 
     pub fn resume_process(&self, name: &str) {
-        self.local.send_signal(name, Signal::CONT).unwrap();
+        self.signal_process(name, Signal::CONT);
+    }
+
+    /// Each process leads its own group, which also has the child of `isolate-mount`.
+    fn signal_process(&self, name: &str, signal: Signal) {
+        let pid =
+            self.get_process(name).pid.and_then(Pid::from_raw).expect("the process is running");
+        rustix::process::kill_process_group(pid, signal).unwrap();
     }
 
     pub fn start_process(&self, name: &str) {
@@ -213,6 +222,11 @@ impl Drop for TestCluster {
             assert!(!has_crashed, "a cluster process panicked");
         }
     }
+}
+
+/// How `isolate-mount` hides the callers from each mount, if at all.
+pub fn get_mount_isolation() -> Option<String> {
+    std::env::var("STRIPEFOLD_TEST_ISOLATION").ok()
 }
 
 /// A temporary directory that other users can traverse.

@@ -337,7 +337,9 @@ fn o_excl_creates_are_deferred_only_on_request() {
 }
 
 /// Each mount's create holds the directory lock that the other mount's revocation needs.
-fn create_in_one_leased_directory(cluster: &TestCluster) {
+#[test]
+fn two_mounts_create_in_one_leased_directory() {
+    let cluster = TestCluster::start();
     let mounts = cluster.get_mounts();
     for round in 0..4 {
         let directories = mounts.each_ref().map(|mount| mount.join(round.to_string()));
@@ -351,19 +353,6 @@ fn create_in_one_leased_directory(cluster: &TestCluster) {
         results.0.and(results.1).unwrap();
         assert_eq!([a.join("b"), b.join("a")].map(|path| fs::read(path).unwrap()), [b"b", b"a"]);
     }
-}
-
-#[test]
-fn two_mounts_create_in_one_leased_directory() {
-    create_in_one_leased_directory(&TestCluster::start());
-}
-
-#[test]
-fn two_mounts_create_in_one_leased_directory_with_epoch_invalidation() {
-    let builder = TestCluster::configure().with_argument("mount-0", "--epoch-invalidation");
-    create_in_one_leased_directory(
-        &builder.with_argument("mount-1", "--epoch-invalidation").start(),
-    );
 }
 
 #[test]

@@ -29,17 +29,18 @@ fn occupy_cpu(cpus: &CpuSet, on_start: std::sync::mpsc::Sender<()>) {
 
 #[test]
 fn delayed_lookup_reply_does_not_restore_a_revoked_name() {
-    check_rename_during_starvation(Duration::from_secs(2));
+    check_rename_during_starvation(Duration::from_secs(3));
 }
 
 #[test]
 fn lookup_reply_that_is_delayed_beyond_its_timeout_does_not_restore_a_revoked_name() {
-    check_rename_during_starvation(Duration::from_millis(220));
+    check_rename_during_starvation(Duration::from_millis(700));
 }
 
-/// The timeout in the delayed reply is a little longer than `idle_duration`.
-fn check_rename_during_starvation(idle_duration: Duration) {
-    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+/// The timeout in the delayed reply is a little shorter than `lease_term`.
+fn check_rename_during_starvation(lease_term: Duration) {
+    let setting = format!("lease_term={}ms", lease_term.as_millis());
+    let cluster = TestCluster::configure().with_setting(&setting).start();
     let [a, b] = cluster.get_mounts();
     save_file(a.join("old"), "").unwrap();
     let directory = File::open(&b).unwrap();
@@ -51,8 +52,8 @@ fn check_rename_during_starvation(idle_duration: Duration) {
         stat().unwrap();
         count_requests() == request_count
     });
-    // The entry times out, and its next timeout is as long as the directory has been unchanged.
-    thread::sleep(idle_duration);
+    // The entry times out.
+    thread::sleep(lease_term);
     // With current attributes of the directory, LOOKUP is the first request of the next `stat`.
     directory.metadata().unwrap();
 

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
-/// The entry timeout in a directory is the time for which it has been unchanged.
-const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Less than every entry timeout with `lease_term=30s`.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[test]
 fn pending_rename_does_not_hide_a_file_that_was_closed_below_its_target() {
@@ -22,7 +22,6 @@ fn pending_rename_does_not_hide_a_file_that_was_closed_below_its_target() {
     run_script(&a, "touch other old/other");
     cluster.pause_process("mount-2");
     warm_caches(|| assert!(!a.join("new").exists()));
-    thread::sleep(ENTRY_TIMEOUT / 2);
 
     thread::scope(|scope| {
         let rename = scope.spawn(|| fs::rename(a.join("old"), a.join("new")));
@@ -56,7 +55,6 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
         thread::sleep(Duration::from_millis(500));
         actions.iter().for_each(|(name, _)| cache_names(name));
     }
-    thread::sleep(ENTRY_TIMEOUT);
     for (name, action) in actions {
         cache_names(name);
         let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
@@ -69,7 +67,7 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
     }
 }
 
-const CHANGES: [(&str, Action); 7] = [
+const CHANGES: [(&str, Action); 8] = [
     ("create", |directory, mount| save_file(directory.join(mount), mount).unwrap()),
     ("mkdir", |directory, mount| fs::create_dir(directory.join(mount)).unwrap()),
     ("unlink", |directory, mount| fs::remove_file(directory.join(format!("old-{mount}"))).unwrap()),
@@ -86,6 +84,16 @@ const CHANGES: [(&str, Action); 7] = [
         run_script(
             directory,
             &format!("echo {mount}{{1..4}} | xargs -n 1 -P 4 bash -ec '{script}'"),
+        );
+    }),
+    ("with-fstat", |directory, mount| {
+        // The kernel does not repeat `fstat`, so its GETATTR must never get `ESTALE`.
+        let descriptor = fs::File::open(directory).unwrap();
+        let script = format!("echo {mount}{{1..32}} | xargs -n 4 -P 8 mkdir");
+        repeat_during(
+            2,
+            |_, _| assert!(descriptor.metadata().unwrap().is_dir()),
+            || drop(run_script(directory, &script)),
         );
     }),
     ("same-subdirectory", |directory, mount| {
@@ -139,7 +147,6 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("include"));
     run_script(&cluster.get_mountpoint(0), "mkdir include");
     warm_caches(|| assert!(!b.join("header").exists()));
-    thread::sleep(ENTRY_TIMEOUT);
     assert!((0..10_000).all(|index| !b.join(index.to_string()).exists()));
     let count_lookups = || {
         cluster.read_metric("mount-1", "stripefold_rpc_client_requests_total{method=\"Lookup\"}")

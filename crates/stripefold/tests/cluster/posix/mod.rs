@@ -7,6 +7,7 @@ mod differential;
 mod directory_lock;
 mod faults;
 mod features;
+mod isolation;
 mod lock_sharing;
 mod locks;
 mod mappings;

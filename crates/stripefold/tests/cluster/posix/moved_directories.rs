@@ -1,6 +1,7 @@
 //! Directories that mount `b` moves to another parent while the kernel of `a` has their dentries.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use super::support::*;
 use crate::harness::TestCluster;
 
-const MOVE_COUNT: usize = 20;
+const MOVE_COUNT: usize = 12;
 
 /// Changes directories of a mount, with a name that no other call uses.
 type Change = fn(&Path, &str);
@@ -22,26 +23,31 @@ fn create_and_rename(mount: &Path, name: &str, parents: [&str; 2]) {
     fs::rename(source, target).unwrap();
 }
 
-/// Returns how many of the first calls on a moved directory fail while 4 threads repeat `change`.
-fn count_stale_errors(cluster: &TestCluster, label: &str, is_open: bool, change: Change) -> usize {
+/// Makes the first call on each of several moved directories while 4 threads repeat `change`.
+fn check_first_calls(cluster: &TestCluster, label: &str, is_open: bool, change: Change) {
     let [a, b] = cluster.get_mounts().map(|mount| mount.join(label));
     run_script(&cluster.get_mountpoint(0), &format!("mkdir -p {label}/{{staging,final,x,y}}"));
-    let is_stale = |index: &usize| {
+    let check_move = |index: usize| {
         let [source, target] = ["staging", "final"].map(|parent| format!("{parent}/{index}"));
         fs::create_dir(b.join(&source)).unwrap();
         let _directory = Some(File::open(a.join(&source)).unwrap()).filter(|_| is_open);
         fs::rename(b.join(&source), b.join(&target)).unwrap();
-        let error = fs::metadata(a.join(&target)).err();
-        error.inspect(|error| assert_eq!(error.raw_os_error(), Some(libc::ESTALE))).is_some()
+        match index % 3 {
+            0 => assert_errno(fs::create_dir(a.join(&target)), libc::EEXIST),
+            1 => save_file(a.join(&target).join("file"), "").unwrap(),
+            _ => {}
+        }
+        assert_eq!(get_inode_number(a.join(&target)), get_inode_number(b.join(&target)), "{label}");
     };
-    let mut error_count = 0;
     repeat_during(
         4,
         |thread_index, index| change(&a, &format!("{thread_index}-{index}")),
-        || error_count = (0..MOVE_COUNT).filter(is_stale).count(),
+        || (0..MOVE_COUNT).for_each(check_move),
     );
-    eprintln!("{label}: {error_count} of {MOVE_COUNT} calls failed");
-    error_count
+}
+
+fn get_inode_number(path: impl AsRef<Path>) -> u64 {
+    fs::metadata(path).unwrap().ino()
 }
 
 #[test]
@@ -77,7 +83,7 @@ fn moved_directory_is_found_while_its_old_parent_is_being_changed() {
 #[test]
 fn moved_directory_is_found_while_renames_wait_for_its_new_parent() {
     let change: Change = |mount, name| create_and_rename(mount, name, ["staging", "final"]);
-    assert_eq!(count_stale_errors(&TestCluster::start(), "renames", false, change), 0);
+    check_first_calls(&TestCluster::start(), "renames", false, change);
 }
 
 #[test]
@@ -92,6 +98,37 @@ fn rename_can_be_the_first_call_on_two_moved_directories() {
 }
 
 #[test]
+fn rename_can_be_the_first_call_on_an_open_moved_directory() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let script = r#"
+        mkdir -p staging/moved x y; cd staging/moved; touch old
+        mv "$B/staging/moved" "$B/x/"
+        perl -e 'rename "$ENV{A}/x/moved", "$ENV{A}/y/moved" or die $!'
+        # The working directory and the new path show each other's changes.
+        for round in 1 2 3 4 5; do
+            test ! -e $round; test ! -e "$A/y/moved/$round"; sleep 0.05
+            touch $round; test -e "$A/y/moved/$round"
+            chmod 70$round .; test $(stat -c %a "$A/y/moved") = 70$round
+            rm "$A/y/moved/$round"; test ! -e $round
+        done
+        test $(stat -c %i . "$A/y/moved" "$B/y/moved" | uniq | wc -l) = 1
+        ls "$A/y/moved""#;
+    assert_eq!(capture_output(build_shell_command(&a, script).env("A", &a).env("B", &b)), "old");
+}
+
+#[test]
+fn former_ancestor_is_found_below_a_moved_directory() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let script = r#"
+        mkdir -p outer/inner; echo content > outer/file; cd outer/inner
+        mv "$B/outer/inner" "$B/"; mv "$B/outer" "$B/inner/"
+        cat outer/file"#;
+    assert_eq!(capture_output(build_shell_command(&a, script).env("B", &b)), "content");
+}
+
+#[test]
 fn open_moved_directory_is_found_while_changes_saturate_the_locks() {
     let cluster = TestCluster::start();
     let changes: [(&str, Change); 4] = [
@@ -103,8 +140,7 @@ fn open_moved_directory_is_found_while_changes_saturate_the_locks() {
         }),
     ];
     for (label, change) in changes {
-        // Nearly all fail without the barrier. With it, one can fail if a thread gets no CPU for 10 ms.
-        assert!(count_stale_errors(&cluster, label, true, change) <= MOVE_COUNT / 4, "{label}");
+        check_first_calls(&cluster, label, true, change);
     }
 }
 

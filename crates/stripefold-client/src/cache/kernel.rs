@@ -1,0 +1,59 @@
+//! The leases under which the kernel may cache replies.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{Entry, Name};
+
+use super::{Partition, ShardCache};
+use crate::kernel::KernelLease;
+use crate::{LeaseId, Validity};
+
+impl ShardCache {
+    /// Call it only while the lease of `key` is valid.
+    pub(super) fn create_validity(&mut self, key: LeaseKey) -> Validity {
+        let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
+        let lease = unit.kernel_lease.get_or_insert_with(|| {
+            let id = LeaseId(self.context.kernel_lease_count.fetch_add(1, Ordering::Relaxed));
+            Arc::new(KernelLease { id, is_revoked: false.into() })
+        });
+        self.has_kernel_leases = true;
+        Validity::new(lease.clone(), self.term_end)
+    }
+
+    /// Lets the kernel cache that `name` has the target `entry`, if the cache agrees.
+    pub fn allow_kernel_name(
+        &mut self,
+        partition: Partition,
+        name: &Name,
+        entry: Option<Entry>,
+    ) -> Validity {
+        if self.find_name(partition, name) != Some(entry) {
+            return Validity::default();
+        }
+        self.create_validity(LeaseKey::Contents(partition.directory))
+    }
+
+    pub(super) fn revoke_kernel_lease(&mut self, key: LeaseKey) {
+        if let Some(lease) = self.units.get_mut(&key).and_then(|unit| unit.kernel_lease.take()) {
+            lease.is_revoked.store(true, Ordering::SeqCst);
+            self.context.kernel.get().into_iter().for_each(|kernel| kernel.revoke_lease(lease.id));
+        }
+    }
+
+    /// The kernel counts a timeout from when a thread applies the reply, so it can outlast the term.
+    pub fn revoke_lapsed_kernel_leases(&mut self) {
+        if self.now >= self.term_end && std::mem::take(&mut self.has_kernel_leases) {
+            for key in self.units.keys().copied().collect::<Vec<_>>() {
+                self.revoke_kernel_lease(key);
+            }
+        }
+    }
+
+    pub fn end_term(&mut self) {
+        self.term_end = Instant::default();
+        self.revoke_lapsed_kernel_leases();
+    }
+}

@@ -1,0 +1,306 @@
+//! Directories that another mount has moved to another parent.
+//!
+//! A directory inode has one dentry, which the kernel moves when a LOOKUP finds the inode elsewhere. It
+//! only tries the locks for that, and fails with `ESTALE` if one is held, or with `ELOOP` if the dentry
+//! is an ancestor. Where that error would reach the caller, the reply has an *alias*: a new kernel id
+//! of the same directory, which gets a dentry of its own. Neither is cached while both exist.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefold_protocol::{FileKind, Inode, InodeId};
+
+use crate::directory::Sequence;
+use crate::state::State;
+use crate::{Coherence, KernelId, Location, ReplyKind, Request, SystemCall};
+
+/// The upper 16 bits of an inode id are its shard, and no cluster has this one.
+const FIRST_ALIAS: u64 = 0xffff << 48;
+/// How long a LOOKUP waits for the pending changes whose locks a move needs.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this time without a change, a move is unlikely to fail.
+const IDLE_DURATION: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
+const MAX_DEPTH: usize = 4096;
+
+/// A directory inode of the kernel.
+struct Dentry {
+    id: KernelId,
+    location: Location,
+    /// The last attempt to move it to `location`, unless that is known to have succeeded.
+    attempt: Option<Sequence>,
+    /// The replies that the kernel has not forgotten.
+    lookup_count: u64,
+}
+
+#[derive(Default)]
+pub struct Aliases {
+    /// Every directory that the kernel holds, except the root.
+    dentries: FxHashMap<InodeId, Vec<Dentry>>,
+    /// The dentries that are hashed under their location.
+    by_location: FxHashMap<Location, KernelId>,
+    inodes_by_alias: FxHashMap<KernelId, InodeId>,
+    alias_count: u64,
+}
+
+/// A LOOKUP whose reply makes the kernel move a dentry. Only the thread's next requests show the result.
+pub struct MoveAttempt {
+    id: KernelId,
+    /// Where the dentry was hashed.
+    source: Option<Location>,
+    /// The arrival of the LOOKUP.
+    request: Sequence,
+}
+
+impl Aliases {
+    fn get_inode_id(&self, id: KernelId) -> InodeId {
+        self.inodes_by_alias.get(&id).copied().unwrap_or(InodeId(id.0))
+    }
+
+    fn list_dentries(&self, inode: InodeId) -> &[Dentry] {
+        self.dentries.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    fn find_dentry(&mut self, id: KernelId) -> Option<&mut Dentry> {
+        let inode = self.get_inode_id(id);
+        self.dentries.get_mut(&inode)?.iter_mut().find(|dentry| dentry.id == id)
+    }
+
+    /// The newest id of `inode`.
+    pub fn get_kernel_id(&self, inode: InodeId) -> KernelId {
+        self.list_dentries(inode).last().map_or(inode.into(), |dentry| dentry.id)
+    }
+
+    /// True if the kernel has the directory `id` under another id too, and would apply an own change
+    /// to only one of them.
+    pub fn has_twin(&self, id: KernelId) -> bool {
+        !self.inodes_by_alias.is_empty() && self.list_dentries(self.get_inode_id(id)).len() > 1
+    }
+
+    /// The dentry of `inode` for a LOOKUP in `parent`, and whether the kernel may have to move it there.
+    fn select_dentry(&self, inode: InodeId, parent: KernelId) -> Option<(&Dentry, bool)> {
+        let dentries = self.list_dentries(inode);
+        let in_parent =
+            dentries.iter().rfind(|dentry| dentry.location.0 == parent && dentry.attempt.is_none());
+        Some((in_parent.or(dentries.last())?, in_parent.is_none()))
+    }
+
+    fn find_hashed_location(&self, dentry: &Dentry) -> Option<Location> {
+        let is_hashed =
+            dentry.attempt.is_none() && self.by_location.get(&dentry.location) == Some(&dentry.id);
+        is_hashed.then(|| dentry.location.clone())
+    }
+
+    /// True also if an unconfirmed move hides the answer.
+    fn can_be_ancestor(&self, ancestor: KernelId, directory: KernelId) -> bool {
+        let find_parent = |id: &KernelId| {
+            let dentry = self
+                .list_dentries(self.get_inode_id(*id))
+                .iter()
+                .find(|dentry| dentry.id == *id)?;
+            Some(if dentry.attempt.is_none() { dentry.location.0 } else { ancestor })
+        };
+        std::iter::successors(Some(directory), find_parent).take(MAX_DEPTH).any(|id| id == ancestor)
+    }
+
+    /// A reply makes the kernel unhash any directory at `location`.
+    pub fn clear_location(&mut self, location: &Location) {
+        self.by_location.remove(location);
+    }
+
+    fn set_location(&mut self, id: KernelId, location: Location) {
+        let Some(dentry) = self.find_dentry(id) else { return };
+        let previous = std::mem::replace(&mut dentry.location, location.clone());
+        self.remove_location(&previous, id);
+        self.by_location.insert(location, id);
+    }
+
+    fn remove_location(&mut self, location: &Location, id: KernelId) {
+        if self.by_location.get(location) == Some(&id) {
+            self.by_location.remove(location);
+        }
+    }
+
+    /// Follows an own rename.
+    pub fn move_dentries(&mut self, moves: &[(&Location, &Location)]) {
+        let ids: Vec<_> =
+            moves.iter().map(|(source, _)| self.by_location.get(source).copied()).collect();
+        moves.iter().for_each(|(_, target)| self.clear_location(target));
+        for (id, (_, target)) in ids.into_iter().zip(moves) {
+            id.into_iter().for_each(|id| self.set_location(id, Location::clone(target)));
+        }
+    }
+
+    fn add_dentry(&mut self, inode: InodeId, id: KernelId, location: &Location) {
+        let dentries = self.dentries.entry(inode).or_insert_with(|| Vec::with_capacity(1));
+        dentries.push(Dentry { id, location: location.clone(), attempt: None, lookup_count: 1 });
+        self.by_location.insert(location.clone(), id);
+    }
+
+    fn forget(&mut self, id: KernelId, lookup_count: u64) {
+        let inode = self.get_inode_id(id);
+        let Some(dentry) = self.find_dentry(id) else { return };
+        dentry.lookup_count = dentry.lookup_count.saturating_sub(lookup_count);
+        if dentry.lookup_count == 0 {
+            let location = dentry.location.clone();
+            self.remove_location(&location, id);
+            self.inodes_by_alias.remove(&id);
+            let dentries = self.dentries.entry(inode).or_default();
+            dentries.retain(|dentry| dentry.id != id);
+            if dentries.is_empty() {
+                self.dentries.remove(&inode);
+            }
+        }
+    }
+}
+
+impl Coherence {
+    pub fn get_inode_id(&self, id: KernelId) -> InodeId {
+        if id.0 < FIRST_ALIAS {
+            InodeId(id.0)
+        } else {
+            self.0.state.lock().aliases.get_inode_id(id)
+        }
+    }
+
+    /// Call it for each FORGET.
+    pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
+        self.0.state.lock().aliases.forget(id, lookup_count);
+    }
+
+    /// Call it before a LOOKUP of `location` is answered with `inode`. A move keeps the working
+    /// directories and mounts in a dentry valid, so it is tried if the kernel repeats a failed LOOKUP.
+    pub async fn prepare_lookup_reply(
+        &self,
+        request: &Request,
+        location: &Location,
+        inode: &Inode,
+    ) {
+        if inode.kind != FileKind::Directory {
+            return;
+        }
+        let is_moved = matches!(
+            self.0.state.lock().aliases.select_dentry(inode.id, location.0),
+            Some((_, true))
+        );
+        if is_moved {
+            Box::pin(self.prepare_move(request, inode.id, location.0)).await;
+        }
+    }
+
+    async fn prepare_move(&self, request: &Request, inode: InodeId, parent: KernelId) {
+        let thread = request.thread;
+        let Some((id, old_parent, has_failed)) = self.update_state(|state| {
+            let (dentry, _) = state.aliases.select_dentry(inode, parent)?;
+            let attempt = state.threads.get(&thread)?.move_attempt.as_ref();
+            // Threads outside the PID namespace share one record.
+            let has_failed = attempt.is_some_and(|attempt| attempt.id == dentry.id)
+                || (thread == 0 && dentry.attempt.is_some());
+            Some((dentry.id, dentry.location.0, has_failed))
+        }) else {
+            return;
+        };
+        if has_failed {
+            return self.record_repetition(thread);
+        }
+        let runtime = self.0.client.get_runtime();
+        let deadline = runtime.now() + LOCK_TIMEOUT;
+        let is_locked = || {
+            let state = self.0.state.lock();
+            let parent = state.directories.get(&old_parent);
+            state.mutex_holder_count > 0 || parent.is_some_and(|parent| parent.change_count > 0)
+        };
+        // The first pause lets the thread fall asleep, so that its system call can be read.
+        runtime.sleep(POLL_INTERVAL).await;
+        while is_locked() {
+            if runtime.now() >= deadline {
+                return;
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        let system_call = self.0.threads.read_system_call(thread);
+        let mut state = self.0.state.lock();
+        let is_safe = match system_call {
+            Some(SystemCall::Other) => true,
+            Some(SystemCall::Create | SystemCall::Bind) => false,
+            // A change needs its one repetition for the gate, too.
+            _ => state.last_change_time.is_none_or(|time| runtime.now() - time >= IDLE_DURATION),
+        };
+        if is_safe
+            && !state.aliases.can_be_ancestor(id, parent)
+            && let Some(thread) = state.threads.get_mut(&thread)
+            && !thread.is_repeating(system_call)
+        {
+            thread.move_attempt = Some(MoveAttempt { id, source: None, request: request.arrival });
+        }
+    }
+}
+
+impl State {
+    /// Counts a reply with the directory `inode`. Returns its id, and whether its attributes must come
+    /// from a GETATTR. Returns `None` if a listing must not carry it.
+    pub fn place_directory(
+        &mut self,
+        request: &Request,
+        kind: ReplyKind,
+        location: &Location,
+        inode: InodeId,
+    ) -> Option<(KernelId, bool)> {
+        let Some((dentry, is_moved)) = self.aliases.select_dentry(inode, location.0) else {
+            self.aliases.add_dentry(inode, inode.into(), location);
+            return Some((inode.into(), false));
+        };
+        let (id, source) = (dentry.id, dentry.location.clone());
+        // A reply has one field for the kernel id and the inode number, which only GETATTR corrects.
+        let needs_getattr = is_moved || id != inode.into();
+        if needs_getattr && kind == ReplyKind::Listing {
+            return None;
+        }
+        if is_moved {
+            let hashed_location = self.aliases.find_hashed_location(dentry);
+            let thread = self.threads.entry(request.thread).or_default();
+            match thread.move_attempt.take_if(|attempt| attempt.id == id) {
+                Some(attempt) if attempt.request == request.arrival => {
+                    thread.move_attempt = Some(MoveAttempt { source: hashed_location, ..attempt });
+                    self.aliases.find_dentry(id)?.attempt = Some(request.arrival);
+                }
+                failed_attempt => {
+                    self.actions
+                        .removals
+                        .extend(failed_attempt.map_or(hashed_location, |attempt| attempt.source));
+                    return Some((self.create_alias(inode, id, location), true));
+                }
+            }
+        }
+        if source != *location {
+            self.follow_revalidations(&[(&source, location)]);
+        }
+        self.aliases.set_location(id, location.clone());
+        self.aliases.find_dentry(id)?.lookup_count += 1;
+        Some((id, needs_getattr))
+    }
+
+    fn create_alias(&mut self, inode: InodeId, old_id: KernelId, target: &Location) -> KernelId {
+        metrics::counter!("stripefold_fuse_directory_aliases_total").increment(1);
+        self.revoke_directory(old_id);
+        self.aliases.alias_count += 1;
+        let id = KernelId(FIRST_ALIAS + self.aliases.alias_count);
+        self.aliases.inodes_by_alias.insert(id, inode);
+        self.aliases.add_dentry(inode, id, target);
+        id
+    }
+
+    /// `request` is a GETATTR of `id`. Directly after a move, it shows that the path walk has continued.
+    pub fn confirm_move(&mut self, request: &Request, id: KernelId) {
+        let is_confirmed = |attempt: &mut MoveAttempt| {
+            (attempt.id, attempt.request) == (id, request.previous_arrival)
+        };
+        if let Some(thread) = self.threads.get_mut(&request.thread)
+            && let Some(attempt) = thread.move_attempt.take_if(is_confirmed)
+            && let Some(dentry) = self.aliases.find_dentry(id)
+        {
+            dentry.attempt.take_if(|request| *request == attempt.request);
+        }
+    }
+}

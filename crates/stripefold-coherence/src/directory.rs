@@ -1,0 +1,191 @@
+//! The state machine of one directory.
+//!
+//! A directory is *open* while a lease covers every name that the kernel may hold in it. Any other
+//! name is a [`Hazard`], which *closes* the directory: its attributes have no timeout, so each path
+//! walk sends a GETATTR for its permission check, and that GETATTR waits for the hazards.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use stripefold_client::LeaseId;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Entry, InodeId, Name};
+
+use crate::{KernelId, NameInvalidation};
+
+/// The lock is taken once per name, so a batch shows progress about every 100 us.
+const PURGE_BATCH_LENGTH: usize = 128;
+
+/// Orders the events of one mount.
+pub type Sequence = u64;
+
+/// A name that the kernel may hold under a lease.
+#[derive(Clone, Copy)]
+pub struct LeasedName {
+    pub lease: LeaseId,
+    /// `None` if the kernel has no positive dentry with a timeout.
+    pub entry: Option<Entry>,
+    /// The end of the lease term that the timeout was computed from.
+    pub deadline: Instant,
+    /// The kernel has applied its last reply by the end of this sweep period.
+    pub period: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HazardKind {
+    /// The lease of the name has ended.
+    Revoked,
+    /// A LOOKUP or listing can create this inode with attributes whose lease has ended.
+    RevokedAttributes(KernelId),
+    /// The previous state of a name that this mount is changing.
+    Replaced,
+    /// The name has this target and no lease. A path walk may use it after asking the shard.
+    Unleased(InodeId),
+    /// An `Unleased` name that has changed, and whose timeout a late reply can still restore.
+    Contradicted,
+}
+
+/// When a hazard ends if the kernel accepts no invalidation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expiry {
+    /// A reply is not known to be applied, so its timeout may not have started.
+    AfterReply,
+    At(Instant),
+}
+
+pub struct Hazard {
+    pub name: Name,
+    pub kind: HazardKind,
+    pub expiry: Expiry,
+    /// A path walk that began earlier is concurrent with the change, and need not wait.
+    pub start: Sequence,
+}
+
+impl Hazard {
+    fn is_expired(&self, now: Instant) -> bool {
+        matches!(self.expiry, Expiry::At(time) if time <= now)
+    }
+
+    fn find_invalidation(&self) -> Option<NameInvalidation> {
+        match (self.kind, self.expiry) {
+            // The kernel applies a revalidation without the directory lock.
+            (HazardKind::Unleased(_), Expiry::AfterReply) => None,
+            (HazardKind::Contradicted, _) => Some(NameInvalidation::Remove),
+            _ => Some(NameInvalidation::Expire),
+        }
+    }
+}
+
+/// What a GETATTR of the directory has to do next.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Gate {
+    Pass,
+    /// Check that each name still has its target.
+    Verify(Vec<(Sequence, Name, InodeId)>),
+    /// A pending change holds the directory lock, so no invalidation can run.
+    WaitForChange,
+    /// `can_hold_lock` is true if the waiting thread itself can be what blocks the purge.
+    WaitForPurge {
+        can_hold_lock: bool,
+    },
+}
+
+#[derive(Default)]
+pub struct Directory {
+    pub names: FxHashMap<Name, LeasedName>,
+    pub hazards: BTreeMap<Sequence, Hazard>,
+    /// The requests that hold the directory lock for a change. The kernel sends one at a time.
+    pub change_count: u32,
+    /// The end of the last change.
+    pub change_end: Sequence,
+    /// A change or an invalidation has held the lock at this event or later.
+    lock_event: Sequence,
+    pub is_purging: bool,
+    /// A GETATTR of a lock holder has blocked the purge of the present hazards.
+    pub has_deadlocked: bool,
+    /// No name gets a timeout before this time.
+    pub uncached_until: Instant,
+}
+
+impl Directory {
+    pub fn is_open(&self) -> bool {
+        self.hazards.is_empty()
+    }
+
+    /// For a GETATTR that arrived at `arrival` and has verified the hazards `verified`.
+    pub fn check_gate(&mut self, arrival: Sequence, verified: &[Sequence], now: Instant) -> Gate {
+        let mut unleased = Vec::new();
+        for (&id, hazard) in &self.hazards {
+            match hazard.kind {
+                _ if hazard.start > arrival || hazard.is_expired(now) => {}
+                HazardKind::Unleased(_) if verified.contains(&id) => {}
+                HazardKind::Unleased(inode) => unleased.push((id, hazard.name.clone(), inode)),
+                _ if self.change_count > 0 => return Gate::WaitForChange,
+                _ => return Gate::WaitForPurge { can_hold_lock: arrival > self.lock_event },
+            }
+        }
+        self.remove_expired_hazards(now);
+        if unleased.is_empty() { Gate::Pass } else { Gate::Verify(unleased) }
+    }
+
+    /// The shard has shown that the `Unleased` name `id` has changed.
+    pub fn contradict(&mut self, id: Sequence) {
+        if let Some(hazard) = self.hazards.get_mut(&id) {
+            hazard.kind = match hazard.expiry {
+                Expiry::AfterReply => HazardKind::Contradicted,
+                Expiry::At(_) => HazardKind::Revoked,
+            };
+        }
+    }
+
+    /// The reply that `id` waits for is applied, so its timeout ends by `expiry_time`. Returns an
+    /// inode whose attributes have to be invalidated.
+    pub fn confirm_reply(&mut self, id: Sequence, expiry_time: Instant) -> Option<KernelId> {
+        let hazard = self.hazards.get_mut(&id)?;
+        hazard.expiry = Expiry::At(expiry_time);
+        match hazard.kind {
+            HazardKind::RevokedAttributes(inode) => return Some(inode),
+            HazardKind::Replaced => drop(self.hazards.remove(&id)),
+            HazardKind::Contradicted => hazard.kind = HazardKind::Revoked,
+            HazardKind::Revoked | HazardKind::Unleased(_) => {}
+        }
+        None
+    }
+
+    pub fn begin_change(&mut self) {
+        self.change_count += 1;
+        // The new lock holder proves that the previous change is applied.
+        self.hazards.retain(|_, hazard| hazard.kind != HazardKind::Replaced);
+    }
+
+    /// Returns the `Replaced` hazards, whose names time out by `expiry_time`.
+    pub fn end_change(&mut self, sequence: Sequence, expiry_time: Instant) -> Vec<Sequence> {
+        self.change_count -= 1;
+        (self.change_end, self.lock_event) = (sequence, sequence);
+        let mut ids = Vec::new();
+        for (&id, hazard) in &mut self.hazards {
+            if hazard.kind == HazardKind::Replaced {
+                hazard.expiry = Expiry::At(expiry_time);
+                ids.push(id);
+            }
+        }
+        ids
+    }
+
+    pub fn list_purge_batch(&self) -> Vec<(Sequence, &Hazard, NameInvalidation)> {
+        let hazards = self.hazards.iter();
+        let batch =
+            hazards.filter_map(|(id, hazard)| Some((*id, hazard, hazard.find_invalidation()?)));
+        batch.take(PURGE_BATCH_LENGTH).collect()
+    }
+
+    /// The kernel has invalidated `ids`, in a batch that began at `start`.
+    pub fn end_purge_batch(&mut self, ids: &[Sequence], start: Sequence) {
+        self.lock_event = self.lock_event.max(start);
+        ids.iter().for_each(|id| drop(self.hazards.remove(id)));
+    }
+
+    pub fn remove_expired_hazards(&mut self, now: Instant) {
+        self.hazards.retain(|_, hazard| !hazard.is_expired(now));
+    }
+}

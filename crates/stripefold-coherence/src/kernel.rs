@@ -1,0 +1,77 @@
+//! What this crate needs from the kernel.
+
+use std::io;
+use std::time::Duration;
+
+use stripefold_platform::{BoxFuture, Instant};
+use stripefold_protocol::{InodeId, Name};
+
+/// The kernel's id of an inode. It equals the [`InodeId`], except for the alias of a moved directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KernelId(pub u64);
+
+impl From<InodeId> for KernelId {
+    fn from(inode: InodeId) -> Self {
+        Self(inode.0)
+    }
+}
+
+/// A directory and a name in it.
+pub type Location = (KernelId, Name);
+
+/// 0 stands for all threads outside the mount's PID namespace.
+pub type ThreadId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameInvalidation {
+    /// Clears the timeout. A LOOKUP reply that is applied later can set it again.
+    Expire,
+    /// Unhashes the dentry, which detaches the mounts below it and fails `getcwd` in it.
+    Remove,
+}
+
+pub trait Notifications: Send + Sync + 'static {
+    /// Takes no lock. The kernel also discards the attributes in the replies to its earlier GETATTR
+    /// and LOOKUP requests, unless such a reply creates the inode.
+    fn invalidate_attributes(&self, inode: KernelId);
+
+    /// Takes the lock of `directory` once per name.
+    fn invalidate_names(
+        &self,
+        directory: KernelId,
+        names: Vec<(Name, NameInvalidation)>,
+    ) -> BoxFuture<'static, io::Result<()>>;
+
+    /// The clock of the kernel's timeouts, which stands still during a suspend.
+    fn read_clock(&self) -> Instant;
+
+    /// Bounds the wait for a name that cannot be invalidated.
+    fn get_max_name_timeout(&self) -> Duration;
+}
+
+/// What the kernel does when a system call fails with `ESTALE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemCall {
+    /// Can hold a directory lock during a GETATTR, and is repeated once.
+    Change,
+    /// A `Change` that can hold the locks of two directories.
+    Rename,
+    /// Like `Change`, but is not repeated if the LOOKUP of its last component fails.
+    Create,
+    /// Can hold a directory lock, and is not repeated.
+    Bind,
+    Other,
+}
+
+/// Knowledge of the threads that send requests. Each method must give its negative answer when in
+/// doubt, which makes the mount slower.
+pub trait Threads: Send + Sync + 'static {
+    /// True if the other methods are likely to have answers for `thread`.
+    fn is_observable(&self, thread: ThreadId) -> bool;
+
+    /// True only if `thread` is not between receiving a reply and applying it.
+    fn is_idle(&self, thread: ThreadId) -> bool;
+
+    /// The call in which `thread` waits for a reply.
+    fn read_system_call(&self, thread: ThreadId) -> Option<SystemCall>;
+}

@@ -1,0 +1,176 @@
+//! Keeps the kernel's name and attribute caches within the client's leases (I7).
+//!
+//! Every path walk checks a directory's mode before it uses a name in it, and attributes can be
+//! invalidated without a lock. So a revocation only invalidates attributes, and never waits. The names
+//! are purged while the next path walk waits for its GETATTR. docs/design/fuse.md has the argument.
+
+mod aliases;
+mod changes;
+mod directory;
+mod gate;
+mod kernel;
+mod replies;
+mod state;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_client::{Client, KernelCache, LeaseId};
+use stripefold_protocol::{InodeId, Name};
+use tokio::sync::Notify;
+
+pub use self::changes::{Change, ChangeOutcome};
+use self::directory::Sequence;
+pub use self::kernel::*;
+pub use self::replies::{EntryTimeouts, ReplyKind};
+use self::state::{Actions, State, Thread};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The owner of what the kernel caches for one mount.
+#[derive(Clone)]
+pub struct Coherence(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    kernel: Arc<dyn Notifications>,
+    threads: Arc<dyn Threads>,
+    state: Mutex<State>,
+    /// Signals that a hazard has ended or a directory lock has been released.
+    progress: Notify,
+}
+
+/// A request that uses or changes names or attributes. Keep it until its reply is written.
+#[derive(Clone)]
+pub struct Request {
+    thread: ThreadId,
+    arrival: Sequence,
+    /// That of the thread's previous request.
+    previous_arrival: Sequence,
+    _pending_reply: Arc<()>,
+}
+
+impl Coherence {
+    /// Registers itself as the [`KernelCache`] of `client`.
+    pub fn start(
+        client: Client,
+        kernel: Arc<dyn Notifications>,
+        threads: Arc<dyn Threads>,
+    ) -> Self {
+        let (state, progress) = (Mutex::new(State::new(kernel.clone())), Notify::new());
+        let shared = Arc::new(Shared { client, kernel, threads, state, progress });
+        let (weak, runtime) =
+            (WeakCoherence(Arc::downgrade(&shared)), shared.client.get_runtime().clone());
+        shared.client.set_kernel_cache(Arc::new(weak.clone()));
+        shared.client.get_runtime().spawn(async move {
+            while weak.call(Self::sweep).is_some() {
+                runtime.sleep(SWEEP_INTERVAL).await;
+            }
+        });
+        Self(shared)
+    }
+
+    /// Call it for each LOOKUP, GETATTR, READDIRPLUS and change. A thread waits for these, so it has
+    /// applied its previous reply.
+    pub fn begin_request(&self, thread: ThreadId) -> Request {
+        let pending_reply = Arc::new(());
+        let (arrival, previous_arrival, is_new) = self.update_state(|state| {
+            state.confirm_reply(thread);
+            let arrival = state.create_sequence();
+            let is_new = !state.threads.contains_key(&thread);
+            let record = state.threads.entry(thread).or_default();
+            record.pending_reply = Arc::downgrade(&pending_reply);
+            (arrival, std::mem::replace(&mut record.request, arrival), is_new)
+        });
+        if is_new && thread != 0 && self.0.threads.is_observable(thread) {
+            self.0.state.lock().threads.entry(thread).or_default().is_observable = true;
+        }
+        Request { thread, arrival, previous_arrival, _pending_reply: pending_reply }
+    }
+
+    /// Call it for each OPEN, which shows that the path walk of `thread` has succeeded.
+    pub fn end_path_walk(&self, thread: ThreadId) {
+        self.update_state(|state| {
+            state.confirm_reply(thread);
+            state.end_path_walk(thread);
+        });
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let (result, actions) = {
+            let mut state = self.0.state.lock();
+            (update(&mut state), std::mem::take(&mut state.actions))
+        };
+        let Actions { invalid_attributes, ended_hazards, purges, removals, has_progress } = actions;
+        invalid_attributes.into_iter().for_each(|id| self.0.kernel.invalidate_attributes(id));
+        for (directory, id) in ended_hazards {
+            self.0.state.lock().ensure_directory(directory).hazards.remove(&id);
+        }
+        purges.into_iter().for_each(|directory| self.start_purge(directory));
+        for (directory, name) in removals {
+            let removal =
+                self.0.kernel.invalidate_names(directory, vec![(name, NameInvalidation::Remove)]);
+            // After a failure the directory only keeps both of its ids for longer.
+            self.0.client.get_runtime().spawn(async move { drop(removal.await) });
+        }
+        if has_progress {
+            self.0.progress.notify_waiters();
+        }
+        result
+    }
+
+    /// Confirms the replies to the idle threads that `is_selected` accepts.
+    fn poll_threads(&self, is_selected: impl Fn(&Thread) -> bool) {
+        let replies: Vec<_> = (self.0.state.lock().threads.iter())
+            // A thread is idle while it waits for its reply, too.
+            .filter(|(_, thread)| is_selected(thread) && thread.pending_reply.strong_count() == 0)
+            .map(|(id, thread)| (*id, thread.request))
+            .collect();
+        for (id, request) in replies.into_iter().filter(|(id, _)| self.0.threads.is_idle(*id)) {
+            self.update_state(|state| state.record_idle_thread(id, request));
+        }
+    }
+
+    fn sweep(&self) {
+        self.poll_threads(|thread| !thread.reply.is_empty() || thread.repeated_call.is_some());
+        let first_period = self.update_state(State::begin_period);
+        let directories: Vec<_> = self.0.state.lock().directories.keys().copied().collect();
+        for id in directories {
+            self.0.state.lock().sweep_directory(id, first_period);
+        }
+    }
+}
+
+/// Avoids a reference cycle through the client.
+#[derive(Clone)]
+struct WeakCoherence(Weak<Shared>);
+
+impl WeakCoherence {
+    fn call(&self, action: impl FnOnce(&Coherence)) -> Option<()> {
+        self.0.upgrade().map(|shared| action(&Coherence(shared)))
+    }
+}
+
+impl KernelCache for WeakCoherence {
+    fn revoke_lease(&self, lease: LeaseId) {
+        self.call(|coherence| {
+            coherence.poll_threads(|thread| thread.reply.depends_on(lease));
+            coherence.update_state(|state| state.revoke_lease(lease));
+        });
+    }
+
+    fn refresh_times(&self, directory: InodeId) {
+        self.call(|coherence| {
+            coherence.update_state(|state| {
+                state.close_directory(state.aliases.get_kernel_id(directory))
+            });
+        });
+    }
+
+    fn hide_previous_name(&self, directory: InodeId, name: &Name) {
+        self.call(|coherence| {
+            coherence.update_state(|state| state.hide_previous_name(directory, name))
+        });
+    }
+}

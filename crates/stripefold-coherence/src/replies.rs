@@ -1,0 +1,210 @@
+//! The timeouts in replies.
+
+use std::time::Duration;
+
+use stripefold_client::{AttributeReply, EntryReply, Validity};
+use stripefold_platform::Instant;
+use stripefold_protocol::{Entry, FileKind, InodeId};
+
+use crate::directory::LeasedName;
+use crate::state::{SentEntry, State};
+use crate::{Coherence, KernelId, Location, Request};
+
+/// About 100 MB. Further names get no timeout.
+const MAX_NAME_COUNT: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplyKind {
+    /// The kernel holds no lock if the LOOKUP revalidates a dentry.
+    Lookup,
+    Listing,
+    Change,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct EntryTimeouts {
+    pub id: KernelId,
+    pub name_timeout: Duration,
+    pub attribute_timeout: Duration,
+}
+
+impl Coherence {
+    /// The timeout for the reply to a GETATTR of `id`.
+    pub fn grant_attributes(&self, id: KernelId, attributes: &AttributeReply) -> Duration {
+        let now = self.0.client.get_runtime().now();
+        self.update_state(|state| state.grant_attributes(id, attributes, now))
+    }
+
+    /// The timeout for the reply to a LOOKUP of an absent name.
+    pub fn grant_absence(
+        &self,
+        request: &Request,
+        location: Location,
+        validity: &Validity,
+    ) -> Duration {
+        let now = self.0.client.get_runtime().now();
+        self.update_state(|state| {
+            state.aliases.clear_location(&location);
+            if !state.begin_grant(request, ReplyKind::Lookup, location.0) {
+                return Duration::ZERO;
+            }
+            let timeout = state.grant_name(&location, None, validity, now);
+            let name_lease = validity.list_leases().next().filter(|_| !timeout.is_zero());
+            let entry = SentEntry {
+                name: location.1,
+                target: None,
+                name_lease,
+                attribute_leases: Vec::new(),
+            };
+            state.record_sent_entry(request, location.0, entry);
+            timeout
+        })
+    }
+
+    /// Call it once for each entry with attributes that the kernel receives. Returns `None` if a
+    /// listing has to omit the attributes.
+    pub fn grant_entry(
+        &self,
+        request: &Request,
+        kind: ReplyKind,
+        location: Location,
+        reply: &EntryReply,
+    ) -> Option<EntryTimeouts> {
+        let now = self.0.client.get_runtime().now();
+        self.update_state(|state| state.grant_entry(request, kind, location, reply, now))
+    }
+}
+
+impl State {
+    /// Returns false if an entry of `directory` may have no timeout in the reply to `request`.
+    fn begin_grant(&mut self, request: &Request, kind: ReplyKind, directory: KernelId) -> bool {
+        let Some(thread) = self.threads.get_mut(&request.thread) else { return false };
+        thread.last_lookup = Some(directory);
+        // Without evidence that a reply is applied, its timeouts could not be taken back.
+        thread.is_observable
+            && thread.request == request.arrival
+            && self.directories.get(&directory).is_none_or(|directory| {
+                // The answer to a revalidation can predate an own change of the name.
+                (kind == ReplyKind::Change || request.arrival > directory.change_end)
+                    && self.kernel.read_clock() >= directory.uncached_until
+            })
+    }
+
+    fn grant_entry(
+        &mut self,
+        request: &Request,
+        kind: ReplyKind,
+        location: Location,
+        EntryReply { attributes, validity }: &EntryReply,
+        now: Instant,
+    ) -> Option<EntryTimeouts> {
+        let inode = &attributes.inode;
+        let (id, needs_getattr) = match inode.kind {
+            FileKind::Directory => self.place_directory(request, kind, &location, inode.id)?,
+            _ => {
+                self.aliases.clear_location(&location);
+                (inode.id.into(), false)
+            }
+        };
+        let mut timeouts =
+            EntryTimeouts { id, name_timeout: Duration::ZERO, attribute_timeout: Duration::ZERO };
+        if !self.begin_grant(request, kind, location.0) {
+            return Some(timeouts);
+        }
+        // The kernel applies the attributes in the reply to a change even after an invalidation, which
+        // is safe only while the directory lock guards the one name of the inode.
+        let has_other_names = kind == ReplyKind::Change && inode.link_count > 1;
+        if !needs_getattr && !has_other_names {
+            timeouts.attribute_timeout = self.grant_attributes(id, attributes, now);
+        }
+        let entry = Some(Entry { inode: inode.id, kind: inode.kind });
+        timeouts.name_timeout = self.grant_name(&location, entry, validity, now);
+
+        let name_lease = validity.list_leases().next().filter(|_| !timeouts.name_timeout.is_zero());
+        let attribute_leases = attributes.validity.list_leases();
+        let entry = SentEntry {
+            name: location.1.clone(),
+            target: Some(id),
+            name_lease,
+            attribute_leases: attribute_leases
+                .filter(|_| !timeouts.attribute_timeout.is_zero())
+                .collect(),
+        };
+        self.record_sent_entry(request, location.0, entry);
+        if kind == ReplyKind::Lookup && name_lease.is_some() {
+            self.record_revalidation(request, location, inode.id);
+        }
+        Some(timeouts)
+    }
+
+    fn record_sent_entry(&mut self, request: &Request, directory: KernelId, entry: SentEntry) {
+        if entry.name_lease.is_some() || !entry.attribute_leases.is_empty() {
+            let reply = &mut self.threads.entry(request.thread).or_default().reply;
+            reply.directory = Some(directory);
+            reply.entries.push(entry);
+        }
+    }
+
+    fn record_revalidation(&mut self, request: &Request, location: Location, inode: InodeId) {
+        let reply = &mut self.threads.entry(request.thread).or_default().reply;
+        reply.revalidation = Some((inode, vec![location]));
+    }
+
+    fn grant_attributes(
+        &mut self,
+        id: KernelId,
+        AttributeReply { inode, validity }: &AttributeReply,
+        now: Instant,
+    ) -> Duration {
+        let timeout = validity.get_timeout(now);
+        if timeout.is_zero() {
+            return timeout;
+        }
+        if inode.kind == FileKind::Directory && (!self.is_open(id) || self.aliases.has_twin(id)) {
+            return Duration::ZERO;
+        }
+        for lease in validity.list_leases() {
+            self.leases.entry(lease).or_default().inodes.insert(id);
+        }
+        timeout
+    }
+
+    fn grant_name(
+        &mut self,
+        location: &Location,
+        entry: Option<Entry>,
+        validity: &Validity,
+        now: Instant,
+    ) -> Duration {
+        let timeout = validity.get_timeout(now).min(self.kernel.get_max_name_timeout());
+        if !self.record_name(location, entry, validity, now + timeout, now) {
+            return Duration::ZERO;
+        }
+        self.longest_name_timeout = self.longest_name_timeout.max(timeout);
+        timeout
+    }
+
+    /// Returns false if `validity` does not let the kernel hold the name until `deadline`.
+    pub fn record_name(
+        &mut self,
+        (directory, name): &Location,
+        entry: Option<Entry>,
+        validity: &Validity,
+        deadline: Instant,
+        now: Instant,
+    ) -> bool {
+        let timeout = validity.get_timeout(now);
+        let is_covered = !timeout.is_zero()
+            && deadline <= now + timeout
+            && self.name_count < MAX_NAME_COUNT
+            && !self.aliases.has_twin(*directory);
+        let Some(lease) = validity.list_leases().next().filter(|_| is_covered) else {
+            return false;
+        };
+        self.leases.entry(lease).or_default().directory = Some(*directory);
+        let record = LeasedName { lease, entry, deadline, period: self.period };
+        let previous = self.ensure_directory(*directory).names.insert(name.clone(), record);
+        self.name_count += usize::from(previous.is_none());
+        true
+    }
+}

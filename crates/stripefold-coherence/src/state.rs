@@ -1,0 +1,328 @@
+//! What the kernel may hold, and the transitions that a revocation or a thread causes.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_client::LeaseId;
+use stripefold_platform::Instant;
+use stripefold_protocol::{InodeId, Name};
+
+use crate::aliases::{Aliases, MoveAttempt};
+use crate::directory::{Directory, Expiry, Hazard, HazardKind, Sequence};
+use crate::{KernelId, Location, Notifications, SystemCall, ThreadId};
+
+/// The kernel rounds a timeout up to its timer tick.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
+
+/// What the kernel may hold under one lease.
+#[derive(Default)]
+pub struct Holdings {
+    pub directory: Option<KernelId>,
+    pub inodes: FxHashSet<KernelId>,
+}
+
+/// An entry with a timeout in a reply.
+pub struct SentEntry {
+    pub name: Name,
+    /// `None` for an absent name.
+    pub target: Option<KernelId>,
+    /// `None` if the name has no timeout, or has become a hazard.
+    pub name_lease: Option<LeaseId>,
+    pub attribute_leases: Vec<LeaseId>,
+}
+
+/// The last reply to a thread, which that thread applies when it next runs.
+#[derive(Default)]
+pub struct SentReply {
+    pub directory: Option<KernelId>,
+    pub entries: Vec<SentEntry>,
+    /// Set if the reply can revalidate a dentry: its inode, and each location that it has had since.
+    pub revalidation: Option<(InodeId, Vec<Location>)>,
+    /// The hazards that depend on the application of the reply.
+    pub hazards: Vec<(KernelId, Sequence)>,
+}
+
+impl SentReply {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.hazards.is_empty()
+    }
+
+    pub fn depends_on(&self, lease: LeaseId) -> bool {
+        (self.entries.iter())
+            .any(|entry| entry.name_lease == Some(lease) || entry.attribute_leases.contains(&lease))
+    }
+}
+
+#[derive(Default)]
+pub struct Thread {
+    pub is_observable: bool,
+    /// The arrival of its last request, or 0 if the reply to that request may have no timeout.
+    pub request: Sequence,
+    /// Alive until the reply to that request is written.
+    pub pending_reply: Weak<()>,
+    pub reply: SentReply,
+    /// Set after `ESTALE`, until the call is known to have ended: its kind, if that was readable.
+    pub repeated_call: Option<Option<SystemCall>>,
+    /// The directory of its last LOOKUP.
+    pub last_lookup: Option<KernelId>,
+    pub move_attempt: Option<MoveAttempt>,
+}
+
+impl Thread {
+    /// True if the call `current` can be the kernel's one repetition after `ESTALE`.
+    pub fn is_repeating(&self, current: Option<SystemCall>) -> bool {
+        self.repeated_call
+            .is_some_and(|call| call.zip(current).is_none_or(|(call, current)| call == current))
+    }
+}
+
+/// What has to be done once the state is unlocked, and before the caller continues.
+#[derive(Default)]
+pub struct Actions {
+    pub invalid_attributes: Vec<KernelId>,
+    /// The hazards that end with those invalidations.
+    pub ended_hazards: Vec<(KernelId, Sequence)>,
+    pub purges: Vec<KernelId>,
+    /// The former dentries of directories that have an alias now.
+    pub removals: Vec<Location>,
+    pub has_progress: bool,
+}
+
+pub struct State {
+    pub kernel: Arc<dyn Notifications>,
+    sequence: Sequence,
+    pub directories: FxHashMap<KernelId, Directory>,
+    pub leases: FxHashMap<LeaseId, Holdings>,
+    pub threads: FxHashMap<ThreadId, Thread>,
+    pub aliases: Aliases,
+    /// The pending renames between directories, which hold the kernel's rename mutex.
+    pub mutex_holder_count: u32,
+    pub last_change_time: Option<Instant>,
+    /// The leased names of all directories.
+    pub name_count: usize,
+    pub longest_name_timeout: Duration,
+    pub period: u64,
+    /// The end of each recent period, the latest last.
+    period_ends: VecDeque<Instant>,
+    period_start: Sequence,
+    /// No request that arrived earlier gets a timeout.
+    pub previous_period_start: Sequence,
+    pub actions: Actions,
+}
+
+impl State {
+    pub fn new(kernel: Arc<dyn Notifications>) -> Self {
+        Self {
+            kernel,
+            sequence: 0,
+            directories: FxHashMap::default(),
+            leases: FxHashMap::default(),
+            threads: FxHashMap::default(),
+            aliases: Aliases::default(),
+            mutex_holder_count: 0,
+            name_count: 0,
+            longest_name_timeout: Duration::ZERO,
+            period: 0,
+            period_ends: VecDeque::new(),
+            period_start: 0,
+            previous_period_start: 0,
+            last_change_time: None,
+            actions: Actions::default(),
+        }
+    }
+
+    pub fn create_sequence(&mut self) -> Sequence {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    pub fn ensure_directory(&mut self, id: KernelId) -> &mut Directory {
+        self.directories.entry(id).or_default()
+    }
+
+    pub fn is_open(&self, id: KernelId) -> bool {
+        self.directories.get(&id).is_none_or(Directory::is_open)
+    }
+
+    /// The time by which every name timeout that has started so far has ended.
+    pub fn compute_expiry_time(&self) -> Instant {
+        self.kernel.read_clock() + self.longest_name_timeout + MAX_TICK_DURATION
+    }
+
+    pub fn close_directory(&mut self, directory: KernelId) {
+        if self.actions.invalid_attributes.last() != Some(&directory) {
+            self.actions.invalid_attributes.push(directory);
+        }
+    }
+
+    pub fn add_hazard(
+        &mut self,
+        (directory, name): Location,
+        kind: HazardKind,
+        expiry: Expiry,
+    ) -> (Sequence, &mut Hazard) {
+        self.close_directory(directory);
+        let id = self.create_sequence();
+        let directory = self.ensure_directory(directory);
+        directory.has_deadlocked &= !directory.is_open();
+        (id, directory.hazards.entry(id).or_insert(Hazard { name, kind, expiry, start: id }))
+    }
+
+    /// Adds hazards that depend on the last reply to a thread.
+    fn add_reply_hazards(&mut self, hazards: Vec<(ThreadId, Location, HazardKind)>) {
+        for (thread, location, kind) in hazards {
+            let (directory, (id, _)) =
+                (location.0, self.add_hazard(location, kind, Expiry::AfterReply));
+            self.threads.entry(thread).or_default().reply.hazards.push((directory, id));
+        }
+    }
+
+    /// Turns the names of `directory` under `lease`, or else all of them, into hazards.
+    fn revoke_names(&mut self, directory: KernelId, lease: Option<LeaseId>) {
+        self.close_directory(directory);
+        let is_revoked = |other: LeaseId| lease.is_none_or(|lease| lease == other);
+        let expiry = Expiry::At(self.compute_expiry_time());
+        let names = &mut self.ensure_directory(directory).names;
+        let names: Vec<_> = names.extract_if(|_, name| is_revoked(name.lease)).collect();
+        self.name_count -= names.len();
+        for (name, _) in names {
+            self.add_hazard((directory, name), HazardKind::Revoked, expiry);
+        }
+
+        let mut hazards = Vec::new();
+        for (&id, Thread { reply, .. }) in &mut self.threads {
+            for entry in reply.entries.iter_mut().filter(|_| reply.directory == Some(directory)) {
+                if entry.name_lease.take_if(|lease| is_revoked(*lease)).is_some() {
+                    let location = (directory, entry.name.clone());
+                    hazards.push((id, location.clone(), HazardKind::Revoked));
+                    if let Some((inode, _)) = reply.revalidation {
+                        hazards.push((id, location, HazardKind::Unleased(inode)));
+                    }
+                }
+            }
+        }
+        self.add_reply_hazards(hazards);
+    }
+
+    /// Adds a hazard for each inode in an unconfirmed reply whose directory and attribute leases
+    /// `is_revoked` accepts.
+    fn revoke_sent_attributes(&mut self, is_revoked: impl Fn(KernelId, &[LeaseId]) -> bool) {
+        let mut hazards = Vec::new();
+        for (&id, Thread { reply, .. }) in &mut self.threads {
+            for entry in &mut reply.entries {
+                if let Some((directory, inode)) = reply.directory.zip(entry.target)
+                    && is_revoked(directory, &entry.attribute_leases)
+                {
+                    entry.attribute_leases.clear();
+                    hazards.push((
+                        id,
+                        (directory, entry.name.clone()),
+                        HazardKind::RevokedAttributes(inode),
+                    ));
+                    // A descriptor can reach the inode without a path walk.
+                    self.actions.purges.push(directory);
+                }
+            }
+        }
+        self.add_reply_hazards(hazards);
+    }
+
+    pub fn revoke_lease(&mut self, lease: LeaseId) {
+        let Some(holdings) = self.leases.remove(&lease) else { return };
+        if let Some(directory) = holdings.directory {
+            self.revoke_names(directory, Some(lease));
+        }
+        self.revoke_sent_attributes(|_, leases| leases.contains(&lease));
+        self.actions.invalid_attributes.extend(holdings.inodes);
+    }
+
+    /// Leaves nothing in `directory` that a later revocation could turn into a hazard.
+    pub fn revoke_directory(&mut self, directory: KernelId) {
+        self.revoke_names(directory, None);
+        self.revoke_sent_attributes(|other, leases| other == directory && !leases.is_empty());
+    }
+
+    /// The dentry at `source` moves to `target`, where a late revalidation would give it a timeout.
+    pub fn follow_revalidations(&mut self, moves: &[(&Location, &Location)]) {
+        let mut hazards = Vec::new();
+        for (&id, thread) in &mut self.threads {
+            if let Some((inode, locations)) = &mut thread.reply.revalidation
+                && let Some((_, target)) =
+                    moves.iter().find(|(source, _)| locations.contains(source))
+            {
+                locations.push(Location::clone(target));
+                hazards.push((id, Location::clone(target), HazardKind::Unleased(*inode)));
+            }
+        }
+        self.add_reply_hazards(hazards);
+    }
+
+    /// `thread` has applied its last reply.
+    pub fn confirm_reply(&mut self, thread: ThreadId) {
+        let Some(thread) = self.threads.get_mut(&thread) else { return };
+        for (directory, id) in std::mem::take(&mut thread.reply).hazards {
+            let expiry_time = self.compute_expiry_time();
+            if let Some(inode) = self.ensure_directory(directory).confirm_reply(id, expiry_time) {
+                self.actions.invalid_attributes.push(inode);
+                self.actions.ended_hazards.push((directory, id));
+            }
+            self.actions.has_progress = true;
+        }
+    }
+
+    /// `id` was idle while the reply to its request `request` was not pending.
+    pub fn record_idle_thread(&mut self, id: ThreadId, request: Sequence) {
+        if let Some(thread) = self.threads.get_mut(&id).filter(|thread| thread.request == request) {
+            // A thread that has just been active can be waiting for its next request to be read.
+            thread.repeated_call.take_if(|_| request < self.period_start);
+            self.confirm_reply(id);
+        }
+    }
+
+    /// Starts a sweep period. Returns the first period whose names can still have a timeout.
+    pub fn begin_period(&mut self) -> u64 {
+        let (now, sequence) = (self.kernel.read_clock(), self.create_sequence());
+        let old_request_end = std::mem::replace(&mut self.period_start, sequence);
+        self.previous_period_start = old_request_end;
+        self.period += 1;
+        self.threads.retain(|_, thread| {
+            let SentReply { directory, entries, .. } = &thread.reply;
+            if let Some(directory) = directory.and_then(|id| self.directories.get_mut(&id)) {
+                for entry in entries {
+                    let name = directory.names.get_mut(&entry.name);
+                    name.into_iter().for_each(|name| name.period = self.period);
+                }
+            }
+            if thread.request < old_request_end && thread.pending_reply.strong_count() > 0 {
+                thread.request = 0;
+            }
+            thread.request >= old_request_end
+                || thread.pending_reply.strong_count() > 0
+                || !thread.reply.is_empty()
+                || (thread.repeated_call.is_some() && thread.is_observable)
+        });
+        self.period_ends.push_back(now);
+        let timeout = self.longest_name_timeout + MAX_TICK_DURATION;
+        while self.period_ends.pop_front_if(|end| *end + timeout <= now).is_some() {}
+        self.period - self.period_ends.len() as u64
+    }
+
+    /// Forgets what has timed out. `first_period` is the result of [`Self::begin_period`].
+    pub fn sweep_directory(&mut self, id: KernelId, first_period: u64) {
+        let now = self.kernel.read_clock();
+        let Some(directory) = self.directories.get_mut(&id) else { return };
+        self.name_count -= directory.names.extract_if(|_, name| name.period < first_period).count();
+        directory.remove_expired_hazards(now);
+        let is_in_use = !directory.names.is_empty()
+            || !directory.is_open()
+            || directory.is_purging
+            || directory.change_count > 0
+            || directory.change_end >= self.previous_period_start
+            || now < directory.uncached_until;
+        if !is_in_use {
+            self.directories.remove(&id);
+        }
+    }
+}

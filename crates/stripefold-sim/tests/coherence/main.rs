@@ -1,0 +1,107 @@
+//! The coherence module and the client under a model of the kernel's caches and locks.
+//! `STRIPEFOLD_COHERENCE_SEEDS=1000` searches longer.
+
+mod history;
+mod kernel;
+mod requests;
+mod system_calls;
+mod workload;
+
+use std::time::Duration;
+
+use stripefold_sim::counters::CounterTotals;
+use stripefold_sim_platform::Simulation;
+
+use crate::kernel::{Defect, KernelOptions, Visibility};
+use crate::workload::{LEASE_TERM, Plan, Statistics, run_workload};
+
+const HEALTHY: Plan = Plan {
+    kernel: KernelOptions {
+        visibility: Visibility::Full,
+        can_expire: true,
+        max_starvation: Duration::from_millis(1),
+        defect: None,
+    },
+    is_split: false,
+    has_partitions: false,
+    has_pauses: false,
+};
+const STARVED: KernelOptions =
+    KernelOptions { max_starvation: Duration::from_secs(3), ..HEALTHY.kernel };
+
+fn run_seed(seed: u64, plan: Plan) -> Result<Statistics, String> {
+    let plan = Plan { is_split: seed % 3 == 2, ..plan };
+    Simulation::new(seed).try_run(|world| run_workload(world, plan))
+}
+
+fn run_seeds(default_count: u64, plan: Plan) -> Vec<Statistics> {
+    let count = std::env::var("STRIPEFOLD_COHERENCE_SEEDS")
+        .map_or(default_count, |count| count.parse().unwrap());
+    let run = |seed| {
+        run_seed(seed, plan).unwrap_or_else(|failure| panic!("seed {seed} of {plan:?}: {failure}"))
+    };
+    (0..count).map(run).collect()
+}
+
+#[test]
+fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
+    let counters = CounterTotals::default();
+    for statistics in metrics::with_local_recorder(&counters, || run_seeds(6, HEALTHY)) {
+        let Statistics { longest_call, stat_count, cached_stat_count } = statistics;
+        assert!(longest_call < LEASE_TERM / 4, "[stall] a call took {longest_call:?}");
+        assert!(
+            cached_stat_count > stat_count / 10,
+            "{cached_stat_count} of {stat_count} were cached"
+        );
+    }
+    for path in ["delayed_walks", "repeated_changes", "directory_aliases"] {
+        assert!(counters.get_total(&format!("stripefold_fuse_{path}_total")) > 0, "no {path}");
+    }
+}
+
+#[test]
+fn starved_threads_restore_no_stale_name() {
+    run_seeds(12, Plan { kernel: STARVED, ..HEALTHY });
+}
+
+#[test]
+fn starved_threads_of_a_mount_that_is_cut_off_restore_no_stale_name() {
+    run_seeds(12, Plan { kernel: STARVED, has_partitions: true, ..HEALTHY });
+}
+
+#[test]
+fn kernel_of_a_stopped_mount_gives_no_stale_answer() {
+    run_seeds(6, Plan { has_pauses: true, ..HEALTHY });
+}
+
+#[test]
+fn missing_knowledge_of_threads_gives_no_stale_answer() {
+    use Visibility::*;
+    for visibility in [NoSystemCalls, Lost, Hidden, OtherNamespace] {
+        run_seeds(3, Plan { kernel: KernelOptions { visibility, ..STARVED }, ..HEALTHY });
+    }
+}
+
+#[test]
+fn kernel_without_expiry_gives_no_stale_answer() {
+    run_seeds(3, Plan { kernel: KernelOptions { can_expire: false, ..STARVED }, ..HEALTHY });
+}
+
+#[test]
+fn model_catches_deliberate_bugs() {
+    for (defect, visibility) in [
+        (Defect::UnreadableThreadIsIdle, Visibility::Lost),
+        (Defect::RemovalOnlyExpires, Visibility::Full),
+        (Defect::InvalidationTakesNoLock, Visibility::Full),
+    ] {
+        let kernel = KernelOptions { defect: Some(defect), visibility, ..STARVED };
+        let failure = (0..500)
+            .find_map(|seed| Some((seed, run_seed(seed, Plan { kernel, ..HEALTHY }).err()?)));
+        let (seed, failure) = failure.unwrap_or_else(|| panic!("{defect:?} is not caught"));
+        eprintln!("{defect:?}: seed {seed}");
+        assert!(
+            failure.contains("[stale answer]") || failure.contains("[wrong error]"),
+            "{failure}"
+        );
+    }
+}

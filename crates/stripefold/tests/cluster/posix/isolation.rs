@@ -1,0 +1,72 @@
+//! The coherence tests again, on mounts that cannot see their callers.
+
+use std::process::Command;
+
+use super::support::*;
+use crate::harness::{EXECUTABLE, TestCluster, get_mount_isolation, run_command, wait_until};
+
+/// The tests of cached names. `STRIPEFOLD_FULL_SIZE=1` runs all of `MODULES`.
+const TESTS: [&str; 9] = [
+    "kernel_caches_names_only_for_visible_threads",
+    "cached_absence_does_not_hide_a_new_file",
+    "cached_names_and_attributes_follow_the_other_mount",
+    "name_that_a_rename_moved_between_directories_is_invalidated",
+    "revocation_keeps_the_working_directory_and_submounts",
+    "concurrent_changes_of_a_stable_directory_do_not_wait_for_entry_timeouts",
+    "pending_rename_does_not_hide_a_file_that_was_closed_below_its_target",
+    "rename_can_be_the_first_call_on_an_open_moved_directory",
+    "moved_directory_keeps_its_submounts_on_an_idle_mount",
+];
+const MODULES: [&str; 3] =
+    ["posix::coherence::", "posix::directory_lock::", "posix::moved_directories::"];
+
+/// `setup` runs in a private mount namespace before the tests.
+fn run_isolated_tests(isolation: &str, setup: &str) {
+    if !check_root() {
+        return;
+    }
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-ec", &format!(r#"{setup}; exec "$0" --test-threads=1 "$@""#)]);
+    command.arg(std::env::current_exe().unwrap()).args(TESTS);
+    if std::env::var_os("STRIPEFOLD_FULL_SIZE").is_some() {
+        command.args(MODULES);
+    }
+    command
+        .env("STRIPEFOLD_TEST_ISOLATION", isolation)
+        .env("STRIPEFOLD_TEST_EXECUTABLE", EXECUTABLE);
+    let output = run_command(&mut command);
+    eprintln!("{output}");
+    TESTS
+        .iter()
+        .for_each(|name| assert!(output.contains(&format!("{name} ... ok")), "{name} did not run"));
+}
+
+#[test]
+fn mount_in_its_own_pid_namespace_is_coherent() {
+    run_isolated_tests("pid-namespace", ":");
+}
+
+#[test]
+fn mount_under_hidepid_is_coherent() {
+    // By default, members of group 0 see everything.
+    run_isolated_tests("hidepid", "mount -t proc -o hidepid=2,gid=65533 proc /proc");
+}
+
+#[test]
+fn kernel_caches_names_only_for_visible_threads() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let path = cluster.get_mountpoint(0).join("absent");
+    let count_requests = |metric| {
+        let initial_count = cluster.read_metric("mount-0", metric);
+        (0..100).for_each(|_| assert!(!path.exists()));
+        cluster.read_metric("mount-0", metric) - initial_count
+    };
+    let count_lookups =
+        || count_requests(r#"stripefold_rpc_client_requests_total{method="Lookup"}"#);
+    wait_until("the mount has the lease", || count_lookups() == 0.0);
+    let count_kernel_requests = || count_requests("stripefold_fuse_requests_total");
+    match get_mount_isolation() {
+        None => wait_until("the kernel caches the name", || count_kernel_requests() == 0.0),
+        Some(_) => assert!(count_kernel_requests() >= 100.0),
+    }
+}

@@ -1,5 +1,7 @@
 # Living with the kernel's directory lock
 
+[kernel-coherence.md](kernel-coherence.md) has replaced the mechanisms chosen here.
+
 ## Problem
 
 The kernel holds a directory's lock during a change or a lookup in it, and the expiry of a name needs that

@@ -1,5 +1,7 @@
 # Invalidating the kernel's names
 
+[kernel-coherence.md](kernel-coherence.md) has replaced the mechanisms chosen here.
+
 ## Problem
 
 A mount may acknowledge a revocation only when its kernel no longer resolves the leased names. Entry

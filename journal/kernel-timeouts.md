@@ -1,5 +1,7 @@
 # Kernel timeouts across rename and blocked invalidations
 
+[kernel-coherence.md](kernel-coherence.md) has replaced the mechanisms chosen here.
+
 ## Problem
 
 An entry invalidation needs the directory lock, which the kernel holds during a create or a rename. And a

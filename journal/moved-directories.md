@@ -1,5 +1,7 @@
 # A directory that another mount has moved
 
+[kernel-coherence.md](kernel-coherence.md) has replaced the mechanisms chosen here.
+
 ## Problem
 
 After `mv staging/N final/N` on one mount, the first `stat` of `final/N` on another failed with `ESTALE` in 44 of 50

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Network, Runtime};
-use stripefold_protocol::{ClusterConfig, Errno, InodeId, Result};
+use stripefold_protocol::{ClusterConfig, Errno, Result};
 use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;

@@ -7,7 +7,8 @@ use stripefold_protocol::controller::{
     ClusterMapUpdate, HeartbeatVerdict, ProcessDescription, ProcessIdentity,
 };
 use stripefold_protocol::{
-    Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, define_request,
+    Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, SharedSettings,
+    define_request,
 };
 use stripefold_raft::{GroupMembers, ProposalTotals};
 
@@ -66,6 +67,8 @@ pub enum FoundingState {
 pub struct MetadataHeartbeat {
     pub node: NodeDescription,
     pub process: ProcessDescription,
+    /// From the node's own file.
+    pub settings: SharedSettings,
     pub founding_id: u64,
     /// Set until a heartbeat of this process is accepted.
     pub is_starting: bool,

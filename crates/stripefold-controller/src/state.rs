@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{
-    ClusterMap, Membership, Node, NodeId, NodeKind, PlacementGroup, RaftGroupId, ReplicaPlan,
-    Result, decode, encode,
+    ClusterMap, ClusterPolicy, Membership, Node, NodeId, NodeKind, PlacementGroup, RaftGroupId,
+    ReplicaPlan, Result, Timestamp, decode, encode,
 };
 use stripefold_raft::{GroupStore, StateMachine};
 
@@ -34,6 +34,9 @@ pub struct NodeRecord {
     pub log_counter: u64,
     /// Outlasts a period in which the node is out.
     pub is_draining: bool,
+    /// By the wall clock of the leader that set it.
+    #[serde(default)]
+    pub maintenance_end: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -54,6 +57,8 @@ pub(crate) struct Header {
     replica_plan: ReplicaPlan,
     shard_count: u16,
     revoked_certificates: Vec<u64>,
+    #[serde(default)]
+    policy: ClusterPolicy,
 }
 
 /// The controller group's only command.
@@ -164,6 +169,7 @@ impl ClusterState {
             replica_plan: self.map.replica_plan.clone(),
             shard_count: self.map.shard_count,
             revoked_certificates: self.map.revoked_certificates.clone(),
+            policy: self.map.policy.clone(),
         }
     }
 
@@ -172,6 +178,7 @@ impl ClusterState {
         self.map.replica_plan = header.replica_plan;
         self.map.shard_count = header.shard_count;
         self.map.revoked_certificates = header.revoked_certificates;
+        self.map.policy = header.policy;
     }
 
     /// New groups arrive in index order.

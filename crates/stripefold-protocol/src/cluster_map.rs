@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::controller::ClusterMapUpdate;
 use crate::history::get_timeline;
-use crate::{ErasureCode, NodeId, PlacementGroupId, RaftGroupId};
+use crate::{ErasureCode, NodeId, PlacementGroupId, RaftGroupId, SharedSettings};
 
 /// `host:port`.
 pub type Address = Arc<str>;
@@ -91,6 +92,25 @@ pub struct ReplicaPlan {
     pub leaving_replicas: BTreeSet<(RaftGroupId, NodeId)>,
 }
 
+/// What holds for the whole cluster, whatever a process's own configuration says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterPolicy {
+    /// `None` until the metadata nodes of a migrated cluster have agreed.
+    pub settings: Option<SharedSettings>,
+    /// Over all settings so far, because a session keeps its term.
+    pub longest_lease_term: Duration,
+    /// The name of a node that belongs to an earlier founding. This founding is then a mistake, and
+    /// never accepts a write.
+    pub predecessor_witness: Option<String>,
+}
+
+impl ClusterPolicy {
+    pub fn set_settings(&mut self, settings: SharedSettings) {
+        self.settings = Some(settings);
+        self.longest_lease_term = self.longest_lease_term.max(settings.session.lease_term);
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// 0 for the empty map of a process that has not reached the cluster yet.
@@ -105,6 +125,8 @@ pub struct ClusterMap {
     pub placement_groups: Vec<Arc<PlacementGroup>>,
     /// The [`crate::Peer::certificate_id`] of each revoked certificate.
     pub revoked_certificates: Vec<u64>,
+    #[serde(default)]
+    pub policy: ClusterPolicy,
 }
 
 impl ClusterMap {
@@ -145,6 +167,7 @@ impl ClusterMap {
             shard_count: self.shard_count,
             placement_groups: groups.cloned().collect(),
             revoked_certificates: self.revoked_certificates.clone(),
+            policy: self.policy.clone(),
         };
         ClusterMapUpdate { changes }
     }
@@ -169,6 +192,7 @@ impl ClusterMap {
         self.replica_plan = changes.replica_plan;
         self.shard_count = changes.shard_count;
         self.revoked_certificates = changes.revoked_certificates;
+        self.policy = changes.policy;
         for group in changes.placement_groups {
             let index = group.id.0 as usize;
             if index == self.placement_groups.len() {

@@ -1,5 +1,8 @@
 //! Requests to the controller, and the cluster map request that every metadata node answers.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -33,6 +36,8 @@ pub struct StorageHeartbeat {
     pub process: ProcessDescription,
     /// From the node's map, if it has one.
     pub founding_id: Option<u64>,
+    /// The foundings whose commits the node's disk has recorded.
+    pub witnessed_founding_ids: BTreeSet<u64>,
     /// Durable and increasing. A first heartbeat below the recorded value means a rollback (I8).
     pub log_counter: u64,
     /// Set until a heartbeat of this process is accepted. The node serves no writes until then.
@@ -180,6 +185,11 @@ pub enum Administer {
     RevokeCertificate(u64),
     /// Removes a storage node that is down even if that loses data, so that its groups can rebuild.
     AbandonNode(NodeId),
+    /// For `duration`, the nodes are not rebuilt while they are down, unless another failure follows.
+    SetMaintenance {
+        nodes: Vec<NodeId>,
+        duration: Duration,
+    },
 }
 define_request!(4, Administer => (), Role::ADMIN);
 

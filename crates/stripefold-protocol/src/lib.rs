@@ -17,6 +17,7 @@ mod inode;
 mod name;
 mod request;
 mod settings;
+mod shared_settings;
 mod stripe;
 
 pub use cluster_map::*;
@@ -26,6 +27,7 @@ pub use inode::*;
 pub use name::*;
 pub use request::*;
 pub use settings::*;
+pub use shared_settings::*;
 pub use stripe::*;
 
 /// Sent in the connection handshake.

@@ -71,12 +71,16 @@ impl Counters {
     }
 }
 
+/// How long a restarted node grants no vote. No setting changes it, because the earlier process
+/// that granted a lease can have had other settings.
+pub(crate) const MAX_LEASE: Duration = Duration::from_millis(200);
+
 /// All Raft durations, as fractions of the `election_timeout` setting.
 #[derive(Clone, Copy)]
 pub(crate) struct Timing {
     pub election_timeout: Duration,
     pub heartbeat_interval: Duration,
-    /// How long a heartbeat can bind a follower, and how long a restarted node grants no vote.
+    /// How long a heartbeat can bind a follower.
     pub max_lease: Duration,
     /// Zero without `leader_lease_reads`.
     pub granted_lease: Duration,
@@ -87,7 +91,7 @@ pub(crate) struct Timing {
 impl Timing {
     pub fn new(settings: &Settings) -> Self {
         let election_timeout = settings.election_timeout;
-        let max_lease = election_timeout * 2 / 5;
+        let max_lease = MAX_LEASE.min(election_timeout * 2 / 5);
         Self {
             election_timeout,
             heartbeat_interval: election_timeout / 5,

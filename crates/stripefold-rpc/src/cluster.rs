@@ -19,6 +19,7 @@ use crate::RpcClient;
 use crate::leader::LeaderRoute;
 use crate::outage::Outages;
 use crate::relay::Relays;
+use crate::settings_history::SettingsHistory;
 
 const MAP_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// While a newer map is required, another node is asked after this delay.
@@ -41,6 +42,7 @@ pub(crate) struct ClusterState {
     runtime: Runtime,
     rpc: RpcClient,
     config: ClusterConfig,
+    settings: SettingsHistory,
     process_id: u64,
     map: watch::Sender<Arc<ClusterMap>>,
     /// Unlike `map`, it wakes its waiters in a deterministic order.
@@ -58,6 +60,7 @@ impl ClusterClient {
     pub fn new(runtime: Runtime, network: Arc<dyn Network>, config: ClusterConfig) -> Self {
         let state = Arc::new(ClusterState {
             rpc: RpcClient::new(runtime.clone(), network, config.cluster_id),
+            settings: SettingsHistory::new(config.settings.clone()),
             process_id: runtime.generate_u64(),
             runtime,
             config,
@@ -86,8 +89,15 @@ impl ClusterClient {
         &self.state.config
     }
 
+    /// The shared settings are those of the map, so they can change while the process runs.
     pub fn get_settings(&self) -> &Settings {
-        &self.state.config.settings
+        self.state.settings.get_current()
+    }
+
+    /// No session of any client has a longer term.
+    pub fn get_longest_lease_term(&self) -> Duration {
+        let longest_term = self.state.map.borrow().policy.longest_lease_term;
+        longest_term.max(self.get_settings().get_effective_lease_term())
     }
 
     pub fn describe_process(&self, node: &NodeConfig) -> ProcessDescription {
@@ -200,6 +210,7 @@ impl ClusterState {
                 }
                 is_pending
             });
+            map.policy.settings.into_iter().for_each(|shared| self.settings.set_shared(shared));
             self.rpc.set_revoked_certificates(&map.revoked_certificates);
             *current = map;
             true

@@ -18,6 +18,7 @@ mod resolver;
 mod router;
 mod server;
 mod server_connection;
+mod settings_history;
 mod tls;
 
 pub use client::RpcClient;

@@ -49,6 +49,11 @@ impl SimulatedNode {
         self.start_on(self.machine.start(Role::Node));
     }
 
+    /// Starts the node with another `cluster.toml`.
+    pub fn start_with_settings(&self, settings: Settings) {
+        Self { config: ClusterConfig { settings, ..self.config.clone() }, ..self.clone() }.start();
+    }
+
     pub(crate) fn get_address(&self) -> Address {
         format_address(self.machine.get_name())
     }

@@ -78,7 +78,7 @@ pub async fn send_heartbeats(node: Arc<Node>, witness: Arc<Witness>) {
         };
         let result = tokio::select! {
             biased;
-            result = send_heartbeat(&node, is_starting) => result,
+            result = send_heartbeat(&node, &witness, is_starting) => result,
             result = report_progress => result,
         };
         let fatal_reason = match result {
@@ -116,7 +116,11 @@ pub async fn send_heartbeats(node: Arc<Node>, witness: Arc<Witness>) {
     }
 }
 
-async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdict> {
+async fn send_heartbeat(
+    node: &Node,
+    witness: &Witness,
+    is_starting: bool,
+) -> Result<HeartbeatVerdict> {
     let map = node.cluster.get_map();
     let end = node.store.index.lock_summary().cursors.applied;
     // After damage the node presents itself as rolled back, so that all its slots are rebuilt.
@@ -128,6 +132,7 @@ async fn send_heartbeat(node: &Node, is_starting: bool) -> Result<HeartbeatVerdi
         failure_domain: node.config.failure_domain.clone(),
         process: node.cluster.describe_process(&node.config),
         founding_id: (map.version > 0).then_some(map.replica_plan.founding_id),
+        witnessed_founding_ids: witness.list_founding_ids(),
         log_counter: if is_rolled_back { 0 } else { end.segment << 32 | u64::from(end.offset) },
         is_starting,
         usage: measure_usage(node)?,

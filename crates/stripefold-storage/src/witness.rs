@@ -42,6 +42,10 @@ impl Witness {
         ExchangeProgress { sender: self.node_id, progress: self.progress.lock().clone() }
     }
 
+    pub fn list_founding_ids(&self) -> BTreeSet<u64> {
+        self.progress.lock().0.keys().map(|(founding_id, _)| *founding_id).collect()
+    }
+
     pub fn add_route(self: &Arc<Self>, router: &mut Router) {
         let witness = self.clone();
         router.route(move |_, request: ExchangeProgress| {

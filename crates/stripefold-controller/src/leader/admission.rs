@@ -90,12 +90,15 @@ impl Leader {
         let node = &heartbeat.node;
         let admit = |draft: &mut ClusterState| nodes::admit_node(draft, node);
         let record = || {
+            self.observations.lock().record_settings(node.id, heartbeat.settings);
             self.observations.lock().record_led_groups(node.id, heartbeat.led_groups);
             let now = self.cluster.get_runtime().now();
             self.slow_nodes.lock().record_totals(node.id, heartbeat.proposal_totals, now);
         };
         let sender = Sender { node, process, founding_id: Some(founding_id), is_starting };
-        self.handle_heartbeat(&sender, admit, record).await
+        let verdict = self.handle_heartbeat(&sender, admit, record).await?;
+        self.adopt_agreed_settings().await?;
+        Ok(verdict)
     }
 
     /// The heartbeat of a known, running process only updates the leader's memory.
@@ -116,13 +119,18 @@ impl Leader {
             // A deposed leader could lack the node or its latest log counter.
             self.group.confirm_leadership().await?;
             let result = async {
-                if is_foreign {
-                    return Ok(Some(HeartbeatVerdict::Foreign));
-                }
-                if let Some(reason) = self.find_conflict(sender).await? {
+                if !is_foreign && let Some(reason) = self.find_conflict(sender).await? {
                     return Ok(Some(HeartbeatVerdict::Refused(reason)));
                 }
                 guard = Some(self.lock_state().await?);
+                let admit = |draft: &mut ClusterState| {
+                    let refusal =
+                        if is_foreign { Some(HeartbeatVerdict::Foreign) } else { admit(draft)? };
+                    if refusal == Some(HeartbeatVerdict::Foreign) {
+                        nodes::record_foreign_node(draft, node);
+                    }
+                    Ok(refusal)
+                };
                 self.edit_locked_state(admit).await
             };
             let result = result.await;

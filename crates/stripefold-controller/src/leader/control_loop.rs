@@ -76,7 +76,11 @@ impl ControlLoop<'_> {
         let observe = |draft: &mut ClusterState| {
             let mut observations = leader.observations.lock();
             observations.advance_time(draft, elapsed);
-            observations.detect_failures(draft, settings);
+            observations.detect_failures(
+                draft,
+                settings,
+                leader.cluster.get_runtime().read_wall_clock(),
+            );
             observations.apply_heartbeats(draft, is_record_due);
             Ok(observations.is_majority_silent(draft, NodeKind::Storage))
         };

@@ -6,6 +6,7 @@ mod layout_warnings;
 mod observations;
 mod probes;
 mod requests;
+mod settings;
 mod slow_nodes;
 mod space;
 mod status;

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
-use stripefold_protocol::{Membership, Node, NodeId, NodeKind, RaftGroupId, Settings};
+use stripefold_protocol::{
+    Membership, Node, NodeId, NodeKind, RaftGroupId, Settings, SharedSettings, Timestamp,
+};
 
 use crate::messages::LeaderReport;
 use crate::planning::{nodes, slots};
@@ -27,6 +29,8 @@ pub struct Observation {
     silence: Duration,
     has_reported: bool,
     pub process: Option<ProcessDescription>,
+    /// From the file of a metadata node.
+    pub settings: Option<SharedSettings>,
     probe_failure_count: u32,
     /// The last heartbeat of a storage node, with the highest log counter of its process.
     pub heartbeat: Option<StorageHeartbeat>,
@@ -60,6 +64,10 @@ impl Observations {
 
     pub fn record_process(&mut self, id: NodeId, process: ProcessDescription) {
         self.0.entry(id).or_default().process = Some(process);
+    }
+
+    pub fn record_settings(&mut self, id: NodeId, settings: SharedSettings) {
+        self.0.entry(id).or_default().settings = Some(settings);
     }
 
     pub fn record_probe(&mut self, id: NodeId, is_answered: bool) {
@@ -159,7 +167,12 @@ impl Observations {
     }
 
     /// Marks nodes as up, down and out.
-    pub fn detect_failures(&mut self, state: &mut ClusterState, settings: &Settings) {
+    pub fn detect_failures(
+        &mut self,
+        state: &mut ClusterState,
+        settings: &Settings,
+        now: Timestamp,
+    ) {
         for kind in [NodeKind::Metadata, NodeKind::Storage] {
             let is_majority_silent = self.is_majority_silent(state, kind);
             let members: Vec<_> = (state.map.nodes.values())
@@ -183,9 +196,10 @@ impl Observations {
                 {
                     node.is_up = is_up;
                 }
+                let is_in_maintenance = now < state.get_node_record(node.id).maintenance_end;
                 if let Some(down_duration) = down_duration
                     && down_duration >= settings.node_out_timeout / URGENT_TIMEOUT_DIVISOR
-                    && (down_duration >= settings.node_out_timeout
+                    && ((down_duration >= settings.node_out_timeout && !is_in_maintenance)
                         || urgent_ids
                             .get_or_insert_with(|| list_urgent_nodes(state))
                             .contains(&node.id))

@@ -55,11 +55,12 @@ fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'stati
 impl Leader {
     async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {
         self.group.confirm_leadership().await?;
-        let settings = self.cluster.get_settings();
+        let (settings, now) =
+            (self.cluster.get_settings(), self.cluster.get_runtime().read_wall_clock());
         let administer = |draft: &mut ClusterState| {
             let observations = self.observations.lock();
             let is_live = |node: &Arc<Node>| observations.is_live_or_awaited(node);
-            administration::administer(draft, settings, &request, |state, id| {
+            administration::administer(draft, settings, &request, now, |state, id| {
                 state.map.nodes.get(&id).is_some_and(is_live)
             })
         };
@@ -98,6 +99,8 @@ impl Leader {
         let slow_ids = self.slow_nodes.lock().list_excluded(now);
         let settings = self.cluster.get_settings();
         let mut status = build_status(&state, settings, &observations, unanswered_ids, &slow_ids);
+        let wall_time = self.cluster.get_runtime().read_wall_clock();
+        status.warnings.extend(administration::describe_maintenance(&state, wall_time));
         status.warnings.extend(self.refusals.lock().list_warnings(now));
         Ok(status)
     }

@@ -8,6 +8,7 @@ use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
 
 use super::layout_warnings::list_layout_warnings;
 use super::observations::Observations;
+use super::settings::list_settings_warnings;
 use crate::messages::LeaderReport;
 use crate::planning::administration::find_drain_obstacle;
 use crate::planning::{cohorts, nodes, replicas, slots};
@@ -37,6 +38,13 @@ pub fn build_status(
     };
     let mut builder = StatusBuilder { state, settings, observations, live_ids, status };
     let reports = observations.collect_leader_reports(|id| builder.live_ids.contains(&id));
+    if let Some(name) = &state.map.policy.predecessor_witness {
+        let text = format!(
+            "the metadata nodes started on empty data directories, but node {name:?} belongs to an \
+             earlier file system of this cluster: mount their disks and restart them"
+        );
+        builder.add_finding(Health::Unavailable, text);
+    }
     builder.check_raft_groups(&reports);
     builder.check_replica_states(&reports);
     builder.check_placement_groups();
@@ -44,6 +52,7 @@ pub fn build_status(
     builder.add_nodes(&reports);
     builder.check_replacements();
     builder.check_drains();
+    builder.status.warnings.extend(list_settings_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
     super::space::add_space(&mut builder.status);

@@ -101,7 +101,7 @@ impl Founding {
                 return Ok(());
             }
             let map = match poll_founders(cluster, &request).await {
-                PollResult::Founded(map) => Some(map),
+                PollResult::Founded(map) => Some(*map),
                 PollResult::Unfounded(founders)
                     if founders.first().is_some_and(|first| first.id == node_id) =>
                 {
@@ -167,7 +167,7 @@ impl Founding {
 }
 
 enum PollResult {
-    Founded(ClusterMap),
+    Founded(Box<ClusterMap>),
     /// In the order of the metadata addresses.
     Unfounded(Vec<NodeDescription>),
     /// Holds the addresses that did not answer.
@@ -184,7 +184,7 @@ async fn poll_founders(cluster: &ClusterClient, request: &GetFoundingState) -> P
     let (mut founders, mut failed_addresses) = (Vec::new(), Vec::new());
     while let Some((index, result)) = calls.next().await {
         match result {
-            Ok(FoundingState::Founded(map)) => return PollResult::Founded(map),
+            Ok(FoundingState::Founded(map)) => return PollResult::Founded(map.into()),
             Ok(FoundingState::Unfounded(description)) => {
                 // Unlike the advertised address, this one is known to work.
                 let address = addresses[index].clone();
@@ -214,6 +214,7 @@ pub fn create_map(
     map.shard_count = settings.shard_count.unwrap_or((SHARDS_PER_NODE * map.nodes.len()) as u16);
     let group_count = usize::from(map.shard_count) + 1;
     add_groups(&mut map, settings, group_count)?;
+    map.policy.set_settings(settings.get_shared());
     map.replica_plan.founding_id = founding_id;
     map.replica_plan.version = FOUNDING_VERSION;
     Ok(map)

@@ -233,6 +233,7 @@ impl<S: StateMachine> Incarnation<S> {
         let mut heartbeat = MetadataHeartbeat {
             node: self.member.describe_node(),
             process: cluster.describe_process(&self.member.config),
+            settings: cluster.get_config().settings.get_shared(),
             founding_id: cluster.get_map().replica_plan.founding_id,
             is_starting: true,
             led_groups: Vec::new(),

@@ -1,9 +1,10 @@
 //! An operator's changes. Each is safe to repeat.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use stripefold_protocol::controller::Administer;
-use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result, Settings};
+use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result, Settings, Timestamp};
 
 use super::nodes::mark_removed;
 use super::replicas::{add_groups, get_min_replica_count};
@@ -11,12 +12,14 @@ use crate::state::ClusterState;
 
 const MAX_SHARD_COUNT: u16 = 1024;
 const MAX_REVOKED_CERTIFICATE_COUNT: usize = 10_000;
+const MAX_MAINTENANCE_DURATION: Duration = Duration::from_secs(24 * 3600);
 
 /// `is_live` is the leader's own view, which can be ahead of the map.
 pub fn administer(
     state: &mut ClusterState,
     settings: &Settings,
     request: &Administer,
+    now: Timestamp,
     is_live: impl Fn(&ClusterState, NodeId) -> bool,
 ) -> Result<()> {
     match *request {
@@ -41,6 +44,18 @@ pub fn administer(
             })?;
             mark_removed(state, id);
         }
+        Administer::SetMaintenance { ref nodes, duration } => {
+            if duration > MAX_MAINTENANCE_DURATION {
+                return Err(Error::Invalid(format!(
+                    "duration is {duration:?}, but the limit is {MAX_MAINTENANCE_DURATION:?}: drain the nodes instead"
+                )));
+            }
+            for &id in nodes {
+                find_member(state, id)?;
+                let end = Timestamp(now.0 + duration.as_nanos() as i128);
+                state.node_records.entry(id).or_default().maintenance_end = end;
+            }
+        }
         Administer::SetShardCount(shard_count) => {
             let current_count = state.map.raft_groups.len() - 1;
             if !(current_count..=MAX_SHARD_COUNT.into()).contains(&shard_count.into()) {
@@ -63,6 +78,15 @@ pub fn administer(
         }
     }
     Ok(())
+}
+
+pub fn describe_maintenance(state: &ClusterState, now: Timestamp) -> impl Iterator<Item = String> {
+    let records = state.node_records.iter().filter(move |(_, record)| now < record.maintenance_end);
+    records.filter_map(move |(id, record)| {
+        let second_count = (record.maintenance_end.0 - now.0) / 1_000_000_000;
+        let name = &find_member(state, *id).ok()?.name;
+        Some(format!("node {name:?} is in maintenance for another {second_count} s"))
+    })
 }
 
 fn find_member(state: &ClusterState, id: NodeId) -> Result<&Node> {

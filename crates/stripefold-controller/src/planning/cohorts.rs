@@ -84,6 +84,7 @@ pub fn create_groups(
             && (data_count + 1..=preferred_code.data_count).contains(&current.data_count)
     });
     if data_count == 0
+        || state.map.policy.predecessor_witness.is_some()
         || is_narrowed_by_outage
         || stable_duration < compute_settling_time(state)
         || (code != preferred_code && stable_duration < NARROWED_CODE_DELAY)

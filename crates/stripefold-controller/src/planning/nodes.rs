@@ -105,7 +105,10 @@ pub fn admit_storage_node(
 ) -> Result<Option<HeartbeatVerdict>> {
     let id = heartbeat.node;
     // A node stores fragments only after it is registered, so these belong to a lost metadata tier.
-    if !state.map.nodes.contains_key(&id) && heartbeat.usage.fragment_count > 0 {
+    let founding_id = state.map.replica_plan.founding_id;
+    let has_history = heartbeat.usage.fragment_count > 0
+        || heartbeat.witnessed_founding_ids.iter().any(|other| *other != founding_id);
+    if !state.map.nodes.contains_key(&id) && has_history {
         return Ok(Some(HeartbeatVerdict::Foreign));
     }
     if let Some(refusal) = admit_node(state, &describe_storage_node(heartbeat))? {
@@ -124,6 +127,14 @@ pub fn admit_storage_node(
     }
     record_usage(state, id, &heartbeat.usage);
     Ok(None)
+}
+
+/// A file system that accepts writes already stays in service: the node can be the mistake.
+pub fn record_foreign_node(state: &mut ClusterState, node: &NodeDescription) {
+    if state.map.placement_groups.is_empty() {
+        let name = || node.name.chars().take(MAX_TEXT_LENGTH).collect();
+        state.map.policy.predecessor_witness.get_or_insert_with(name);
+    }
 }
 
 pub fn record_usage(state: &mut ClusterState, id: NodeId, usage: &StorageUsage) {

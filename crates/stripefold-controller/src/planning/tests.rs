@@ -255,12 +255,14 @@ fn no_node_is_a_source_of_two_slots_under_random_membership_changes() {
                 &mut farm.state,
                 &Settings::default(),
                 &Administer::DrainNode(id),
+                Default::default(),
                 |_, _| true,
             )),
             3 => drop(administration::administer(
                 &mut farm.state,
                 &Settings::default(),
                 &Administer::ResumeNode(id),
+                Default::default(),
                 |_, _| true,
             )),
             4 | 5 => drop(nodes::admit_node(

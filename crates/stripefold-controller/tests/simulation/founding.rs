@@ -5,6 +5,7 @@ use std::time::Duration;
 use stripefold_disk::write_record_file;
 use stripefold_protocol::controller::{GetClusterMap, HeartbeatVerdict};
 use stripefold_protocol::{ClusterMap, NodeKind, RaftGroupId, Role, ShardId};
+use stripefold_rpc::ClusterClient;
 use stripefold_sim_platform::{CrashKind, Simulation};
 
 use crate::harness::*;
@@ -97,7 +98,7 @@ fn a_lone_restarted_node_serves_its_cached_map() {
 
 #[test]
 fn a_metadata_tier_on_empty_disks_refuses_storage_nodes_with_data() {
-    run_scenario(3, 6, async |cluster| {
+    run_scenario(3, 6, async |mut cluster| {
         cluster.storage.iter().for_each(|node| node.state.lock().fragment_count = 5);
         for machine in &cluster.metadata {
             machine.kill();
@@ -109,6 +110,18 @@ fn a_metadata_tier_on_empty_disks_refuses_storage_nodes_with_data() {
         for node in &cluster.storage {
             assert_eq!(node.state.lock().verdict, Some(HeartbeatVerdict::Foreign));
         }
+
+        // Empty storage nodes do not complete that founding, even once the others have exited.
+        cluster.storage.iter().for_each(|node| cluster.start_with_empty_disk(node));
+        cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+        cluster.world.sleep(10 * SECOND).await;
+        let platform = cluster.admin_machine.start(Role::Admin);
+        cluster.admin =
+            ClusterClient::new(platform.runtime, platform.network, cluster.config.clone());
+        let status = cluster.get_status().await.unwrap();
+        assert_eq!(list_live_nodes(&status, NodeKind::Storage).len(), 6);
+        assert!(status.problems[0].contains("belongs to an earlier file system"), "{status:?}");
+        assert_eq!(cluster.fetch_map().await.count_writable_shards(), 0);
     });
 }
 

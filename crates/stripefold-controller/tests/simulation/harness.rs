@@ -317,6 +317,7 @@ async fn run_storage(
             failure_domain: node.failure_domain.clone(),
             process: cluster.describe_process(&node),
             founding_id: None,
+            witnessed_founding_ids: Default::default(),
             log_counter,
             is_starting,
             usage: StorageUsage {

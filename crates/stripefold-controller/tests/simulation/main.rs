@@ -4,4 +4,5 @@ mod founding;
 mod harness;
 mod metadata_tier;
 mod mistakes;
+mod settings;
 mod storage_tier;

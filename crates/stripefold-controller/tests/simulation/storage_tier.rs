@@ -167,3 +167,26 @@ fn few_failure_domains_give_a_narrower_code_and_a_warning() {
         }
     });
 }
+
+#[test]
+fn maintenance_delays_a_rebuild_until_its_end_or_a_second_failure() {
+    run_scenario(3, 9, async |cluster| {
+        let begin_maintenance = async |node: &StorageNode, duration| {
+            let request = Administer::SetMaintenance { nodes: vec![node.get_id()], duration };
+            cluster.administer(request).await.unwrap();
+            node.machine.kill();
+        };
+        let groups = cluster.fetch_map().await.placement_groups.clone();
+        begin_maintenance(&cluster.storage[0], 5 * NODE_OUT_TIMEOUT).await;
+        cluster.start_metadata(cluster.find_controller_leader().await);
+        cluster.world.sleep(4 * NODE_OUT_TIMEOUT).await;
+        assert_eq!(cluster.fetch_map().await.placement_groups, groups);
+        let status = cluster.get_status().await.unwrap();
+        assert!(status.warnings[0].contains("\"storage-0\" is in maintenance"), "{status:?}");
+        cluster.wait_until_settled(2 * NODE_OUT_TIMEOUT).await;
+
+        begin_maintenance(&cluster.storage[1], 100 * NODE_OUT_TIMEOUT).await;
+        cluster.storage[2].machine.kill();
+        cluster.wait_until_settled(NODE_OUT_TIMEOUT).await;
+    });
+}

@@ -43,7 +43,7 @@ impl Leader {
     pub(super) async fn collect_garbage(self: Arc<Self>) {
         let mut collector = Collector {
             leader: self.clone(),
-            retention_clock: IndexClock::new(self.cluster.get_settings().garbage_retention),
+            retention_clock: IndexClock::new(self.get_garbage_retention()),
             unlink_clock: IndexClock::new(MIN_UNLINKED_AGE),
             unlinked_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
             hidden_extents: Cursor { queue: GarbageQueue::HiddenExtents, index: 0 },
@@ -51,6 +51,7 @@ impl Leader {
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
         };
         loop {
+            collector.retention_clock.set_age(self.get_garbage_retention());
             if collector.run_round().await != Ok(true) {
                 let request = self.early_collection.requested.notified();
                 drop(self.runtime.run_with_timeout(IDLE_INTERVAL, request).await);

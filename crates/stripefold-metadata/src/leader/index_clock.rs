@@ -19,6 +19,10 @@ impl IndexClock {
         Self { age, samples: VecDeque::new(), old_index: 0 }
     }
 
+    pub fn set_age(&mut self, age: Duration) {
+        self.age = age;
+    }
+
     /// Takes a sample. Returns an index up to which all entries were applied at least `age` ago.
     pub fn advance(&mut self, now: Instant, applied_index: u64) -> u64 {
         if self.samples.back().is_none_or(|(time, _)| now - *time >= self.age / MAX_SAMPLE_COUNT) {

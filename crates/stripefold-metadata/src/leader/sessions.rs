@@ -28,6 +28,9 @@ const MAX_SESSION_COUNT: usize = 65_536;
 const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;
 
 struct SessionTimer {
+    /// The session's own values, with the margin for clock drift.
+    lease_term: Duration,
+    session_timeout: Duration,
     renewed_at: Instant,
     /// False if an earlier leader marked the session as lapsed and it has not renewed since.
     can_have_term: bool,
@@ -43,8 +46,8 @@ struct SessionTimer {
 
 impl SessionTimer {
     /// Fixes the deadline at the first call, so that a later renewal does not extend it.
-    fn get_deadline(&mut self, revocation: Revocation, lease_term: Duration) -> Option<Instant> {
-        let term_end = self.renewed_at + lease_term;
+    fn get_deadline(&mut self, revocation: Revocation) -> Option<Instant> {
+        let term_end = self.renewed_at + self.lease_term;
         let deadline = if self.can_have_term { term_end } else { Instant::default() };
         *self.deadlines.entry(revocation).or_insert(Some(deadline))
     }
@@ -65,8 +68,11 @@ impl SessionTimers {
         id: SessionId,
         now: Instant,
     ) -> Result<&mut SessionTimer> {
-        let is_lapsed = state.get_session(id)?.is_lapsed;
+        let session = state.get_session(id)?;
+        let (is_lapsed, timeouts) = (session.is_lapsed, session.timeouts);
         Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
+            lease_term: timeouts.lease_term.mul_f64(CLOCK_DRIFT_FACTOR),
+            session_timeout: timeouts.session_timeout.mul_f64(CLOCK_DRIFT_FACTOR),
             renewed_at: now,
             can_have_term: !is_lapsed,
             is_lapsed,
@@ -85,8 +91,13 @@ impl SessionTimers {
 }
 
 impl Leader {
-    fn get_lease_term(&self) -> Duration {
-        self.cluster.get_settings().get_effective_lease_term().mul_f64(CLOCK_DRIFT_FACTOR)
+    /// The longest retention that a client can be relying on.
+    pub(super) fn get_garbage_retention(&self) -> Duration {
+        self.read(|reader| {
+            (reader.state.sessions.values())
+                .map(|session| session.timeouts.garbage_retention)
+                .fold(self.cluster.get_settings().garbage_retention, Duration::max)
+        })
     }
 
     /// Holds the timer's lock while the state is read, so that a revocation is either visible to a
@@ -109,9 +120,7 @@ impl Leader {
         id: SessionId,
     ) -> Vec<Revocation> {
         let revocations = state.leases.list_session_revocations(id);
-        revocations
-            .filter(|revocation| timer.get_deadline(*revocation, self.get_lease_term()).is_some())
-            .collect()
+        revocations.filter(|revocation| timer.get_deadline(*revocation).is_some()).collect()
     }
 
     /// Fails with `SessionExpired` only if that is certain.
@@ -130,13 +139,14 @@ impl Leader {
         if self.read(|reader| reader.state.sessions.len()) >= MAX_SESSION_COUNT {
             return Err(Error::Busy);
         }
-        let id = SessionId(self.propose(Command::OpenSession { owner }).await?.index);
-        let (settings, rank) = (self.cluster.get_settings(), self.get_session_rank(id));
+        let timeouts = self.cluster.get_settings().get_shared().session;
+        let id = SessionId(self.propose(Command::OpenSession { owner, timeouts }).await?.index);
+        let rank = self.get_session_rank(id);
         Ok(SessionTerms {
             session: SessionHandle { shard: self.shard, id },
-            lease_term: settings.get_effective_lease_term(),
-            session_timeout: settings.session_timeout,
-            garbage_retention: settings.garbage_retention,
+            lease_term: timeouts.lease_term,
+            session_timeout: timeouts.session_timeout,
+            garbage_retention: timeouts.garbage_retention,
             time: self.choose_time_after(Default::default()),
             rank,
             granted_bytes: self.disks.compute_grant(rank),
@@ -299,7 +309,7 @@ impl Leader {
             return None;
         }
         let examined_count = metrics::counter!("stripefold_metadata_examined_revocations_total");
-        let (mut timers, lease_term) = (self.timers.lock(), self.get_lease_term());
+        let mut timers = self.timers.lock();
         self.read(|reader| {
             let (leases, now) = (&reader.state.leases, self.runtime.now());
             let cursor = timers.cursors.get(&key).copied().unwrap_or_default();
@@ -311,7 +321,7 @@ impl Leader {
                     timers.cursors.insert(key, (revocation.index, id));
                 }
                 if let Ok(timer) = timers.get_timer(reader.state, id, now)
-                    && let Some(deadline) = timer.get_deadline(revocation, lease_term)
+                    && let Some(deadline) = timer.get_deadline(revocation)
                     && deadline > now
                 {
                     if leases.get_revoked_cache(id, revocation) != exempt_cache {
@@ -344,8 +354,6 @@ impl Leader {
         stall: Duration,
     ) -> Vec<Command> {
         let now = self.runtime.now();
-        let session_timeout =
-            self.cluster.get_settings().session_timeout.mul_f64(CLOCK_DRIFT_FACTOR);
         let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));
         timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
@@ -359,11 +367,11 @@ impl Leader {
                 timer.renewed_at = (timer.renewed_at + stall).min(now);
             }
             let silence = now - timer.renewed_at;
-            if timer.is_expired || silence > session_timeout {
+            if timer.is_expired || silence > timer.session_timeout {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
                 commands.push(Command::CloseSession { session });
-            } else if !timer.is_lapsed && silence > self.get_lease_term() {
+            } else if !timer.is_lapsed && silence > timer.lease_term {
                 timer.is_lapsed = true;
                 timer.lapse_count += 1;
                 commands.push(Command::SetLapsed { session, is_lapsed: true });

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, LockGrant, Mutate, Revocation};
-use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, Timestamp};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
 use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, StepValue};
 use crate::requests::ExecuteStep;
@@ -22,6 +22,8 @@ pub enum Command {
     Configure(Configuration),
     OpenSession {
         owner: u64,
+        #[serde(default)]
+        timeouts: SessionTimeouts,
     },
     CloseSession {
         session: SessionId,

@@ -240,7 +240,7 @@ impl Applier<'_> {
     fn apply(&mut self, command: Command) -> Result<Reply> {
         match command {
             Command::Configure(configuration) => self.configure(configuration),
-            Command::OpenSession { owner } => self.open_session(owner),
+            Command::OpenSession { owner, timeouts } => self.open_session(owner, timeouts),
             Command::CloseSession { session } => self.close_session(session)?,
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
             Command::GrantLeases { session, cache, keys } => {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
-use stripefold_protocol::{Errno, Error, Result, SessionId, encode};
+use stripefold_protocol::{Errno, Error, Result, SessionId, SessionTimeouts, encode};
 
 use super::keys::build_result_key;
 use super::{Applier, Outcome, Progress, Reader, ShardState};
@@ -17,6 +17,9 @@ pub struct Session {
     /// One more than the largest sequence with a result.
     next_sequence: u64,
     pub stripe_watermark: u64,
+    /// What the client relies on. A session of format 1 gets the defaults.
+    #[serde(default)]
+    pub timeouts: SessionTimeouts,
 }
 
 impl ShardState {
@@ -46,8 +49,8 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    pub(super) fn open_session(&mut self, owner: u64) {
-        let session = Session { owner, ..Session::default() };
+    pub(super) fn open_session(&mut self, owner: u64, timeouts: SessionTimeouts) {
+        let session = Session { owner, timeouts, ..Session::default() };
         self.state.sessions.insert(self.store, SessionId(self.index), session);
     }
 

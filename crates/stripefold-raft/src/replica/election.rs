@@ -10,7 +10,7 @@ use stripefold_protocol::NodeId;
 
 use super::Replica;
 use crate::message::{Heartbeat, HeartbeatAnswer, VoteKind, is_valid_term};
-use crate::node::Node;
+use crate::node::{MAX_LEASE, Node};
 
 #[derive(Default)]
 pub(super) struct ElectionState {
@@ -28,7 +28,7 @@ impl Replica {
         let (now, timing) = (node.runtime.now(), &node.timing);
         // An earlier process can have granted a lease.
         if founding_rank.is_none() && self.members.voters.len() != 1 {
-            self.election.lease_end = now + timing.max_lease;
+            self.election.lease_end = now + MAX_LEASE;
         }
         let delay = match founding_rank {
             Some(rank) => timing.election_timeout * rank as u32,

@@ -30,7 +30,8 @@ pub struct Cluster {
     pub world: World,
     pub machines: Vec<Machine>,
     pub group_ids: Vec<RaftGroupId>,
-    settings: Settings,
+    /// For the nodes that start from now on.
+    pub settings: Mutex<Settings>,
     processes: Vec<Mutex<Process>>,
     histories: Mutex<BTreeMap<RaftGroupId, History>>,
     next_command_id: AtomicU64,
@@ -62,7 +63,7 @@ impl Cluster {
                 .collect(),
             world,
             group_ids: (0..group_count).map(RaftGroupId).collect(),
-            settings,
+            settings: Mutex::new(settings),
             processes: (0..node_count).map(|_| Mutex::default()).collect(),
             histories: Mutex::default(),
             next_command_id: AtomicU64::new(1),
@@ -96,7 +97,8 @@ impl Cluster {
     ) -> Result<std::convert::Infallible> {
         let NodePlatform { runtime, network, .. } = platform.clone();
         let rpc = RpcClient::new(runtime.clone(), network.clone(), CLUSTER_ID);
-        let host = RaftHost::open(platform, rpc, get_node_id(index), &self.settings).await?;
+        let settings = self.settings.lock().clone();
+        let host = RaftHost::open(platform, rpc, get_node_id(index), &settings).await?;
         let mut router = Router::new();
         host.add_routes(&mut router);
         for &id in &self.group_ids {

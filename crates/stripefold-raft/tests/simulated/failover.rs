@@ -171,3 +171,22 @@ fn a_follower_that_suspects_its_leader_still_honors_the_lease() {
         });
     }
 }
+
+#[test]
+fn a_restart_with_a_shorter_election_timeout_honors_the_earlier_lease() {
+    Simulation::new(1).run(|world| async move {
+        let election_timeout = Duration::from_secs(10);
+        let settings = Settings { election_timeout, ..Settings::default() };
+        let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
+        cluster.check_convergence(GROUP).await;
+        cluster.read(0, GROUP).await.unwrap();
+        world.get_network().isolate_machine(&cluster.machines[0]);
+        cluster.settings.lock().election_timeout = Duration::from_millis(100);
+        [1, 2].into_iter().for_each(|index| cluster.start_node(index));
+        while cluster.write(1, GROUP, 8).await.is_err() && cluster.write(2, GROUP, 8).await.is_err()
+        {
+            world.sleep(Duration::from_millis(1)).await;
+        }
+        assert!(cluster.read(0, GROUP).await.is_err());
+    });
+}

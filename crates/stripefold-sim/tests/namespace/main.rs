@@ -11,6 +11,7 @@ mod locks;
 mod outages;
 mod races;
 mod sessions;
+mod settings;
 mod times;
 
 use std::time::Duration;

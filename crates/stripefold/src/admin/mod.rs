@@ -109,6 +109,14 @@ enum OnlineCommand {
         /// Name or id
         node: String,
     },
+    /// Start no rebuild while a node is down for a planned reboot
+    Maintenance {
+        /// Name or id, or a failure domain for all its nodes
+        node: String,
+        /// At most 24h; 0s ends the maintenance
+        #[arg(long, default_value = "30min", value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
     /// Retire a node permanently; refused while it is the only source of some data
     Remove {
         /// Name or id
@@ -223,6 +231,12 @@ impl OnlineCommand {
                 administer(Administer::ResumeNode(id)).await?;
                 print_line!("Resumed node {id}");
             }
+            Self::Maintenance { node, duration } => {
+                let nodes = find_domain_or_node(nodes, &node)?;
+                let (node_count, text) = (nodes.len(), humantime::format_duration(duration));
+                administer(Administer::SetMaintenance { nodes, duration }).await?;
+                print_line!("Maintenance of {node_count} nodes ends in {text}");
+            }
             Self::Remove { node, accept_data_loss } => {
                 let id = find_node(nodes, &node)?;
                 let remove =
@@ -267,6 +281,17 @@ fn find_node<'a>(nodes: impl Iterator<Item = &'a Node>, name_or_id: &str) -> Res
         [] => bail!("no node has the name or id {name_or_id:?}; `stripefold status` lists them"),
         _ => bail!("several nodes are named {name_or_id:?}; use an id from `stripefold status`"),
     }
+}
+
+fn find_domain_or_node<'a>(
+    nodes: impl Iterator<Item = &'a Node> + Clone,
+    name: &str,
+) -> Result<Vec<NodeId>> {
+    let members = nodes.clone().filter(|node| {
+        node.failure_domain.eq_ignore_ascii_case(name) && node.membership != Membership::Removed
+    });
+    let ids: Vec<_> = members.map(|node| node.id).collect();
+    if ids.is_empty() { Ok(vec![find_node(nodes, name)?]) } else { Ok(ids) }
 }
 
 async fn wait_until_drained(cluster: &ClusterClient, id: NodeId) -> Result<()> {

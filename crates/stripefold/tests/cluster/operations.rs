@@ -165,3 +165,13 @@ fn a_node_notifies_systemd_when_it_serves() {
     assert_eq!(message[..length.unwrap()].trim_ascii(), b"READY=1");
     connection.unwrap();
 }
+
+#[test]
+fn maintenance_is_shown_until_it_ends() {
+    let cluster = TestCluster::configure().with_mounts(0).with_storage_nodes(3).start();
+    for (duration, is_shown) in [("1h", true), ("0s", false)] {
+        run_stripefold(&cluster, &["admin", "maintenance", "storage-1", "--duration", duration]);
+        let status = run_stripefold(&cluster, &["status"]);
+        assert_eq!(status.contains("\"storage-1\" is in maintenance"), is_shown, "{status}");
+    }
+}

@@ -134,29 +134,32 @@ fn empty_directories_on_all_nodes_found_no_second_file_system() {
 }
 
 #[test]
-fn storage_nodes_keep_a_second_founding_from_accepting_writes() {
-    let (cluster, content) = start_cluster_with_file();
+fn storage_nodes_without_fragments_keep_a_second_founding_from_accepting_writes() {
+    let cluster = TestCluster::configure().with_storage_nodes(3).with_mounts(1).start();
+    fs::write(cluster.get_mountpoint(0).join("file"), "inline").unwrap();
+    let progress_path = cluster.get_process("storage-0").data_directory.join("metadata-progress-1");
+    let has_progress = |path: &Path| path.metadata().is_ok_and(|file| file.len() > 0);
+    wait_until("storage-0 has recorded the founding", || {
+        has_progress(&progress_path)
+            || has_progress(&progress_path.with_file_name("metadata-progress-0"))
+    });
+    cluster.local.kill_all().unwrap();
     let config_directory = cluster.local.get_cluster_options().config_directory;
-    let marker_directory = config_directory.join("state");
-    cluster.local.kill_processes(&METADATA_NAMES).unwrap();
-    fs::remove_dir_all(marker_directory).unwrap();
-    cluster.kill_process("mount-0");
+    fs::remove_dir_all(config_directory.join("state")).unwrap();
     set_disks_mounted(&cluster, &METADATA_NAMES, false);
-    cluster.kill_process("storage-5");
-    cluster.start_process("storage-5");
-    wait_until("storage-5 is refused", || cluster.get_process("storage-5").pid.is_none());
+    cluster.start_process("storage-0");
+    wait_until("the status names the cause", || has_problem(&cluster, "an earlier file system"));
+    wait_until("storage-0 exits", || cluster.get_process("storage-0").pid.is_none());
 
-    let mut file = fs::read_to_string(config_directory.join("cluster.toml")).unwrap();
-    file.push_str("request_timeout = \"2s\"\n");
-    fs::write(config_directory.join("cluster.toml"), file).unwrap();
+    let file = fs::read_to_string(config_directory.join("cluster.toml")).unwrap();
+    fs::write(config_directory.join("cluster.toml"), file.clone() + "request_timeout = \"1s\"")
+        .unwrap();
     let error = cluster.local.start_process("mount-0").unwrap_err();
     assert!(error.to_string().contains("cannot reach the cluster"), "{error}");
 
+    fs::write(config_directory.join("cluster.toml"), file).unwrap();
     set_disks_mounted(&cluster, &METADATA_NAMES, true);
-    cluster.local.kill_all().unwrap();
-    let file = fs::read_to_string(config_directory.join("cluster.toml")).unwrap();
-    fs::write(config_directory.join("cluster.toml"), file.replace("\"2s\"", "\"20s\"")).unwrap();
-    restart_and_check_file(&cluster, &content);
+    restart_and_check_file(&cluster, b"inline");
 }
 
 #[test]

@@ -95,6 +95,8 @@ pub struct ReplicaPlan {
 /// What holds for the whole cluster, whatever a process's own configuration says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterPolicy {
+    /// The protocol version that every node supports. It never decreases.
+    pub active_version: Option<u16>,
     /// `None` until the metadata nodes of a migrated cluster have agreed.
     pub settings: Option<SharedSettings>,
     /// Over all settings so far, because a session keeps its term.

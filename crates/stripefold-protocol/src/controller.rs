@@ -79,6 +79,7 @@ pub struct ProcessDescription {
     /// Random. Tells apart two processes that run on copies of one data directory.
     pub id: u64,
     pub hardware: Option<Hardware>,
+    pub versions: crate::ProtocolVersions,
 }
 
 /// What a node's data directory is stored on.

@@ -19,6 +19,7 @@ mod request;
 mod settings;
 mod shared_settings;
 mod stripe;
+mod versions;
 
 pub use cluster_map::*;
 pub use error::*;
@@ -29,9 +30,7 @@ pub use request::*;
 pub use settings::*;
 pub use shared_settings::*;
 pub use stripe::*;
-
-/// Sent in the connection handshake.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub use versions::*;
 
 /// The format of a data directory and of its record files. Each log has a version of its own.
 pub const FORMAT_VERSION: u32 = 2;

@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub advertised_address: Address,
     pub failure_domain: String,
     pub hardware: Option<Hardware>,
+    /// Only tests of upgrades change these.
+    pub versions: crate::ProtocolVersions,
     /// The cluster is known to have been founded, so an empty disk is no reason to found it.
     pub is_cluster_founded: bool,
 }

@@ -101,7 +101,11 @@ impl ClusterClient {
     }
 
     pub fn describe_process(&self, node: &NodeConfig) -> ProcessDescription {
-        ProcessDescription { id: self.state.process_id, hardware: node.hardware }
+        ProcessDescription {
+            id: self.state.process_id,
+            hardware: node.hardware,
+            versions: node.versions,
+        }
     }
 
     pub fn identify_process(&self, node: NodeId) -> ProcessIdentity {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use stripefold_platform::Connection;
-use stripefold_protocol::{ClusterId, PROTOCOL_VERSION};
+use stripefold_protocol::{ClusterId, ProtocolVersions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frame::create_protocol_error;
@@ -20,7 +20,7 @@ const GREETING_LENGTH: usize = 17;
 #[error("the certificate of this process is revoked")]
 pub(crate) struct OwnCertificateRevoked;
 
-/// Fails if the ends differ in cluster or protocol version, or if a certificate is revoked.
+/// Fails if the ends differ in cluster, share no protocol version, or if a certificate is revoked.
 pub(crate) async fn exchange_greetings(
     connection: &mut Connection,
     cluster_id: ClusterId,
@@ -29,7 +29,9 @@ pub(crate) async fn exchange_greetings(
     let mut greeting = [0; GREETING_LENGTH];
     let mut fields = &mut greeting[..];
     fields.put_u32_le(MAGIC);
-    fields.put_u32_le(PROTOCOL_VERSION);
+    let own_versions = ProtocolVersions::default();
+    fields.put_u16_le(own_versions.oldest);
+    fields.put_u16_le(own_versions.newest - own_versions.oldest);
     fields.put_u64_le(cluster_id.0);
     fields.put_u8(is_peer_revoked.into());
     connection.writer.write_all(&greeting).await?;
@@ -37,12 +39,13 @@ pub(crate) async fn exchange_greetings(
 
     connection.reader.read_exact(&mut greeting).await?;
     let mut fields = &greeting[..];
-    let (magic, version) = (fields.get_u32_le(), fields.get_u32_le());
+    let (magic, oldest) = (fields.get_u32_le(), fields.get_u16_le());
+    let versions = ProtocolVersions { oldest, newest: oldest.saturating_add(fields.get_u16_le()) };
     let (peer_cluster_id, is_revoked) = (ClusterId(fields.get_u64_le()), fields.get_u8() != 0);
     let reason = if magic != MAGIC {
         "peer does not use the Stripefold protocol".to_owned()
-    } else if version != PROTOCOL_VERSION {
-        format!("peer has protocol version {version}, expected {PROTOCOL_VERSION}")
+    } else if versions.intersect(own_versions).is_none() {
+        format!("peer has protocol {versions}, but this program has {own_versions}")
     } else if peer_cluster_id != cluster_id {
         format!("peer belongs to cluster {peer_cluster_id}, expected {cluster_id}")
     } else if is_peer_revoked {

@@ -101,6 +101,7 @@ impl NodeOptions {
             ensure!(is_valid, "{label:?} must have 1 to 255 bytes and no control characters");
         }
         Ok(NodeConfig {
+            versions: Default::default(),
             name,
             listen_address,
             advertised_address,

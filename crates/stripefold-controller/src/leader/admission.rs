@@ -11,6 +11,7 @@ use stripefold_protocol::controller::{
 use stripefold_protocol::{Address, Error, Membership, NodeId, NodeKind, Result};
 
 use super::Leader;
+use super::versions::find_version_conflict;
 use crate::messages::{MetadataHeartbeat, NodeDescription};
 use crate::planning::nodes;
 use crate::state::ClusterState;
@@ -123,6 +124,9 @@ impl Leader {
                     return Ok(Some(HeartbeatVerdict::Refused(reason)));
                 }
                 guard = Some(self.lock_state().await?);
+                if let Some(reason) = find_version_conflict(&self.get_state(), process.versions) {
+                    return Ok(Some(HeartbeatVerdict::Refused(reason)));
+                }
                 let admit = |draft: &mut ClusterState| {
                     let refusal =
                         if is_foreign { Some(HeartbeatVerdict::Foreign) } else { admit(draft)? };

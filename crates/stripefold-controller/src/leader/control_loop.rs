@@ -10,6 +10,7 @@ use stripefold_protocol::{NodeId, NodeKind, RaftGroupId, Result};
 
 use super::Leader;
 use super::status::export_metrics;
+use super::versions::activate_common_version;
 use crate::messages::LeaderReport;
 use crate::planning::{Random, cohorts, moves, nodes, replicas};
 use crate::state::ClusterState;
@@ -82,6 +83,7 @@ impl ControlLoop<'_> {
                 leader.cluster.get_runtime().read_wall_clock(),
             );
             observations.apply_heartbeats(draft, is_record_due);
+            activate_common_version(draft, &observations);
             Ok(observations.is_majority_silent(draft, NodeKind::Storage))
         };
         let is_majority_silent = leader.edit_state(observe).await?;

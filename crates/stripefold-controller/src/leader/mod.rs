@@ -10,6 +10,7 @@ mod settings;
 mod slow_nodes;
 mod space;
 mod status;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -6,3 +6,4 @@ mod metadata_tier;
 mod mistakes;
 mod settings;
 mod storage_tier;
+mod versions;

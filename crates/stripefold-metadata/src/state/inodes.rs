@@ -10,11 +10,13 @@ use stripefold_protocol::{
 
 use super::extent_generations::ExtentGenerations;
 use super::keys::{build_inode_key, build_xattrs_key};
+use super::stored_inode::StoredInode;
 use super::{Applier, PartitionSummary, Reader};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InodeRecord {
     /// If `inode.extents` is `None`, the extents are separate keys.
+    #[serde(with = "StoredInode")]
     pub inode: Inode,
     pub generations: ExtentGenerations,
     /// The log index of the last commit that removed bytes without replacing them.

@@ -18,6 +18,7 @@ mod sessions;
 mod splits;
 mod steps;
 mod store;
+mod stored_inode;
 mod stripes;
 mod transactions;
 mod version_1;

@@ -166,10 +166,11 @@ async fn invalid_input_closes_only_its_own_connection() {
     wait_until_closed(plaintext).await;
 
     let after_greeting = |frame: Vec<u8>| {
-        [&b"SFRP\x01\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0], &frame].concat()
+        [&b"SFRP\x02\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0], &frame].concat()
     };
     let inputs = [
         vec![0xff; 64],
+        [&b"SFRP\x01\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat(),
         [&b"SFRP\x63\0\0\0"[..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat(),
         after_greeting(encode_header(9, Echo::METHOD, 0, 0)),
         after_greeting(encode_header(2, Echo::METHOD, 0, 0)),
@@ -196,4 +197,19 @@ async fn revoking_a_server_closes_the_connections_of_sibling_clients() {
     client.set_revoked_certificates(&[fixture.server_certificate_id]);
     let reason = format!("peer certificate {:016x} is revoked", fixture.server_certificate_id);
     fixture.assert_refused(&sibling, &reason).await;
+}
+
+#[tokio::test]
+async fn peer_with_further_protocol_versions_is_served() {
+    let fixture = Fixture::start(Role::Node).await;
+    let network = TlsNetwork::create(&fixture.issue_credentials(Role::Client)).unwrap();
+    let mut connection = network.connect(&fixture.address).await.unwrap();
+    let (ping, pong_kind) = (encode_header(3, 0, 0, 0), vec![4]);
+    let greeting =
+        |versions: &[u8]| [b"SFRP", versions, &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
+    connection.writer.write_all(&[greeting(&[1, 0, 5, 0]), ping].concat()).await.unwrap();
+    connection.writer.flush().await.unwrap();
+    let mut response = vec![0; 18];
+    connection.reader.read_exact(&mut response).await.unwrap();
+    assert_eq!(response, [greeting(&[2, 0, 0, 0]), pong_kind].concat());
 }

@@ -1,0 +1,39 @@
+//! The protocol versions that a program supports. See `docs/design/formats.md`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// An inclusive range. The default is this program's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProtocolVersions {
+    pub oldest: u16,
+    pub newest: u16,
+}
+
+impl Default for ProtocolVersions {
+    fn default() -> Self {
+        Self { oldest: 2, newest: 2 }
+    }
+}
+
+impl ProtocolVersions {
+    pub fn contains(self, version: u16) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// Returns `None` if no version is in both ranges.
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        let (oldest, newest) = (self.oldest.max(other.oldest), self.newest.min(other.newest));
+        (oldest <= newest).then_some(Self { oldest, newest })
+    }
+}
+
+impl fmt::Display for ProtocolVersions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(formatter, "version {oldest}"),
+            Self { oldest, newest } => write!(formatter, "versions {oldest} to {newest}"),
+        }
+    }
+}

@@ -110,7 +110,9 @@ impl<S: StateMachine> Supervisor<S> {
         let runtime = self.member.0.platform.runtime.clone();
         loop {
             let deadline = runtime.now() + REOPEN_INTERVAL;
-            if let Ok(Ok(())) = runtime.run_until(deadline, self.confirm_quorums()).await {
+            if let Ok(Ok(())) = runtime.run_until(deadline, self.confirm_quorums()).await
+                && self.can_gain_from_new_identity()
+            {
                 self.replace_identity().await?;
                 // A disk that fails without any old data is beyond repair.
                 return self.open_data().await?;
@@ -122,6 +124,14 @@ impl<S: StateMachine> Supervisor<S> {
                 return Ok(incarnation);
             }
         }
+    }
+
+    /// An identity that has not joined has nothing to set aside. While writes fail, each further
+    /// one would only leave files that nothing retires.
+    fn can_gain_from_new_identity(&self) -> bool {
+        let MemberState { cluster, damage, .. } = &*self.member.0;
+        cluster.get_map().nodes.contains_key(&self.member.get_node_id())
+            || matches!(*damage.lock(), Some(Error::Corrupt(_)))
     }
 
     /// The node has no Raft host during this call, so it is in none of the quorums.

@@ -49,6 +49,8 @@ struct CaseRunner<'a> {
     restart_lock: &'a Mutex<()>,
     workload: Workload,
     random: StdRng,
+    /// `None` runs one case of each kind of file.
+    case_count: Option<usize>,
 }
 
 fn read_variable(name: &str) -> Option<u64> {
@@ -57,12 +59,28 @@ fn read_variable(name: &str) -> Option<u64> {
 
 #[test]
 fn metadata_node_heals_every_kind_of_file() {
-    check_role(ProcessRole::Metadata);
+    check_role(ProcessRole::Metadata, |runner, nodes| runner.run_cases(nodes));
 }
 
 #[test]
 fn storage_node_heals_every_kind_of_file() {
-    check_role(ProcessRole::Storage);
+    check_role(ProcessRole::Storage, |runner, nodes| runner.run_cases(nodes));
+}
+
+#[test]
+fn failing_writes_leave_no_files_of_unused_identities() {
+    check_role(ProcessRole::Metadata, |runner, nodes| {
+        for (node, kind) in
+            nodes.iter_mut().zip(["#-raft-state/journal-#-#.v#", "#-raft-log-#-#.v#"])
+        {
+            let case = Case {
+                kind: format!("{kind} (last)"),
+                fault: Fault::WriteError,
+                is_running: false,
+            };
+            assert!(runner.run_case(node, &case));
+        }
+    });
 }
 
 #[test]
@@ -85,7 +103,7 @@ fn running_storage_node_restores_deleted_files_and_keeps_them_private() {
     assert_eq!(run_script(cluster.get_state_directory(), script), "");
 }
 
-fn check_role(role: ProcessRole) {
+fn check_role(role: ProcessRole, scenario: fn(&mut CaseRunner<'_>, &mut [Node])) {
     let seed = read_variable("STRIPEFOLD_DAMAGE_SEED").unwrap_or(1);
     let case_count = read_variable("STRIPEFOLD_DAMAGE_COUNT").map(|count| count as usize);
     let cluster = TestCluster::configure()
@@ -119,8 +137,8 @@ fn check_role(role: ProcessRole) {
         }
     };
     let (workload, random) = (Workload::default(), StdRng::seed_from_u64(seed));
-    let mut runner = CaseRunner { cluster: &cluster, restart_lock, workload, random };
-    repeat_during(names.len(), restart_exited_node, || runner.run_cases(&mut nodes, case_count));
+    let mut runner = CaseRunner { cluster: &cluster, restart_lock, workload, random, case_count };
+    repeat_during(names.len(), restart_exited_node, || scenario(&mut runner, &mut nodes));
 }
 
 impl Drop for CaseRunner<'_> {
@@ -131,8 +149,8 @@ impl Drop for CaseRunner<'_> {
 }
 
 impl CaseRunner<'_> {
-    /// Without `case_count`, runs one case of each kind of file.
-    fn run_cases(&mut self, nodes: &mut [Node], case_count: Option<usize>) {
+    fn run_cases(&mut self, nodes: &mut [Node]) {
+        let case_count = self.case_count;
         for _ in 0..10 {
             nodes.iter_mut().for_each(|node| node.old_copies.copy_files(&node.disk));
             self.change_files();

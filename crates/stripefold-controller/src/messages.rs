@@ -74,6 +74,7 @@ pub struct MetadataHeartbeat {
     pub is_starting: bool,
     pub led_groups: Vec<LeaderReport>,
     pub proposal_totals: ProposalTotals,
+    pub space: Option<stripefold_raft::HostSpace>,
 }
 define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
 

@@ -24,7 +24,7 @@ const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 /// Serves requests until the process ends.
 pub struct MetadataNode {
     member: Member<ShardState>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 impl MetadataNode {
@@ -46,7 +46,7 @@ pub struct Shards {
     pub leader_started: Notify,
     /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     leadership_changed: Notify,
-    disks: Arc<DiskSpaces>,
+    pub disks: Arc<DiskSpaces>,
     cold_read_permits: Arc<Semaphore>,
 }
 
@@ -63,7 +63,7 @@ pub async fn start_metadata_node(
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
-            disks: Arc::default(),
+            disks: Arc::new(DiskSpaces::new(platform.runtime.clone())),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
         };
         add_routes(shards.insert(Arc::new(created)), router);
@@ -74,6 +74,7 @@ pub async fn start_metadata_node(
     let tasks = [
         runtime.spawn_scoped(shards.clock.clone().maintain_time()),
         runtime.spawn_scoped(shards.clone().supervise_shards()),
+        runtime.spawn_scoped(shards.clone().monitor_space()),
         runtime.spawn_scoped(shards.monitor_node(platform)),
     ];
     Ok(MetadataNode { member, _tasks: tasks })
@@ -185,10 +186,6 @@ impl Shards {
         let mut shard_metrics = ShardMetrics::default();
         loop {
             shard_metrics.export(self.sample_shards());
-            let disk = platform.disk.clone();
-            if let Ok(space) = platform.runtime.run_blocking(move || disk.get_space()).await {
-                self.disks.record_space(space, self.member.watch_shards().borrow().len());
-            }
             platform.runtime.sleep(MONITOR_INTERVAL).await;
         }
     }

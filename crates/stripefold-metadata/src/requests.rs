@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{CacheId, InodeId, Result, Role, ShardId, Timestamp, define_request};
+use stripefold_raft::HostSpace;
 
 use crate::state::{PartitionSummary, Step, StepId, StepOutput};
 
@@ -26,3 +27,16 @@ pub struct PushSummaries {
     pub summaries: Vec<(InodeId, PartitionSummary)>,
 }
 define_request!(151, PushSummaries => (), Role::NODE);
+
+/// Answered by any metadata node that has a replica of a shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMetadataSpace;
+define_request!(182, GetMetadataSpace => MetadataSpace, Role::NODE);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MetadataSpace {
+    pub host: HostSpace,
+    pub shard_count: u64,
+    /// A shard that the node leads has garbage, or has just received a deletion.
+    pub is_deleting: bool,
+}

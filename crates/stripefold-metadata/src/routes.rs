@@ -6,12 +6,12 @@ use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant};
-use stripefold_protocol::{Error, InodeId, Peer, Request, Result, ShardId};
+use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::{ExecuteStep, PushSummaries};
+use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries};
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 use crate::stripe_states::read_stripe_states;
 
@@ -50,6 +50,11 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
 }
 
 fn add_space_routes(routes: &mut Routes<'_>) {
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, _: GetMetadataSpace| {
+        let shards = shards.clone();
+        async move { shards.report_space().await }
+    });
     routes.add(
         |request: &CollectGarbage| request.shard,
         |leader, _, _| async move { leader.collect_garbage_early().await },
@@ -58,7 +63,7 @@ fn add_space_routes(routes: &mut Routes<'_>) {
         |request: &RenewSpaceGrant| request.session.shard,
         |leader, peer, RenewSpaceGrant { session }| async move {
             leader.authorize(session.id, peer.certificate_id).await?;
-            leader.disks.renew_grant(leader.get_session_rank(session.id))
+            leader.disks.renew_grant(leader.get_session_rank(session.id)).await
         },
     );
 }
@@ -298,7 +303,8 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetShardStatistics| request.shard,
         |leader, _, _| async move {
-            Ok(leader.query(move |reader| Ok(reader.get_statistics())).await?.value)
+            let statistics = leader.query(move |reader| Ok(reader.get_statistics())).await?.value;
+            Ok(ShardStatistics { is_disk_full: leader.disks.is_full(), ..statistics })
         },
     );
 }
@@ -307,7 +313,11 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Mutate| request.session.shard,
         |leader, peer, request| async move {
-            let is_disk_full = leader.disks.should_refuse(&request.operation);
+            // The refusal is logged, because an earlier attempt can have succeeded.
+            let is_disk_full = match leader.disks.admit_operation(&request.operation).await {
+                Err(Error::Posix(Errno::NoSpace)) => true,
+                result => result.map(|()| false)?,
+            };
             leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
             leader.mutate(peer.certificate_id, is_disk_full, request).await
         },

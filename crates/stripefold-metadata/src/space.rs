@@ -1,53 +1,239 @@
-//! The space on the metadata disk, and the grants that its reserve backs.
+//! Admits changes that need space on the metadata disks. See docs/design/space.md.
+//!
+//! Every node asks all metadata nodes for their space, once per round. A round allows only a part of
+//! what is left, so that no burst outruns the measurement.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
 use metrics::gauge;
-use parking_lot::Mutex;
-use stripefold_platform::DiskSpace;
-use stripefold_protocol::metadata::Operation;
+use parking_lot::{Mutex, RwLock};
+use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::metadata::{FileChange, Operation};
 use stripefold_protocol::space::compute_share;
-use stripefold_protocol::{Errno, Result};
+use stripefold_protocol::{Errno, Error, ExtentData, NodeKind, Result, ShardId};
+use tokio::sync::Notify;
 
-/// Each of the two reserves, for granted commits and for deletions: this share of the disk.
-const RESERVE_DIVISOR: u64 = 32;
-const MAX_RESERVE_BYTES: u64 = 32 << 30;
+use crate::node::Shards;
+use crate::requests::{GetMetadataSpace, MetadataSpace};
+use crate::state::needs_space;
 
-#[derive(Default)]
-pub struct DiskSpaces(Mutex<State>);
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause before a round that a waiting change has requested, per metadata node.
+const ROUND_PAUSE_PER_NODE: Duration = Duration::from_millis(15);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// All nodes together admit this share of the available bytes per round.
+const BUDGET_DIVISOR: u64 = 8;
+/// An upper estimate of what a create stores, and of what an extent adds.
+const RECORD_BYTES: usize = 512;
+const EXTENT_BYTES: usize = 128;
+/// The time in which a deletion reaches the store and the store starts to return its space.
+const RECLAMATION_DELAY: Duration = Duration::from_secs(4);
+/// The time after which a change is refused although deletions continue.
+const MAX_RECLAMATION_WAIT: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-struct State {
+pub struct DiskSpaces {
+    runtime: Runtime,
+    limits: RwLock<Limits>,
+    /// What this node may still admit in this round.
+    budget_bytes: AtomicI64,
+    last_deletion_time: Mutex<Option<Instant>>,
+    round_requested: Notify,
+    round_finished: Notify,
+}
+
+/// The result of a round.
+#[derive(Clone, Copy, Default)]
+struct Limits {
+    start_time: Instant,
     available_bytes: u64,
-    reserve_bytes: u64,
-    shard_count: u64,
+    /// The reserve for granted commits, per shard.
+    grant_bytes: u64,
+    is_exhausted: bool,
+    /// Deleted space can return until then.
+    reclamation_end: Instant,
+}
+
+impl Limits {
+    /// A disk that is too small limits all changes, since its replicas could never catch up. Up to
+    /// `tolerated_count` disks that other programs have filled do not: the groups have a majority
+    /// without them.
+    fn combine(reports: &[MetadataSpace], tolerated_count: usize) -> Option<Self> {
+        let mut sizes: Vec<_> = reports.iter().map(|report| report.host.available_bytes).collect();
+        sizes.sort();
+        let own_sizes = reports.iter().map(|report| report.host.own_available_bytes);
+        let reserves = reports
+            .iter()
+            .map(|report| report.host.grant_reserve_bytes / report.shard_count.max(1));
+        let exhausted_count = reports.iter().filter(|report| report.host.is_exhausted).count();
+        Some(Self {
+            available_bytes: own_sizes.min()?.min(*sizes.get(tolerated_count).or(sizes.last())?),
+            // A byte of data needs room for its compaction too.
+            grant_bytes: reserves.min()? / 2,
+            is_exhausted: exhausted_count > tolerated_count,
+            ..Self::default()
+        })
+    }
 }
 
 impl DiskSpaces {
-    pub fn record_space(&self, space: DiskSpace, shard_count: usize) {
-        gauge!("stripefold_metadata_capacity_bytes").set(space.capacity_bytes as f64);
-        gauge!("stripefold_metadata_available_bytes").set(space.available_bytes as f64);
-        *self.0.lock() = State {
-            available_bytes: space.available_bytes,
-            reserve_bytes: (space.capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES),
-            shard_count: shard_count as u64,
-        };
+    pub fn new(runtime: Runtime) -> Self {
+        let (limits, budget_bytes, last_deletion_time, round_requested, round_finished) =
+            Default::default();
+        Self { runtime, limits, budget_bytes, last_deletion_time, round_requested, round_finished }
     }
 
-    /// Returns 0 if the disk is full.
+    pub fn is_full(&self) -> bool {
+        let limits = self.limits.read();
+        limits.available_bytes == 0 && limits.grant_bytes > 0
+    }
+
+    /// Returns 0 unless space is known to be available.
     pub fn compute_grant(&self, rank: u64) -> u64 {
-        let state = self.0.lock();
-        let has_space = state.available_bytes >= 2 * state.reserve_bytes;
-        let shard_bytes = state.reserve_bytes / state.shard_count.max(1);
-        if has_space { compute_share(shard_bytes, rank).max(1) } else { 0 }
+        let limits = self.limits.read();
+        if limits.available_bytes > 0 { compute_share(limits.grant_bytes, rank).max(1) } else { 0 }
     }
 
-    pub fn renew_grant(&self, rank: u64) -> Result<u64> {
-        Some(self.compute_grant(rank)).filter(|bytes| *bytes > 0).ok_or(Errno::NoSpace.into())
+    pub async fn renew_grant(&self, rank: u64) -> Result<u64> {
+        self.wait_for_budget().await?;
+        Some(self.compute_grant(rank)).filter(|bytes| *bytes > 0).ok_or(Error::Busy)
     }
 
-    pub fn should_refuse(&self, operation: &Operation) -> bool {
-        let state = self.0.lock();
-        let is_granted =
-            matches!(operation, Operation::Commit { .. } | Operation::CreateAndCommit { .. });
-        state.available_bytes < state.reserve_bytes * if is_granted { 1 } else { 2 }
+    /// Fails with `NoSpace` if `operation` must be refused. Deletions are always admitted.
+    pub async fn admit_operation(&self, operation: &Operation) -> Result<()> {
+        if !needs_space(operation) {
+            if can_free_space(operation) {
+                *self.last_deletion_time.lock() = Some(self.runtime.now());
+            }
+            return Ok(());
+        }
+        let (length, is_granted) = match operation {
+            Operation::Commit { changes, .. } | Operation::CreateAndCommit { changes, .. } => {
+                (changes.iter().map(estimate_change_bytes).sum(), true)
+            }
+            Operation::SetXattr { value: Some(value), .. } => (value.len(), false),
+            Operation::Create { inode, .. } => (inode.symlink_target.len(), false),
+            _ => (0, false),
+        };
+        if !is_granted || self.limits.read().is_exhausted {
+            self.wait_for_budget().await?;
+        }
+        self.budget_bytes.fetch_sub((RECORD_BYTES + length) as i64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn wait_for_budget(&self) -> Result<()> {
+        let mut start_time = None;
+        while self.budget_bytes.load(Ordering::Relaxed) <= 0 {
+            let (round_finished, now) = (self.round_finished.notified(), self.runtime.now());
+            let (start_time, limits) = (*start_time.get_or_insert(now), *self.limits.read());
+            let is_overdue = now - start_time >= MAX_RECLAMATION_WAIT;
+            // An earlier round can have missed a deletion that preceded this change.
+            if limits.available_bytes == 0
+                && limits.start_time >= start_time
+                && (is_overdue || now >= limits.reclamation_end)
+            {
+                return Err(Errno::NoSpace.into());
+            }
+            self.round_requested.notify_one();
+            self.runtime.run_with_timeout(MAX_RECLAMATION_WAIT, round_finished).await?;
+        }
+        Ok(())
+    }
+
+    fn finish_round(&self, mut limits: Limits, is_deleting: bool, node_count: usize) {
+        let mut current = self.limits.write();
+        // The space falls for a moment while the store flushes or compacts.
+        let is_changing = is_deleting || current.available_bytes > 0;
+        limits.reclamation_end = match is_changing {
+            true => self.runtime.now() + RECLAMATION_DELAY,
+            false => current.reclamation_end,
+        };
+        *current = limits;
+        let budget_bytes = limits.available_bytes.div_ceil(BUDGET_DIVISOR * node_count as u64);
+        self.budget_bytes.store(budget_bytes as i64, Ordering::Relaxed);
+        drop(current);
+        self.round_finished.notify_waiters();
+    }
+}
+
+/// For an operation that needs no space.
+fn can_free_space(operation: &Operation) -> bool {
+    match operation {
+        Operation::Unlink { .. }
+        | Operation::RemoveDirectory { .. }
+        | Operation::SetXattr { .. } => true,
+        Operation::Commit { changes, .. } => !changes.is_empty(),
+        _ => false,
+    }
+}
+
+fn estimate_change_bytes(change: &FileChange) -> usize {
+    match change {
+        FileChange::Write { data: ExtentData::Inline(bytes), .. }
+        | FileChange::Append { data: ExtentData::Inline(bytes) } => EXTENT_BYTES + bytes.len(),
+        _ => EXTENT_BYTES,
+    }
+}
+
+impl Shards {
+    pub async fn report_space(&self) -> Result<MetadataSpace> {
+        let groups = self.member.watch_shards().borrow().clone();
+        let host = groups.values().next().ok_or(Error::Busy)?.measure_space().await?;
+        gauge!("stripefold_metadata_capacity_bytes").set(host.capacity_bytes as f64);
+        gauge!("stripefold_metadata_available_bytes").set(host.available_bytes as f64);
+        let leaders = self.find_leaders(&Vec::from_iter(groups.keys().copied()));
+        let deletion_time = *self.disks.last_deletion_time.lock();
+        let is_deleting =
+            leaders.iter().any(|(_, leader)| leader.read(|reader| reader.has_garbage()))
+                || deletion_time
+                    .is_some_and(|time| self.disks.runtime.now() - time < 2 * ROUND_INTERVAL);
+        Ok(MetadataSpace { host, shard_count: groups.len() as u64, is_deleting })
+    }
+
+    pub async fn monitor_space(self: Arc<Self>) {
+        let runtime = &self.disks.runtime;
+        loop {
+            let round_end = runtime.now() + ROUND_INTERVAL;
+            let node_count = self.run_space_round().await;
+            runtime.sleep(ROUND_PAUSE_PER_NODE * node_count.unwrap_or(4) as u32).await;
+            if node_count.is_some() {
+                drop(runtime.run_until(round_end, self.disks.round_requested.notified()).await);
+            }
+        }
+    }
+
+    /// Returns the number of nodes that have answered, or `None` if this node has no shard.
+    async fn run_space_round(&self) -> Option<usize> {
+        let (cluster, start_time) = (self.member.get_cluster(), self.disks.runtime.now());
+        let mut reports = vec![self.report_space().await.ok()?];
+        let map = cluster.get_map();
+        let tolerated_count = map.get_replicas(ShardId(0).into()).len().saturating_sub(1) / 2;
+        let finish_round = |reports: &[MetadataSpace]| {
+            let limits = Limits { start_time, ..Limits::combine(reports, tolerated_count)? };
+            let is_deleting = reports.iter().any(|report| report.is_deleting);
+            self.disks.finish_round(limits, is_deleting, reports.len());
+            Some(limits)
+        };
+        // A node that has just started does not wait for a silent peer.
+        if self.disks.limits.read().grant_bytes == 0 && reports[0].host.available_bytes > 0 {
+            finish_round(&reports);
+        }
+        let peers = map.nodes.values().filter(|node| {
+            node.kind == NodeKind::Metadata && node.is_up && node.id != self.member.get_node_id()
+        });
+        let calls = peers.map(|node| cluster.call_node(node.id, &GetMetadataSpace, QUERY_TIMEOUT));
+        reports.extend(join_all(calls).await.into_iter().flatten());
+        let limits = finish_round(&reports)?;
+        // Less than the reserves is left.
+        if limits.available_bytes / reports[0].shard_count <= 4 * limits.grant_bytes {
+            let shards = Vec::from_iter(self.member.watch_shards().borrow().keys().copied());
+            self.find_leaders(&shards)
+                .iter()
+                .for_each(|(_, leader)| _ = leader.request_collection());
+        }
+        Some(reports.len())
     }
 }

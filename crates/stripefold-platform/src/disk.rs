@@ -90,6 +90,11 @@ pub trait KeyValueStore: KeyValueReader + 'static {
         delete_keys_in_range(self, start, end)
     }
 
+    /// The size of the store's tables, deleted data included.
+    fn get_disk_bytes(&self) -> u64 {
+        0
+    }
+
     /// The free disk space that the store needs to accept deletions and to return their space.
     fn get_reserve_bytes(&self) -> u64 {
         0

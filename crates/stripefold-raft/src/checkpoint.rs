@@ -16,8 +16,6 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const EARLY_CHECKPOINT_SIZE: usize = 32 << 20;
 /// The total size of the overlays at which applying waits for a checkpoint.
 const MAX_OVERLAY_SIZE: usize = 256 << 20;
-/// How far the log can outgrow `raft_log_retention` for a follower that is catching up.
-const CATCH_UP_RETENTION_FACTOR: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct CheckpointSignals {
@@ -38,6 +36,10 @@ impl CheckpointSignals {
         }
     }
 
+    pub fn get_overlay_size(&self) -> usize {
+        self.overlay_size.load(Ordering::Relaxed)
+    }
+
     pub fn release_memory(&self, size: usize) {
         self.overlay_size.fetch_sub(size, Ordering::Relaxed);
         self.released.notify_waiters();
@@ -46,7 +48,7 @@ impl CheckpointSignals {
     pub async fn wait_for_overlay_memory(&self) {
         loop {
             let released = self.released.notified();
-            if self.overlay_size.load(Ordering::Relaxed) < MAX_OVERLAY_SIZE {
+            if self.get_overlay_size() < MAX_OVERLAY_SIZE {
                 return;
             }
             released.await;
@@ -106,10 +108,10 @@ async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
     let mut log_length: u64 = lengths.iter().sum();
     gauge!("stripefold_raft_log_bytes").set(log_length as f64);
     for (&number, length) in sealed_numbers.iter().zip(lengths) {
-        if log_length <= node.log_retention {
+        if log_length <= node.log_limits.retention {
             break;
         }
-        let keeps_for_followers = log_length <= node.log_retention * CATCH_UP_RETENTION_FACTOR;
+        let keeps_for_followers = log_length <= node.log_limits.catch_up_retention;
         let groups = node.list_groups();
         let is_pinned_by = |group: &&Arc<GroupCore>| {
             !group

@@ -217,6 +217,11 @@ impl<M: StateMachine> Group<M> {
         self.core.replica.lock().watch_applied_index()
     }
 
+    /// The space of the host, which all its groups share.
+    pub async fn measure_space(&self) -> Result<crate::HostSpace> {
+        self.node.measure_space().await
+    }
+
     pub fn get_status(&self) -> GroupStatus {
         self.core.replica.lock().get_status(&self.node)
     }

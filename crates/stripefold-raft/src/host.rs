@@ -24,6 +24,7 @@ use crate::log_writer::{LogQueue, run_log_writer};
 
 use crate::node::{Counters, Node, Timing};
 use crate::replica::Replica;
+use crate::space::{HostSpace, LogLimits};
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
 use crate::witness::{ROLLBACK_FILE, WitnessTable, check_recorded_rollback, record_rollback};
@@ -125,6 +126,10 @@ impl RaftHost {
         self.0.node.lifecycle.wait_until_stopped().await
     }
 
+    pub async fn measure_space(&self) -> Result<HostSpace> {
+        self.0.node.measure_space().await
+    }
+
     pub fn get_proposal_totals(&self) -> ProposalTotals {
         *self.0.node.proposal_totals.lock()
     }
@@ -186,8 +191,8 @@ impl RaftHost {
     }
 }
 
-pub(crate) fn get_log_options(settings: &Settings) -> LogOptions {
-    let segment_size = (settings.raft_log_retention.as_u64() / 4).min(MAX_SEGMENT_SIZE);
+pub(crate) fn get_log_options(limits: LogLimits) -> LogOptions {
+    let segment_size = (limits.retention / 4).min(MAX_SEGMENT_SIZE);
     LogOptions { name: LOG_NAME, version: LOG_VERSION, segment_size }
 }
 
@@ -200,7 +205,8 @@ async fn recover_node(
     let NodePlatform { runtime, disk, .. } = platform;
 
     let lifecycle = Arc::new(Lifecycle::new(runtime.clone()));
-    let store = disk.open_store(STORE_NAME).map_err(|error| lifecycle.report_disk_error(error))?;
+    let store = lifecycle.retry_on_full_disk(|| disk.open_store(STORE_NAME));
+    let store = store.map_err(|error| lifecycle.report_disk_error(error))?;
     let store = Arc::new(StateStore {
         store,
         runtime: runtime.clone(),
@@ -212,8 +218,8 @@ async fn recover_node(
     let checkpoints = store.read_checkpoints()?;
     let unused_key_spaces = store.list_unused_key_spaces(&checkpoints)?;
 
-    let log_retention = settings.raft_log_retention.as_u64();
-    let options = get_log_options(&settings);
+    let log_limits = LogLimits::new(&settings, disk.get_space()?);
+    let options = get_log_options(log_limits);
     let mut replayed = ReplayedLog::default();
     let replay = |event| replayed.replay_event(event);
     // Opening an absent log would create files that get in the way of restoring it.
@@ -236,7 +242,8 @@ async fn recover_node(
         rpc,
         timing: Timing::new(&settings),
 
-        log_retention,
+        disk: disk.clone(),
+        log_limits,
         comparison_interval: settings.scrub_interval.min(MAX_PASS_INTERVAL),
         lifecycle,
         store,

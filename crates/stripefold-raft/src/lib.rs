@@ -25,6 +25,7 @@ mod node;
 mod replica;
 mod rollback;
 mod snapshot;
+mod space;
 mod state_store;
 #[cfg(test)]
 mod transfer_tests;
@@ -44,3 +45,4 @@ pub use host::RaftHost;
 pub use lifecycle::is_damage;
 pub use members::{GroupMembers, MembershipChange};
 pub use migration::Upgrade;
+pub use space::HostSpace;

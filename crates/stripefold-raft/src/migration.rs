@@ -20,6 +20,7 @@ use stripefold_protocol::{Error, RaftGroupId, Result, Settings, decode, encode};
 use crate::entry::Payload;
 use crate::host::{STORE_NAME, get_log_options};
 use crate::log_record::LogRecord;
+use crate::space::LogLimits;
 use crate::state_store::Checkpoint;
 use crate::{PREFER_LEADER_KEY, RaftHost};
 
@@ -61,7 +62,8 @@ impl RaftHost {
         settings: &Settings,
         select_upgrade: SelectUpgrade,
     ) -> Result<()> {
-        let migration = migrate(platform.clone(), get_log_options(settings), select_upgrade);
+        let options = get_log_options(LogLimits::new(settings, platform.disk.get_space()?));
+        let migration = migrate(platform.clone(), options, select_upgrade);
         platform.runtime.run_on_thread("raft-migration", migration).await
     }
 }
@@ -240,7 +242,10 @@ mod tests {
     }
 
     fn get_options(version: u32) -> LogOptions {
-        LogOptions { version, segment_size: 1000, ..get_log_options(&Settings::default()) }
+        LogOptions {
+            version,
+            ..get_log_options(LogLimits { retention: 4000, catch_up_retention: 4000 })
+        }
     }
 
     fn build_key(index: u32) -> Bytes {

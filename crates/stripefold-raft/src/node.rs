@@ -8,7 +8,7 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use parking_lot::{Mutex, RwLock};
 use stripefold_disk::Segments;
-use stripefold_platform::{Instant, Runtime};
+use stripefold_platform::{Disk, Instant, Runtime};
 use stripefold_protocol::{NodeId, RaftGroupId, Result, Settings};
 use stripefold_rpc::RpcClient;
 use tokio::sync::{Notify, Semaphore};
@@ -18,6 +18,7 @@ use crate::checkpoint::CheckpointSignals;
 use crate::group::{GroupCore, ProposalTotals};
 use crate::lifecycle::Lifecycle;
 use crate::log_writer::LogQueue;
+use crate::space::LogLimits;
 use crate::state_store::StateStore;
 use crate::transport::Peer;
 use crate::witness::WitnessTable;
@@ -31,7 +32,8 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub rpc: RpcClient,
     pub timing: Timing,
-    pub log_retention: u64,
+    pub disk: Arc<dyn Disk>,
+    pub log_limits: LogLimits,
     pub comparison_interval: Duration,
     pub lifecycle: Arc<Lifecycle>,
     pub store: Arc<StateStore>,

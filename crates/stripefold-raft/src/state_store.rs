@@ -71,6 +71,10 @@ impl StateStore {
         result.map_err(|error| self.lifecycle.report_disk_error(error))
     }
 
+    fn run_write(&self, write: impl FnMut() -> io::Result<()>) -> Result<()> {
+        self.convert_result(self.lifecycle.retry_on_full_disk(write))
+    }
+
     pub fn get(&self, prefixed_key: &[u8]) -> Result<Option<Bytes>> {
         self.convert_result(self.store.get(prefixed_key))
     }
@@ -111,7 +115,7 @@ impl StateStore {
     }
 
     pub fn write_bulk(&self, batch: WriteBatch) -> Result<()> {
-        self.convert_result(self.store.write_bulk(batch))
+        self.run_write(|| self.store.write_bulk(batch.clone()))
     }
 
     pub fn write_checkpoint(
@@ -121,7 +125,7 @@ impl StateStore {
         mut changes: WriteBatch,
     ) -> Result<()> {
         changes.push((get_checkpoint_key(group), Some(encode(checkpoint).into())));
-        self.convert_result(self.store.write(changes))
+        self.run_write(|| self.store.write(changes.clone()))
     }
 
     pub async fn sync(&self) -> Result<()> {
@@ -208,9 +212,9 @@ impl StateStore {
         let store = self.clone();
         self.runtime.spawn(self.lifecycle.supervise(async move {
             let (start, end) = (key_space.add_prefix(&[]), key_space.get_end_key());
-            let job_store = store.store.clone();
-            let job = move || job_store.delete_range(&start, &end);
-            store.convert_result(store.runtime.run_blocking(job).await)?;
+            let job_store = store.clone();
+            let job = move || job_store.run_write(|| job_store.store.delete_range(&start, &end));
+            store.runtime.run_blocking(job).await?;
             // An idle node writes no checkpoint that would make the deletion durable.
             store.sync_on_thread().await
         }));

@@ -50,10 +50,12 @@ impl Client {
         });
         let status_call = cluster.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline);
         let (status, shards) = try_join(status_call, try_join_all(shard_calls)).await?;
+        let is_metadata_full = shards.iter().any(|shard| shard.is_disk_full);
+        let available_bytes = if is_metadata_full { 0 } else { status.usage.available_bytes };
         let inode_count: u64 = shards.iter().map(|shard| shard.inode_count).sum();
         Ok(FileSystemStatistics {
             capacity_bytes: map.convert_to_user_bytes(status.usage.capacity_bytes),
-            available_bytes: map.convert_to_user_bytes(status.usage.available_bytes),
+            available_bytes: map.convert_to_user_bytes(available_bytes),
             inode_count: inode_count * u64::from(map.shard_count) / u64::from(sampled_count),
         })
     }

@@ -93,6 +93,7 @@ impl Leader {
         let record = || {
             self.observations.lock().record_settings(node.id, heartbeat.settings);
             self.observations.lock().record_led_groups(node.id, heartbeat.led_groups);
+            self.observations.lock().record_metadata_space(node.id, heartbeat.space);
             let now = self.cluster.get_runtime().now();
             self.slow_nodes.lock().record_totals(node.id, heartbeat.proposal_totals, now);
         };

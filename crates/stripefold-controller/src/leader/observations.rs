@@ -8,6 +8,7 @@ use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
 use stripefold_protocol::{
     Membership, Node, NodeId, NodeKind, RaftGroupId, Settings, SharedSettings, Timestamp,
 };
+use stripefold_raft::HostSpace;
 
 use crate::messages::LeaderReport;
 use crate::planning::{nodes, slots};
@@ -35,6 +36,7 @@ pub struct Observation {
     /// The last heartbeat of a storage node, with the highest log counter of its process.
     pub heartbeat: Option<StorageHeartbeat>,
     led_groups: Vec<LeaderReport>,
+    pub metadata_space: Option<HostSpace>,
     /// A time and the node's `rebuilt_bytes` at that time.
     rate_sample: Option<(Instant, u64)>,
     pub rebuild_bytes_per_second: u64,
@@ -113,6 +115,10 @@ impl Observations {
             (count + 1, sum.saturating_add(heartbeat.usage.rebuild_remaining_bytes))
         });
         sum.checked_div(count).unwrap_or(0)
+    }
+
+    pub fn record_metadata_space(&mut self, id: NodeId, space: Option<HostSpace>) {
+        self.record_contact(id).metadata_space = space;
     }
 
     pub fn record_led_groups(&mut self, id: NodeId, led_groups: Vec<LeaderReport>) {

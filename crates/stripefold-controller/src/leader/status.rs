@@ -55,7 +55,7 @@ pub fn build_status(
     builder.status.warnings.extend(list_settings_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
-    super::space::add_space(&mut builder.status);
+    super::space::add_space(&mut builder.status, observations);
     for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
         let text = format!("metadata node {:?} leads no shards because it was slow", node.name);
         builder.add_finding(Health::Ok, text);

@@ -238,10 +238,12 @@ impl<S: StateMachine> Incarnation<S> {
             is_starting: true,
             led_groups: Vec::new(),
             proposal_totals: ProposalTotals::default(),
+            space: None,
         };
         loop {
             heartbeat.led_groups = self.build_reports();
             heartbeat.proposal_totals = self.host.get_proposal_totals();
+            heartbeat.space = self.host.measure_space().await.ok();
             let deadline = runtime.now() + HEARTBEAT_INTERVAL;
             let result = cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await;
             self.is_connected.store(result.is_ok(), Ordering::Relaxed);

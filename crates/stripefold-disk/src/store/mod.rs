@@ -109,6 +109,10 @@ impl KeyValueStore for LsmStore {
         delete_keys_in_range(self, start, end)
     }
 
+    fn get_disk_bytes(&self) -> u64 {
+        self.engine.get_view().get_disk_bytes()
+    }
+
     fn get_reserve_bytes(&self) -> u64 {
         self.engine.get_reserve_bytes()
     }

@@ -74,15 +74,18 @@ impl EarlyCollection {
 }
 
 impl Leader {
+    /// Starts to delete the garbage that exists now. Returns its last index, if there is any.
+    pub fn request_collection(&self) -> Option<u64> {
+        let index = self.read(|reader| reader.has_garbage().then_some(reader.index))?;
+        self.early_collection.add_request(index);
+        Some(index)
+    }
+
     /// Returns true once the garbage that exists now is deleted, and false if that takes longer.
     pub async fn collect_garbage_early(&self) -> Result<bool> {
         self.confirm_leadership().await?;
-        let (index, has_garbage) = self.read(|reader| (reader.index, reader.has_garbage()));
-        if !has_garbage {
-            return Ok(true);
-        }
+        let Some(index) = self.request_collection() else { return Ok(true) };
         let collection = &self.early_collection;
-        collection.add_request(index);
         let deadline = self.runtime.now() + COLLECTION_WAIT;
         loop {
             let completed = collection.completed.notified();

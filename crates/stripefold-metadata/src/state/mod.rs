@@ -49,6 +49,7 @@ pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
 use self::keys::Prefix;
 use self::leases::Leases;
+pub use self::mutations::needs_space;
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 use self::sessions::Session;

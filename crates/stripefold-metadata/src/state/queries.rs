@@ -167,6 +167,7 @@ impl Reader<'_> {
     pub fn get_statistics(&self) -> ShardStatistics {
         let state = self.state;
         ShardStatistics {
+            is_disk_full: false,
             inode_count: state.header.inode_count,
             stripe_count: state.header.stripe_count,
             miscounted_stripe_count: self.count_miscounted_stripes(),

@@ -197,4 +197,6 @@ pub struct ShardStatistics {
     pub lease_count: u64,
     /// Cross-shard operations that this shard coordinates and that have not finished.
     pub transaction_count: u64,
+    /// The metadata disks accept no further data.
+    pub is_disk_full: bool,
 }

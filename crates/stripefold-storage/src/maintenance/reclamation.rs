@@ -58,7 +58,7 @@ impl Node {
         let space = self.store.limits.measure_space(&self.store.index)?;
         Ok(StorageSpace {
             available_bytes: space.get_usable_bytes(self.get_storage_node_count()),
-            write_reserve_bytes: space.get_write_reserve(),
+            write_reserve_bytes: space.write_reserve_bytes,
             reclaimed_bytes: 0,
             is_reclaiming: false,
         })

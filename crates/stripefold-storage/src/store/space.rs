@@ -12,7 +12,8 @@ use super::summary::SegmentUsage;
 const INDEX_BYTES_PER_FRAGMENT: u64 = 160;
 /// Left free in the file system for the index's journal and its compactions.
 const MAX_INDEX_RESERVE: u64 = 256 << 20;
-/// The reserve for writes that clients have acknowledged: this share of the disk, up to a limit.
+/// The reserve for writes that clients have acknowledged: this share of the space that other
+/// programs leave, up to a limit.
 const WRITE_RESERVE_DIVISOR: u64 = 16;
 const MAX_WRITE_RESERVE: u64 = 64 << 30;
 /// The live share up to which a segment is compacted when space is short.
@@ -35,6 +36,7 @@ pub struct Space {
     log_capacity_bytes: u64,
     /// Excludes the reserve for the index, deletions and compaction.
     pub available_bytes: u64,
+    pub write_reserve_bytes: u64,
     /// How far a nearly full disk has cut into that reserve.
     deficit_bytes: u64,
     stored_bytes: u64,
@@ -64,6 +66,8 @@ impl SpaceLimits {
             disk_bytes: disk_space.capacity_bytes.min(self.capacity_limit),
             log_capacity_bytes: log_capacity_bytes.saturating_sub(compaction_reserve),
             available_bytes: free_bytes.saturating_sub(compaction_reserve),
+            write_reserve_bytes: (free_bytes.saturating_add(used_bytes) / WRITE_RESERVE_DIVISOR)
+                .min(MAX_WRITE_RESERVE),
             deficit_bytes: compaction_reserve.saturating_sub(free_bytes),
             stored_bytes: summary.total.stored_bytes,
         })
@@ -94,17 +98,13 @@ impl SegmentUsage {
 }
 
 impl Space {
-    pub fn get_write_reserve(&self) -> u64 {
-        (self.disk_bytes / WRITE_RESERVE_DIVISOR).min(MAX_WRITE_RESERVE)
-    }
-
     /// The bytes that clients can add without touching a reserve.
     pub fn get_usable_bytes(&self, storage_node_count: usize) -> u64 {
         // The rebuild reserve is this node's share of the data of two lost nodes. It grows with
         // each byte that is added.
         let survivor_count = storage_node_count.saturating_sub(2).clamp(4, 40) as u64;
         let rebuild_reserve = self.stored_bytes.saturating_mul(2) / survivor_count;
-        let reserve = rebuild_reserve.saturating_add(self.get_write_reserve());
+        let reserve = rebuild_reserve.saturating_add(self.write_reserve_bytes);
         self.available_bytes.saturating_sub(reserve) / (survivor_count + 2) * survivor_count
     }
 

@@ -8,6 +8,7 @@ mod commands;
 mod disk_damage;
 mod durability;
 mod format_fixture;
+mod full_disks;
 mod harness;
 mod history;
 mod membership;

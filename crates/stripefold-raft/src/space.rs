@@ -1,0 +1,105 @@
+//! How a host divides its disk between the log, the store and reserves.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stripefold_platform::DiskSpace;
+use stripefold_protocol::{Result, Settings};
+
+use crate::lifecycle::Lifecycle;
+use crate::node::Node;
+
+/// `raft_log_retention` is at most this share of the disk.
+const RETENTION_DIVISOR: u64 = 32;
+const MIN_RETENTION: u64 = 16 << 10;
+/// How far the log can outgrow the retention for a follower that is catching up, and its limit as
+/// a share of the disk.
+const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+const CATCH_UP_DIVISOR: u64 = 16;
+/// Each of the two reserves, for granted commits and for deletions: this share of the space that
+/// other programs leave, within limits.
+const RESERVE_DIVISOR: u64 = 32;
+const MIN_RESERVE_BYTES: u64 = 64 << 20;
+const MAX_RESERVE_BYTES: u64 = 32 << 30;
+/// The share of a disk that its file system may keep for itself.
+const FILE_SYSTEM_DIVISOR: u64 = 16;
+const FULL_DISK_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub(crate) struct LogLimits {
+    pub retention: u64,
+    pub catch_up_retention: u64,
+}
+
+impl LogLimits {
+    pub fn new(settings: &Settings, disk: DiskSpace) -> Self {
+        let get_share = |divisor: u64| (disk.capacity_bytes / divisor).max(MIN_RETENTION);
+        let retention = settings.raft_log_retention.as_u64().min(get_share(RETENTION_DIVISOR));
+        let catch_up_retention =
+            (retention * CATCH_UP_RETENTION_FACTOR).min(get_share(CATCH_UP_DIVISOR));
+        Self { retention, catch_up_retention }
+    }
+}
+
+/// A byte that is added to the store can take two of these bytes, because its compaction needs room.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostSpace {
+    /// What the state machines can fill on an empty disk.
+    pub capacity_bytes: u64,
+    /// What is left of that. Writes beyond it use the reserves.
+    pub available_bytes: u64,
+    /// `available_bytes` if no other program used the disk.
+    pub own_available_bytes: u64,
+    /// The size of the reserve for granted commits.
+    pub grant_reserve_bytes: u64,
+    /// Only the reserve for deletions is left, or less.
+    pub is_exhausted: bool,
+}
+
+impl Node {
+    pub async fn measure_space(self: &Arc<Self>) -> Result<HostSpace> {
+        let disk = self.disk.clone();
+        let disk = self.runtime.run_blocking(move || disk.get_space()).await?;
+        let store = &self.store.store;
+        let reserve_bytes = ((disk.available_bytes + store.get_disk_bytes()) / RESERVE_DIVISOR)
+            .clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+            .min(disk.capacity_bytes / RESERVE_DIVISOR);
+        let pending_bytes = self.checkpoints.get_overlay_size() as u64;
+        let required_bytes = store.get_reserve_bytes() + 2 * pending_bytes + 2 * reserve_bytes;
+        let fixed_bytes =
+            disk.capacity_bytes / FILE_SYSTEM_DIVISOR + self.log_limits.catch_up_retention;
+        let usable_bytes = disk.capacity_bytes.saturating_sub(fixed_bytes);
+        let own_available_bytes =
+            usable_bytes.saturating_sub(store.get_disk_bytes() + required_bytes);
+        let available_bytes = disk.available_bytes.saturating_sub(required_bytes);
+        Ok(HostSpace {
+            capacity_bytes: usable_bytes.saturating_sub(2 * reserve_bytes),
+            available_bytes: available_bytes.min(own_available_bytes),
+            own_available_bytes,
+            grant_reserve_bytes: reserve_bytes,
+            is_exhausted: disk.available_bytes < reserve_bytes,
+        })
+    }
+}
+
+impl Lifecycle {
+    /// Blocks while `operation` finds the disk full. The other replicas continue meanwhile.
+    pub fn retry_on_full_disk<T>(
+        &self,
+        mut operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut result = operation();
+        let is_disk_full = |error: &io::Error| error.kind() == ErrorKind::StorageFull;
+        if result.as_ref().is_err_and(is_disk_full) {
+            tracing::warn!("the disk of the state store is full; waiting for space");
+        }
+        while result.as_ref().is_err_and(is_disk_full) && self.check_running().is_ok() {
+            // The store of the simulator is never full, so no simulated thread sleeps here.
+            std::thread::sleep(FULL_DISK_DELAY);
+            result = operation();
+        }
+        result
+    }
+}

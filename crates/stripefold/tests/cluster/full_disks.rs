@@ -1,0 +1,223 @@
+//! Nodes on small file systems that fill up.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, XattrFlags};
+use rustix::mount::{MountFlags, UnmountFlags};
+use stripefold_protocol::controller::Health;
+
+use crate::harness::*;
+use crate::posix::support::check_root;
+
+const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
+const XATTR_LENGTH: usize = 60_000;
+
+/// A tmpfs that replaces a node's data directory.
+struct SmallDisk(PathBuf);
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        rustix::mount::unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+/// Restarts the cluster with the named nodes on disks of the given sizes in MiB.
+fn move_to_small_disks(cluster: &TestCluster, sizes: &[(&str, u64)]) -> Vec<SmallDisk> {
+    cluster.local.stop_all().unwrap();
+    let move_node = |(name, size): &(&str, u64)| {
+        let path = cluster.get_process(name).data_directory;
+        let original = path.with_extension("original");
+        fs::rename(&path, &original).unwrap();
+        fs::create_dir(&path).unwrap();
+        let options = std::ffi::CString::new(format!("size={size}m,mode=700")).unwrap();
+        rustix::mount::mount("tmpfs", &path, "tmpfs", MountFlags::empty(), &*options).unwrap();
+        run_command(std::process::Command::new("cp").arg("-aT").arg(original).arg(&path));
+        SmallDisk(path)
+    };
+    let disks = sizes.iter().map(move_node).collect();
+    cluster.start_stopped_processes();
+    cluster.wait_for_health(Health::Ok);
+    disks
+}
+
+fn choose_metadata_disk_size() -> u64 {
+    std::env::var("STRIPEFOLD_DISK_MIB").map_or(48, |size| size.parse().unwrap())
+}
+
+/// Has four threads per mount call `create_file` until it fails with `ENOSPC`. Returns the paths of
+/// the calls that succeeded.
+fn fill_directory(
+    cluster: &TestCluster,
+    name: &str,
+    create_file: impl Fn(&Path, u64) -> io::Result<()> + Sync,
+) -> Vec<(PathBuf, u64)> {
+    let run_writer = |writer: u64| {
+        let directory = Path::new(name).join(writer.to_string());
+        let mountpoint = cluster.get_mountpoint(writer as usize % 2);
+        let mut files = Vec::new();
+        let mut result = fs::create_dir_all(mountpoint.join(&directory));
+        while result.is_ok() {
+            let seed = writer << 32 | files.len() as u64;
+            let path = directory.join(seed.to_string());
+            result = create_file(&mountpoint.join(&path), seed).map(|()| files.push((path, seed)));
+        }
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::StorageFull);
+        files
+    };
+    std::thread::scope(|scope| {
+        let writers: Vec<_> = (0..8).map(|index| scope.spawn(move || run_writer(index))).collect();
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    })
+}
+
+/// Ignores the result of `close`, as many programs do.
+fn write_file(path: &Path, seed: u64, length: usize) -> io::Result<()> {
+    File::create(path)?.write_all(&generate_bytes(seed, length))
+}
+
+fn check_files(cluster: &TestCluster, files: &[(PathBuf, u64)], length: usize) {
+    for (path, seed) in files {
+        let content = fs::read(cluster.get_mountpoint(0).join(path)).unwrap();
+        assert!(content == generate_bytes(*seed, length), "{path:?} has {} bytes", content.len());
+    }
+}
+
+fn write_file_with_xattr(path: &Path, seed: u64) -> io::Result<()> {
+    write_file(path, seed, 1000)?;
+    let value = generate_bytes(seed, XATTR_LENGTH);
+    Ok(rustix::fs::setxattr(path, "user.large", &value, XattrFlags::empty())?)
+}
+
+fn get_available_bytes(cluster: &TestCluster) -> u64 {
+    let statistics = rustix::fs::statvfs(cluster.get_mountpoint(0)).unwrap();
+    statistics.f_bavail * statistics.f_frsize
+}
+
+fn wait_for_warning(cluster: &TestCluster, text: &str) {
+    wait_until(text, || cluster.get_status().warnings.iter().any(|line| line.contains(text)));
+}
+
+fn assert_no_metadata_node_exited(cluster: &TestCluster) {
+    for name in METADATA_NODES {
+        assert!(cluster.get_process(name).pid.is_some(), "{name} has exited");
+    }
+}
+
+#[test]
+fn full_storage_disks_reclaim_garbage_and_fail_the_write() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().with_storage_nodes(7).start();
+    let names: Vec<_> = (0..7).map(|index| format!("storage-{index}")).collect();
+    let _disks = move_to_small_disks(&cluster, &Vec::from_iter(names.iter().map(|n| (&**n, 32))));
+    let [path, other_path] = [0, 1].map(|index| cluster.get_mountpoint(index).join("file"));
+    write_file(&path, 0, 8 << 20).unwrap();
+    let unlinked_file = File::open(other_path).unwrap();
+    fs::remove_file(&path).unwrap();
+    for seed in 1..25 {
+        write_file(&path, seed, 8 << 20).unwrap();
+    }
+    check_files(&cluster, &[("file".into(), 24)], 8 << 20);
+    let result = rustix::fs::fallocate(
+        File::create(path.with_extension("large")).unwrap(),
+        FallocateFlags::empty(),
+        0,
+        200 << 20,
+    );
+    assert_eq!(result, Err(rustix::io::Errno::NOSPC));
+
+    let files = fill_directory(&cluster, "data", |path, seed| write_file(path, seed, 100_000));
+    assert!(files.len() > 400, "only {} files fit", files.len());
+    check_files(&cluster, &files, 100_000);
+    wait_until("df shows a full cluster", || get_available_bytes(&cluster) < 8 << 20);
+    wait_for_warning(&cluster, "storage is almost full");
+    let mut content = Vec::new();
+    io::Read::read_to_end(&mut &unlinked_file, &mut content).unwrap();
+    assert!(content == generate_bytes(0, 8 << 20));
+}
+
+/// Fills the metadata disks, restarts, deletes the files and fills the disks again.
+fn check_full_metadata_disks(
+    sizes: [u64; 3],
+    create_file: impl Fn(&Path, u64) -> io::Result<()> + Sync,
+) {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks =
+        move_to_small_disks(&cluster, &Vec::from_iter(METADATA_NODES.into_iter().zip(sizes)));
+    let files = fill_directory(&cluster, "first", &create_file);
+    assert_no_metadata_node_exited(&cluster);
+    wait_for_warning(&cluster, "the disk of metadata node \"metadata-2\" is almost full");
+    cluster.local.kill_all().unwrap();
+    cluster.start_stopped_processes();
+    cluster.wait_for_health(Health::Ok);
+    check_files(&cluster, &files, 1000);
+
+    fs::remove_dir_all(cluster.get_mountpoint(1).join("first")).unwrap();
+    let new_count = fill_directory(&cluster, "second", &create_file).len();
+    println!("{new_count} files fit, and {} at first", files.len());
+    assert!(files.len() > 100 && new_count > files.len() / 4 * 3);
+    assert_no_metadata_node_exited(&cluster);
+    cluster.wait_for_health(Health::Ok);
+}
+
+#[test]
+fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space() {
+    check_full_metadata_disks([choose_metadata_disk_size(); 3], write_file_with_xattr);
+}
+
+#[test]
+fn smaller_metadata_disk_of_one_node_limits_inline_files() {
+    let size = choose_metadata_disk_size();
+    check_full_metadata_disks([4 * size, 4 * size, size / 2], |path, seed| {
+        write_file(path, seed, 1000)
+    });
+}
+
+#[test]
+fn metadata_disk_that_another_program_fills_stops_only_its_replicas() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let disks = move_to_small_disks(&cluster, &[("metadata-2", 128)]);
+    let foreign_path = disks[0].0.join("foreign");
+    let fill_disk = || {
+        let mut file = File::options().create(true).append(true).open(&foreign_path).unwrap();
+        assert_eq!(
+            io::copy(&mut io::repeat(1), &mut file).unwrap_err().kind(),
+            ErrorKind::StorageFull
+        );
+    };
+    let mut files = Vec::new();
+    for seed in 0..300 {
+        fill_disk();
+        let name = PathBuf::from(seed.to_string());
+        write_file_with_xattr(&cluster.get_mountpoint(0).join(&name), seed).unwrap();
+        files.push((name, seed));
+    }
+    for (name, _) in files.split_off(100) {
+        fs::remove_file(cluster.get_mountpoint(1).join(name)).unwrap();
+    }
+    wait_for_warning(&cluster, "the disk of metadata node \"metadata-2\" is almost full");
+    assert_no_metadata_node_exited(&cluster);
+
+    cluster.kill_process("metadata-2");
+    fill_disk();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.start_process("metadata-2"));
+        let count_waits = || cluster.read_log("metadata-2").matches(" is full").count();
+        let initial_count = count_waits();
+        wait_until("the node waits for space", || count_waits() > initial_count);
+        fs::remove_file(&foreign_path).unwrap();
+    });
+    cluster.wait_for_health(Health::Ok);
+    cluster.kill_process("metadata-0");
+    write_file(&cluster.get_mountpoint(0).join("last"), 0, 1000).unwrap();
+    check_files(&cluster, &files, 1000);
+}

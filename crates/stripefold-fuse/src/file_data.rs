@@ -197,17 +197,18 @@ impl Adapter {
     ) -> Result<AttributeReply> {
         let reported_permissions = self.client.find_reported_permissions(inode);
         let reply = get_attributes.await?;
-        // After a notification the kernel passes the reply to `stat`, but checks its old permissions.
+        // After a notification the kernel passes the reply to `stat`, but keeps its old size and
+        // permissions.
         if reported_permissions != Some(get_permissions(&reply.inode))
             || self.client.find_mapped_size(inode).is_none()
         {
             return Ok(reply);
         }
-        self.invalidator.drop_pages(inode).await?;
+        self.reload_file(inode).await?;
         Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
     }
 
-    /// Call after taking a lock. Gives every kind of read the data of the previous holder.
+    /// Gives every kind of read the client's present view of `inode`, as a lock requires.
     pub async fn reload_file(&self, inode: InodeId) -> Result<()> {
         self.raise_size(inode).await;
         Ok(self.invalidator.drop_pages(inode).await?)

@@ -13,11 +13,10 @@ use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId, Times
 use super::Metadata;
 use crate::{AttributeReply, Validity};
 
-/// A directory is hot if so many of its recent changes are known, from so many clients. Exact times
-/// cost a request per partition, so two clients suffice in a split directory.
-const MIN_HOT_CHANGE_COUNT: usize = 8;
-const MIN_HOT_WRITER_COUNT: usize = 3;
-const MIN_HOT_SPLIT_WRITER_COUNT: usize = 2;
+/// A directory is hot if at least so many clients have made at least so many recent changes.
+const HOT_THRESHOLD: (usize, usize) = (3, 8);
+/// The exact times of a split directory cost a request per partition, so two busy clients suffice.
+const SPLIT_HOT_THRESHOLD: (usize, usize) = (2, 32);
 /// Partitions are asked in growing batches, since the first few show a hot directory.
 const FIRST_BATCH_LENGTH: usize = 8;
 const BATCH_GROWTH_FACTOR: usize = 4;
@@ -31,10 +30,12 @@ struct Report {
 
 fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
     let writers = reports.iter().flat_map(|report| &report.recent_writers);
-    let min_writer_count =
-        if inode.partitions.is_empty() { MIN_HOT_WRITER_COUNT } else { MIN_HOT_SPLIT_WRITER_COUNT };
-    writers.clone().count() >= MIN_HOT_CHANGE_COUNT
-        && writers.collect::<FxHashSet<_>>().len() >= min_writer_count
+    let change_count = writers.clone().count();
+    let writer_count = writers.collect::<FxHashSet<_>>().len();
+    let is_reached = |(min_writer_count, min_change_count)| {
+        writer_count >= min_writer_count && change_count >= min_change_count
+    };
+    is_reached(HOT_THRESHOLD) || !inode.partitions.is_empty() && is_reached(SPLIT_HOT_THRESHOLD)
 }
 
 /// Completes the inode of a split directory with the attributes of all its partitions.

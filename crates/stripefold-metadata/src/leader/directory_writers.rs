@@ -12,7 +12,7 @@ use stripefold_protocol::{CacheId, InodeId, Result};
 use super::Leader;
 
 const RECENT_PERIOD: Duration = Duration::from_millis(200);
-const MAX_CHANGE_COUNT: usize = 16;
+const MAX_CHANGE_COUNT: usize = 32;
 
 /// The latest changes of each directory, oldest first.
 #[derive(Default)]

@@ -41,20 +41,29 @@ pub struct Generator {
     processes: [Process; PROCESS_COUNT],
     active_mount: usize,
     max_offset: u64,
+    /// Two mounts can make a split directory hot, so then only the first changes names.
+    is_directory_split: bool,
     /// Otherwise range locks leave mapped bytes alone and are exclusive, since a mount refuses to
     /// share memory with another.
     is_mapping_read_only: bool,
     steps: Vec<Step>,
 }
 
-pub fn generate_steps(seed: u64, step_count: usize) -> Vec<Step> {
+pub fn generate_steps(seed: u64, step_count: usize, is_directory_split: bool) -> Vec<Step> {
     let mut random = SmallRng::seed_from_u64(seed);
     let max_offset =
         *[9000, 40_000, 300_000, MAPPING_LENGTH as u64 / 2].choose(&mut random).unwrap();
     let (processes, steps) = Default::default();
     let is_mapping_read_only = seed % 4 == 3;
-    let mut generator =
-        Generator { is_mapping_read_only, random, processes, active_mount: 0, max_offset, steps };
+    let mut generator = Generator {
+        is_directory_split,
+        is_mapping_read_only,
+        random,
+        processes,
+        active_mount: 0,
+        max_offset,
+        steps,
+    };
     (0..PROCESS_COUNT).for_each(|process| generator.add_step(process, Operation::Reset { seed }));
     while generator.steps.len() < step_count {
         generator.add_random_steps();
@@ -238,7 +247,11 @@ impl Generator {
         // A link changes the ctime of a file.
         let active_process = self.choose_process(self.active_mount);
         let is_name_change = matches!(operation, Operation::ChangeName { .. });
-        self.add_step(if is_name_change { active_process } else { process }, operation);
+        if !is_name_change {
+            self.add_step(process, operation);
+        } else if !self.is_directory_split || self.active_mount == 0 {
+            self.add_step(active_process, operation);
+        }
         while self.random.random() {
             let process = self.random.random_range(0..PROCESS_COUNT);
             self.add_step(process, Operation::Stat { target: Target::Directory });

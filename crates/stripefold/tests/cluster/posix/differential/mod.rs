@@ -124,13 +124,14 @@ impl Observations {
     }
 }
 
-fn run_seeds(default_seeds: Range<u64>, setting: &str) {
+fn run_seeds(default_seeds: Range<u64>, is_directory_split: bool) {
+    let setting = format!("directory_split_entries={}", if is_directory_split { 2 } else { 8192 });
     let seeds = std::env::var("STRIPEFOLD_DIFFERENTIAL_SEEDS").map_or(default_seeds, |text| {
         let (start, end) = text.split_once("..").expect("seeds have the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let lifetime = Duration::from_secs(300 + 20 * (seeds.end - seeds.start));
-    let cluster = TestCluster::configure().with_setting(setting).with_lifetime(lifetime).start();
+    let cluster = TestCluster::configure().with_setting(&setting).with_lifetime(lifetime).start();
     // Not in /tmp, where a tmpfs would lack ZERO_RANGE.
     let local_root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mounts = cluster.get_mounts();
@@ -142,7 +143,8 @@ fn run_seeds(default_seeds: Range<u64>, setting: &str) {
             fs::create_dir(directory).unwrap();
             (0..FILE_COUNT).for_each(|file| save_file(get_file_path(directory, file), "").unwrap());
         }
-        let (steps, mut observations) = (generate_steps(seed, STEP_COUNT), Observations::default());
+        let (steps, mut observations) =
+            (generate_steps(seed, STEP_COUNT, is_directory_split), Observations::default());
         for (index, step) in steps.iter().enumerate() {
             let result =
                 workers[step.process].run_operation(step.operation).and_then(|outcomes| match step
@@ -164,10 +166,10 @@ fn run_seeds(default_seeds: Range<u64>, setting: &str) {
 
 #[test]
 fn results_equal_those_of_the_local_file_system() {
-    run_seeds(0..8, "directory_split_entries=8192");
+    run_seeds(0..8, false);
 }
 
 #[test]
 fn results_in_a_split_directory_equal_those_of_the_local_file_system() {
-    run_seeds(8..12, "directory_split_entries=2");
+    run_seeds(8..12, true);
 }

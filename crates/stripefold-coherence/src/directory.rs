@@ -11,7 +11,7 @@ use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Entry, InodeId, Name};
 
-use crate::{KernelId, NameInvalidation};
+use crate::{KernelId, NameInvalidation, ThreadId};
 
 /// The lock is taken once per name, so a batch shows progress about every 100 us.
 const PURGE_BATCH_LENGTH: usize = 128;
@@ -103,6 +103,11 @@ pub struct Directory {
     pub is_purging: bool,
     /// A GETATTR of a lock holder has blocked the purge of the present hazards.
     pub has_deadlocked: bool,
+    /// The last own change of the directory's times. Earlier requests get no attribute timeout.
+    pub times_change: Sequence,
+    /// The thread and arrival of the last request that got an attribute timeout since then. The
+    /// thread is 0 if the reply to an earlier one can be unapplied too.
+    pub attribute_request: Option<(ThreadId, Sequence)>,
     /// No name gets a timeout before this time.
     pub uncached_until: Instant,
 }

@@ -162,9 +162,8 @@ impl KernelCache for WeakCoherence {
 
     fn refresh_times(&self, directory: InodeId) {
         self.call(|coherence| {
-            coherence.update_state(|state| {
-                state.close_directory(state.aliases.get_kernel_id(directory))
-            });
+            coherence
+                .update_state(|state| state.refresh_times(state.aliases.get_kernel_id(directory)));
         });
     }
 

@@ -30,9 +30,14 @@ pub struct EntryTimeouts {
 
 impl Coherence {
     /// The timeout for the reply to a GETATTR of `id`.
-    pub fn grant_attributes(&self, id: KernelId, attributes: &AttributeReply) -> Duration {
+    pub fn grant_attributes(
+        &self,
+        request: &Request,
+        id: KernelId,
+        attributes: &AttributeReply,
+    ) -> Duration {
         let now = self.0.client.get_runtime().now();
-        self.update_state(|state| state.grant_attributes(id, attributes, now))
+        self.update_state(|state| state.grant_attributes(request, id, attributes, now))
     }
 
     /// The timeout for the reply to a LOOKUP of an absent name.
@@ -115,7 +120,7 @@ impl State {
         // is safe only while the directory lock guards the one name of the inode.
         let has_other_names = kind == ReplyKind::Change && inode.link_count > 1;
         if !needs_getattr && !has_other_names {
-            timeouts.attribute_timeout = self.grant_attributes(id, attributes, now);
+            timeouts.attribute_timeout = self.grant_attributes(request, id, attributes, now);
         }
         let entry = Some(Entry { inode: inode.id, kind: inode.kind });
         timeouts.name_timeout = self.grant_name(&location, entry, validity, now);
@@ -152,6 +157,7 @@ impl State {
 
     fn grant_attributes(
         &mut self,
+        request: &Request,
         id: KernelId,
         AttributeReply { inode, validity }: &AttributeReply,
         now: Instant,
@@ -160,8 +166,13 @@ impl State {
         if timeout.is_zero() {
             return timeout;
         }
-        if inode.kind == FileKind::Directory && (!self.is_open(id) || self.aliases.has_twin(id)) {
-            return Duration::ZERO;
+        if inode.kind == FileKind::Directory {
+            let is_outdated = request.arrival < self.ensure_directory(id).times_change;
+            if is_outdated || !self.is_open(id) || self.aliases.has_twin(id) {
+                return Duration::ZERO;
+            }
+            let thread = if self.has_unapplied_attributes(id) { 0 } else { request.thread };
+            self.ensure_directory(id).attribute_request = Some((thread, request.arrival));
         }
         for lease in validity.list_leases() {
             self.leases.entry(lease).or_default().inodes.insert(id);

@@ -157,6 +157,25 @@ impl State {
         }
     }
 
+    /// True if the kernel can still apply an earlier reply with the attributes of `directory`.
+    pub fn has_unapplied_attributes(&self, directory: KernelId) -> bool {
+        let request = self.directories.get(&directory).and_then(|state| state.attribute_request);
+        request.is_some_and(|(thread, arrival)| {
+            thread == 0 || self.threads.get(&thread).is_some_and(|thread| thread.request <= arrival)
+        })
+    }
+
+    /// After an own change the kernel drops the times of `directory` itself, but a late reply would
+    /// restore them. An invalidation prevents that, and costs the next path walk a GETATTR.
+    pub fn refresh_times(&mut self, directory: KernelId) {
+        if self.has_unapplied_attributes(directory) {
+            self.close_directory(directory);
+        }
+        let sequence = self.create_sequence();
+        let directory = self.ensure_directory(directory);
+        (directory.times_change, directory.attribute_request) = (sequence, None);
+    }
+
     pub fn add_hazard(
         &mut self,
         (directory, name): Location,
@@ -320,6 +339,9 @@ impl State {
             || directory.is_purging
             || directory.change_count > 0
             || directory.change_end >= self.previous_period_start
+            || directory
+                .attribute_request
+                .is_some_and(|(_, arrival)| arrival >= self.previous_period_start)
             || now < directory.uncached_until;
         if !is_in_use {
             self.directories.remove(&id);

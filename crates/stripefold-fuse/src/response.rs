@@ -105,7 +105,8 @@ impl Response<ReplyLseek> for u64 {
 /// The kernel itself discards a GETATTR reply that an invalidation has overtaken.
 impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        let timeout = call.adapter.coherence.grant_attributes(call.kernel_id, self);
+        let request = call.tracking.as_ref().expect("GETATTR is tracked");
+        let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
         reply.attr(&timeout, &call.adapter.export_attributes(&self.inode));
     }
 }

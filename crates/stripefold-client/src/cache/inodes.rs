@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId};
 
@@ -94,7 +93,7 @@ impl ShardCache {
     }
 
     /// Caches a state that was current at `index`. Returns it, or a newer cached state.
-    pub fn insert_inode(&mut self, inode: Inode, index: u64, _request_time: Instant) -> Arc<Inode> {
+    pub fn insert_inode(&mut self, inode: Inode, index: u64) -> Arc<Inode> {
         let (id, key) = (inode.id, get_unit_key(&inode));
         self.set_partitions(id, &inode.partitions);
         match self.inodes.get_mut(&id) {
@@ -137,9 +136,9 @@ impl ShardCache {
         self.ensure_unit(key).charge.adjust(previous_byte_count, byte_count);
     }
 
-    pub fn apply_inode_change(&mut self, inode: &Inode, request_time: Instant) {
+    pub fn apply_inode_change(&mut self, inode: &Inode) {
         self.own_index = self.own_index.max(inode.version);
-        self.insert_inode(inode.clone(), inode.version, request_time);
+        self.insert_inode(inode.clone(), inode.version);
     }
 
     /// Lets the kernel cache the attributes of `inode`, if they are the valid cached ones. It must

@@ -83,7 +83,7 @@ fn grant_validates_only_replies_from_its_unchanged_index_on() {
         run_test(|cache, name| {
             let other_name = Name::new(b"other").unwrap();
             cache.insert_listing(PARTITION, &[(name.clone(), ENTRY)], 10);
-            cache.insert_inode(create_inode(3), 10, cache.now);
+            cache.insert_inode(create_inode(3), 10);
             assert_eq!(cache.find_name(PARTITION, name), None);
             install_grant(cache, 12, unchanged_since);
             assert_eq!(cache.find_name(PARTITION, name), is_valid.then_some(Some(ENTRY)));
@@ -121,10 +121,10 @@ fn older_reply_does_not_replace_an_own_mutation() {
                 install_grant(cache, 10, 0);
             }
             apply_own_create(cache, name, 12);
-            cache.apply_inode_change(&create_inode(12), cache.now);
+            cache.apply_inode_change(&create_inode(12));
             cache.insert_name(DIRECTORY, name, None, 11);
             cache.insert_listing(PARTITION, &[], 11);
-            cache.insert_inode(create_inode(3), 11, cache.now);
+            cache.insert_inode(create_inode(3), 11);
             if is_grant_late {
                 install_grant(cache, 10, 0);
             }
@@ -138,12 +138,12 @@ fn older_reply_does_not_replace_an_own_mutation() {
 fn older_reply_is_not_cached_after_an_own_mutation_was_evicted() {
     run_test(|cache, name| {
         apply_own_create(cache, name, 12);
-        cache.apply_inode_change(&create_inode(12), cache.now);
+        cache.apply_inode_change(&create_inode(12));
         cache.evict_unit(KEY);
         install_grant(cache, 10, 0);
         cache.insert_name(DIRECTORY, name, None, 11);
         cache.insert_listing(PARTITION, &[], 11);
-        cache.insert_inode(create_inode(3), 11, cache.now);
+        cache.insert_inode(create_inode(3), 11);
         assert_eq!(cache.find_name(PARTITION, name), None);
         assert_eq!(cache.find_inode(ENTRY.inode), None);
     });
@@ -184,8 +184,8 @@ fn volatile_or_unlinked_inode_is_not_answered() {
     for inode in changed_inodes {
         run_test(|cache, _| {
             install_grant(cache, 10, 0);
-            cache.insert_inode(create_inode(3), 10, cache.now);
-            cache.apply_inode_change(&inode, cache.now);
+            cache.insert_inode(create_inode(3), 10);
+            cache.apply_inode_change(&inode);
             assert_eq!(cache.find_inode(inode.id), None);
         });
     }
@@ -197,7 +197,7 @@ fn eviction_returns_the_memory_and_releases_the_lease() {
         cache.take_lease_batch().unwrap();
         install_grant(cache, 10, 0);
         cache.insert_listing(PARTITION, &[(name.clone(), ENTRY)], 10);
-        cache.insert_inode(create_inode(3), 10, cache.now);
+        cache.insert_inode(create_inode(3), 10);
         assert!(cache.context.get_byte_count() > UNIT_BYTES);
         cache.evict_unit(KEY);
         assert_eq!(cache.context.get_byte_count(), 0);

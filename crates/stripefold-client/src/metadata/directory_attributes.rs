@@ -149,11 +149,11 @@ impl Metadata {
 
     async fn fetch_report(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> Result<Report> {
         let request = GetPartitionReport { shard, directory, cache: self.get_cache_id() };
-        let (reply, request_time) = self.query_shard(shard, &request).await?;
+        let reply = self.query_shard(shard, &request).await?;
         let (index, report) = (reply.index, reply.value);
         Ok(self.access_cache(shard, |cache| Report {
             inode: report.inode.map(|inode| {
-                let inode = self.insert_inode(cache, inode, index, request_time);
+                let inode = self.insert_inode(cache, inode, index);
                 cache.overlay_directory(inode)
             }),
             attributes: cache.insert_partition_attributes(directory, report.attributes, index),
@@ -161,8 +161,7 @@ impl Metadata {
         }))
     }
 
-    /// Call after an own change of an entry. The kernel drops the directory's attributes itself, but
-    /// would still cache those of a reply that is on its way.
+    /// Call after an own change of an entry.
     pub(super) fn refresh_directory_times(&self, directory: InodeId) {
         if let Some(kernel) = self.get_kernel_cache() {
             kernel.refresh_times(directory);

@@ -2,24 +2,18 @@
 
 use std::sync::Arc;
 
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, ReservedFile};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
 
 impl Metadata {
-    pub(super) fn apply_effects(
-        self: &Arc<Self>,
-        operation: &Operation,
-        effects: &Effects,
-        request_time: Instant,
-    ) {
+    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects) {
         for inode in &effects.inodes {
             self.clock.observe_time(inode.ctime);
             self.observe_index(inode.id.get_shard(), inode.version);
             self.access_cache(inode.id.get_shard(), |cache| {
-                cache.apply_inode_change(inode, request_time);
+                cache.apply_inode_change(inode);
             });
         }
         // The changes of one shard become visible together, so that a rename is atomic.

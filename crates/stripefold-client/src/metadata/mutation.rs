@@ -151,7 +151,7 @@ impl Metadata {
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
         match result {
             Ok(effects) => {
-                self.apply_effects(operation, &effects, request_time);
+                self.apply_effects(operation, &effects);
                 Ok(effects)
             }
             Err(error) if is_unknown(&error) => {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, GetExtents, GetInodes, GetXattrs, LeaseKey,
     Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
@@ -18,18 +17,16 @@ use super::{Backoff, Metadata};
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
 
 impl Metadata {
-    /// Returns the reply and the time at which its request was sent.
     pub(super) async fn query_shard<R, T>(
         self: &Arc<Self>,
         shard: ShardId,
         request: &R,
-    ) -> Result<(Versioned<T>, Instant)>
+    ) -> Result<Versioned<T>>
     where
         R: Request<Response = Versioned<T>>,
     {
         self.check_no_rollback()?;
         let (deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
-        let request_time = self.get_runtime().now();
         let result = self.cluster.call_leader(shard, request, deadline).await;
         // A refusal has no index that would show a rollback.
         if let Err(Error::Posix(_)) = &result {
@@ -40,7 +37,7 @@ impl Metadata {
         }
         let reply = result?;
         self.check_index(shard, seen_index, reply.index)?;
-        Ok((reply, request_time))
+        Ok(reply)
     }
 
     pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {
@@ -85,10 +82,9 @@ impl Metadata {
         cache: &mut ShardCache,
         inode: Inode,
         index: u64,
-        request_time: Instant,
     ) -> Arc<Inode> {
         self.clock.observe_time(inode.ctime);
-        cache.insert_inode(inode, index, request_time)
+        cache.insert_inode(inode, index)
     }
 
     /// Returns the entry, and its inode if the same reply contains it.
@@ -101,7 +97,7 @@ impl Metadata {
         self.access_cache(shard, |cache| cache.record_miss(partition));
         self.flush_name_create(shard, directory, name).await?;
         let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
-        let (Versioned { index, value }, request_time) = self.query_shard(shard, &request).await?;
+        let Versioned { index, value } = self.query_shard(shard, &request).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
         }
@@ -110,7 +106,7 @@ impl Metadata {
             let found = value?;
             let inode = found.inode.map(|inode| {
                 cache.request_inode_leases(&inode);
-                self.insert_inode(cache, inode, index, request_time)
+                self.insert_inode(cache, inode, index)
             });
             Some((found.entry, inode))
         }))
@@ -142,12 +138,12 @@ impl Metadata {
         inodes: Vec<InodeId>,
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
         self.flush_file_creates(shard, &inodes).await;
-        let (reply, request_time) = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
+        let reply = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
         let mut keys = Vec::new();
         let inodes = self.access_cache(shard, |cache| {
             let inodes = reply.value.into_iter().flatten().map(|inode| {
                 keys.extend(cache.request_inode_leases(&inode).into_iter().flatten());
-                self.insert_inode(cache, inode, reply.index, request_time)
+                self.insert_inode(cache, inode, reply.index)
             });
             inodes.collect()
         });
@@ -191,11 +187,10 @@ impl Metadata {
             return Ok(page);
         }
         self.flush_file_creates(shard, &[inode]).await;
-        let (reply, request_time) =
-            self.query_shard(shard, &GetExtents { inode, start, end }).await?;
+        let reply = self.query_shard(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
         self.access_cache(shard, |cache| {
-            self.insert_inode(cache, page.inode.clone(), reply.index, request_time);
+            self.insert_inode(cache, page.inode.clone(), reply.index);
             cache.insert_extent_page(start, &page);
         });
         Ok(page)
@@ -209,7 +204,7 @@ impl Metadata {
         if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(&inode)) {
             return Ok(xattrs);
         }
-        let (reply, _) = self.query_shard(shard, &GetXattrs { inode: id }).await?;
+        let reply = self.query_shard(shard, &GetXattrs { inode: id }).await?;
         let xattrs = Xattrs::from(reply.value);
         self.access_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
         Ok(xattrs)
@@ -231,7 +226,7 @@ impl Metadata {
             should_include_inodes: should_cache,
             cache: self.get_cache_id(),
         };
-        let (mut reply, request_time) = self.query_shard(shard, &request).await?;
+        let mut reply = self.query_shard(shard, &request).await?;
         if reply.value.entries.iter().any(|(_, found)| found.is_hidden) {
             self.expose_entries(partition, reply.index).await;
         }
@@ -242,7 +237,7 @@ impl Metadata {
                     for (name, found) in batch {
                         cache.insert_name(directory, name, Some(found.entry), reply.index);
                         if let Some(inode) = found.inode.take() {
-                            self.insert_inode(cache, inode, reply.index, request_time);
+                            self.insert_inode(cache, inode, reply.index);
                         }
                     }
                 });

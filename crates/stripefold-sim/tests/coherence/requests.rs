@@ -136,7 +136,7 @@ impl Thread {
         self.send_request(move |Mount { client, coherence, .. }, request| async move {
             coherence.pass_gate(&request, id).await?;
             let reply = client.get_attributes(coherence.get_inode_id(id)).await?;
-            Ok((reply.inode.clone(), coherence.grant_attributes(id, &reply)))
+            Ok((reply.inode.clone(), coherence.grant_attributes(&request, id, &reply)))
         })
         .await
     }

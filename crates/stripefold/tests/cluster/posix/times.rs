@@ -48,3 +48,30 @@ fn directory_mtime_shows_each_file_that_the_other_mount_has_closed() {
         assert_eq!(read_mtime(&a), mtime, "file {index}");
     }
 }
+
+#[test]
+fn late_reply_to_another_thread_does_not_hide_an_own_change_of_a_directory() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let directory = cluster.get_mountpoint(0);
+    let read_mtime = || fs::metadata(&directory).unwrap().modified().unwrap();
+    // On one core, a thread often waits between a reply and its application.
+    let mut cores = rustix::thread::CpuSet::new();
+    cores.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &cores).unwrap();
+    let read_concurrently = |_, _| {
+        read_mtime();
+        std::thread::yield_now();
+    };
+    repeat_during(3, read_concurrently, || {
+        for batch_index in 0..40 {
+            let mut files = Vec::new();
+            for index in 0..10 {
+                let path = directory.join(format!("{batch_index}-{index}"));
+                files.push(fs::File::create(&path).unwrap());
+                std::thread::yield_now();
+            }
+            let create_time = files[9].metadata().unwrap().modified().unwrap();
+            assert_eq!(read_mtime(), create_time, "batch {batch_index}");
+        }
+    });
+}

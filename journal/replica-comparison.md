@@ -35,6 +35,11 @@ A pass takes minutes in a large shard, so it cannot guard a deletion. The leader
 the very stripes. Logging the deletion and letting each replica check it would do the same today, but only while
 followers execute commands.
 
+Write sets weakened this check: a leader that reads a changed count computes a zero, and the followers store and
+confirm it. So each count has a checksum of 20 bits. An old value of a key passes that, but counts only fall, so it
+only delays a deletion. That no longer holds once files share extents. Other records that a leader reads from an
+unnoticed damaged range still spread through its write sets; followers could find that only by repeating its reads.
+
 ## Results and wrong guesses
 
 - The first 400 seeds with the `silent-damage` fault replaced 43 replicas, and no intact replica ever diverged. In 4

@@ -52,6 +52,8 @@ pub struct FollowerStatus {
     pub is_active: bool,
     /// Active, and near enough to the end of the log to be promoted or to take over.
     pub is_caught_up: bool,
+    /// A majority has confirmed its whole state since its last start or snapshot.
+    pub is_verified: bool,
 }
 
 /// Sums over the proposals of a host that have been applied.

@@ -53,6 +53,7 @@ pub(crate) enum HeartbeatAnswer {
         lease_milliseconds: u32,
         /// Committed entries that the follower would have to apply before it could serve as leader.
         unapplied_count: u64,
+        is_verified: bool,
     },
     NeedsSnapshot,
     HigherTerm(u64),
@@ -61,9 +62,9 @@ pub(crate) enum HeartbeatAnswer {
 }
 
 impl HeartbeatAnswer {
-    pub fn from_lease(lease: Duration, unapplied_count: u64) -> Self {
+    pub fn from_lease(lease: Duration, unapplied_count: u64, is_verified: bool) -> Self {
         let lease_milliseconds = lease.as_millis().try_into().unwrap_or(u32::MAX);
-        Self::Following { lease_milliseconds, unapplied_count }
+        Self::Following { lease_milliseconds, unapplied_count, is_verified }
     }
 }
 

@@ -57,8 +57,11 @@ fn leadership_moves_only_after_the_follower_has_applied_its_backlog() {
             ready(Ok(answer_request(request, accept_message)))
         });
         router.route(move |_, request: DeliverHeartbeats| {
-            let answer =
-                HeartbeatAnswer::from_lease(Duration::ZERO, reported_count.load(Ordering::Relaxed));
+            let answer = HeartbeatAnswer::from_lease(
+                Duration::ZERO,
+                reported_count.load(Ordering::Relaxed),
+                true,
+            );
             ready(Ok(answer_request(request, |_| Some(answer))))
         });
         let (platform, address) =

@@ -241,6 +241,7 @@ impl LeaderBalancer {
         };
         if now - *self.ready_time.get_or_insert(now) < delay
             || !follower.is_caught_up
+            || !follower.is_verified
             || !has_logged_lapses
         {
             return None;

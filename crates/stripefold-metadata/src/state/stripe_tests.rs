@@ -5,18 +5,23 @@ use stripefold_protocol::*;
 
 use super::file_tests::{SHARD, build_data, build_stripe_id, commit, create_file, unlink_file};
 use super::keys::{Prefix, build_key, build_stripe_key};
+use super::stripes::encode_count;
 use super::{Command, GarbageQueue};
 
 #[test]
 fn a_stripe_with_a_wrong_reference_count_is_kept_and_reported() {
-    for stored_count in [None, Some(0u64), Some(10)] {
+    let key = build_stripe_key(build_stripe_id(0));
+    // Without its checksum, the last value would reach 0 while half of the stripe is in use.
+    let values = [encode_count(&key, 0), encode_count(&key, 10), encode_count(b"other", 50)];
+    for value in values.map(Some).into_iter().chain([None]) {
         let (mut cluster, inode) = create_file();
         commit(&mut cluster, inode, FileChange::Append { data: build_data(0, 100) }).unwrap();
         let (stripe, store) = (build_stripe_id(0), cluster.get_store(SHARD));
-        match stored_count {
-            Some(count) => store.put(build_stripe_key(stripe), encode(&count)),
-            None => store.delete(build_stripe_key(stripe)),
+        match value {
+            Some(value) => store.put(key.clone(), value),
+            None => store.delete(key.clone()),
         }
+        cluster.restart();
         commit(&mut cluster, inode, FileChange::SetSize { size: 50 }).unwrap();
         assert!(!cluster.get_reader(SHARD).has_garbage());
         unlink_file(&mut cluster);

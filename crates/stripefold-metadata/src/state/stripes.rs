@@ -6,12 +6,32 @@ use std::collections::BTreeMap;
 
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId, encode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::keys::build_stripe_key;
 use super::{Applier, GarbageQueue, Reader};
 
+/// A stored count has a checksum in its low bits. The leader alone computes the next count, and the
+/// followers would confirm a zero that came from damage in its store.
+const CHECKSUM_BITS: u32 = 20;
 /// Replaces a count that has turned out wrong. Such a stripe is never deleted.
-const UNKNOWN_COUNT: u64 = u64::MAX;
+const UNKNOWN_COUNT: u64 = u64::MAX >> CHECKSUM_BITS;
+
+fn add_checksum(key: &[u8], count: u64) -> u64 {
+    count << CHECKSUM_BITS | xxh3_64_with_seed(key, count) >> (u64::BITS - CHECKSUM_BITS)
+}
+
+pub(super) fn encode_count(key: &[u8], count: u64) -> Vec<u8> {
+    encode(&add_checksum(key, count))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StoredCount {
+    /// The stripe was never committed or is deleted.
+    Absent,
+    Damaged,
+    Bytes(u64),
+}
 
 /// The change of each stripe's referenced bytes within one log entry.
 #[derive(Default)]
@@ -40,9 +60,17 @@ impl ReferenceChanges {
 }
 
 impl Reader<'_> {
-    /// Returns `None` for a stripe that was never committed or is deleted.
-    fn get_referenced_bytes(&self, stripe: StripeId) -> Result<Option<u64>> {
-        self.store.get_record(&build_stripe_key(stripe))
+    fn read_count(&self, stripe: StripeId) -> Result<StoredCount> {
+        let key = build_stripe_key(stripe);
+        let Some(value) = self.store.get_record::<u64>(&key)? else {
+            return Ok(StoredCount::Absent);
+        };
+        let count = value >> CHECKSUM_BITS;
+        Ok(if add_checksum(&key, count) == value {
+            StoredCount::Bytes(count)
+        } else {
+            StoredCount::Damaged
+        })
     }
 
     /// This replica's view. A garbage state needs a majority before anyone acts on it (I10).
@@ -57,12 +85,12 @@ impl Reader<'_> {
         // A session id is a log index, so a session beyond this index can still be opened.
         let can_commit = stripe.session.0 > self.index
             || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
-        Ok(match self.get_referenced_bytes(stripe)? {
-            Some(1..) => StripeState::Committed,
+        Ok(match self.read_count(stripe)? {
+            StoredCount::Bytes(1..) | StoredCount::Damaged => StripeState::Committed,
             // The deletion can have passed the asking node already, so that node has to ask again.
-            Some(0) => StripeState::Unreferenced,
-            None if can_commit => StripeState::Pending,
-            None => StripeState::Dead,
+            StoredCount::Bytes(0) => StripeState::Unreferenced,
+            StoredCount::Absent if can_commit => StripeState::Pending,
+            StoredCount::Absent => StripeState::Dead,
         })
     }
 
@@ -79,20 +107,23 @@ impl Applier<'_> {
         queue: GarbageQueue,
     ) -> Result<()> {
         for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
-            let previous = match is_new {
-                true => Some(0),
-                // An extent refers to the stripe, so a count of 0 is as wrong as an absent one.
-                false => {
-                    self.get_reader().get_referenced_bytes(stripe.id)?.filter(|count| *count > 0)
-                }
+            let previous = if is_new {
+                StoredCount::Absent
+            } else {
+                self.get_reader().read_count(stripe.id)?
             };
-            if previous == Some(UNKNOWN_COUNT) {
-                continue;
-            }
-            let count = previous.and_then(|count| count.checked_add_signed(byte_count));
-            let count =
-                count.unwrap_or_else(|| self.report_wrong_count(stripe.id, previous, byte_count));
-            let (key, value) = (build_stripe_key(stripe.id), encode(&count));
+            let count = match previous {
+                StoredCount::Absent if is_new => u64::try_from(byte_count).ok(),
+                StoredCount::Bytes(UNKNOWN_COUNT) => continue,
+                StoredCount::Bytes(count @ 1..) => count.checked_add_signed(byte_count),
+                // An extent refers to the stripe, so a count of 0 is as wrong as an absent one.
+                _ => None,
+            };
+            let count = count
+                .filter(|count| *count < UNKNOWN_COUNT)
+                .unwrap_or_else(|| self.report_wrong_count(stripe.id, previous, byte_count));
+            let key = build_stripe_key(stripe.id);
+            let value = encode_count(&key, count);
             if is_new {
                 self.state.header.stripe_count += 1;
                 let id = (stripe.id.session, stripe.id.sequence);
@@ -109,7 +140,7 @@ impl Applier<'_> {
     }
 
     /// Returns the count to store.
-    fn report_wrong_count(&mut self, stripe: StripeId, count: Option<u64>, change: i64) -> u64 {
+    fn report_wrong_count(&mut self, stripe: StripeId, count: StoredCount, change: i64) -> u64 {
         tracing::error!(%stripe, ?count, change, "keeping a stripe whose reference count is wrong");
         let total = self.get_reader().count_miscounted_stripes() + 1;
         self.state.miscounted_stripe_count.insert(self.store, (), total);

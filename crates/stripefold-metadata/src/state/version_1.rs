@@ -54,6 +54,9 @@ fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option
         (Prefix::StepResults, upgrade_bytes::<Outcome, super::Outcome>),
         (Prefix::DirtyPartitions, upgrade_bytes::<PartitionSummary, super::PartitionSummary>),
     ];
+    if key.first() == Some(&(Prefix::Stripe as u8)) {
+        return Ok(Some(super::stripes::encode_count(key, decode(value)?)));
+    }
     // The other values are integers and byte strings.
     match CONVERSIONS.iter().find(|(prefix, _)| key.first() == Some(&(*prefix as u8))) {
         Some((_, convert)) => convert(value).map(Some),

@@ -67,8 +67,6 @@ define_request!(310, DeliverComparisonMessage => Envelope<Option<RangeDigest>>, 
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Body {
-    /// From a follower that is not verified yet.
-    RequestPass,
     /// Names a committed `Capture` entry.
     GetDigest(EntryId),
     Verdicts(EntryId, Vec<(NodeId, Verdict)>),
@@ -86,12 +84,11 @@ async fn send_message(
 
 pub(crate) async fn receive_message(
     node: Arc<Node>,
-    sender: NodeId,
+    _sender: NodeId,
     message: ComparisonMessage,
 ) -> Result<Option<RangeDigest>> {
     let group = node.find_group(message.group).ok_or(Error::Busy)?;
     match message.body {
-        Body::RequestPass => group.replica.lock().receive_pass_request(&node, sender),
         Body::GetDigest(id) => return compute_digest(&node, &group, id).await.map(Some),
         Body::Verdicts(id, verdicts) => {
             group.update(&node, |replica| replica.receive_verdicts(&node, id, &verdicts));
@@ -115,31 +112,23 @@ pub(crate) async fn run_comparisons(node: Arc<Node>, group: Arc<GroupCore>) -> R
     loop {
         let (start, leader) = (node.runtime.now(), leadership.borrow_and_update().leader);
         let mut deadline = node.timing.get_next_tick(start + node.timing.election_timeout * 2);
-        let (is_urgent, is_in_pass) = {
-            let trust = &group.replica.lock().trust;
-            (trust.is_pass_urgent(), !trust.get_next_start().is_empty())
-        };
-        match leader {
-            Some(leader) if leader != node.id && is_urgent => {
-                let _ = send_message(&node, leader, group.id, Body::RequestPass).await;
-            }
-            Some(leader)
-                if leader == node.id && (is_urgent || is_in_pass || start >= next_pass_time) =>
-            {
-                let result = compare_next_range(&node, &group).await;
-                let now = node.runtime.now();
-                match result {
-                    Ok(()) => {
-                        next_pass_time = now + node.comparison_interval;
-                        deadline = now + get_range_delay(&node, now - start, is_urgent);
-                    }
-                    Err(error) => {
-                        tracing::debug!(group = %group.id, %error, "cannot compare the replicas");
-                        deadline = node.timing.get_next_tick(now);
-                    }
+        let is_in_pass = || !group.replica.lock().trust.get_next_start().is_empty();
+        let is_leading = leader == Some(node.id);
+        let is_urgent = is_leading && group.replica.lock().is_pass_urgent(&node);
+        if is_urgent || (is_leading && (is_in_pass() || start >= next_pass_time)) {
+            let result = compare_next_range(&node, &group).await;
+            let now = node.runtime.now();
+            match result {
+                Ok(()) if is_in_pass() => {
+                    deadline = now + get_range_delay(&node, now - start, is_urgent)
+                }
+                // The followers report the result of the pass with their next heartbeat.
+                Ok(()) => next_pass_time = now + node.comparison_interval,
+                Err(error) => {
+                    tracing::debug!(group = %group.id, %error, "cannot compare the replicas");
+                    deadline = node.timing.get_next_tick(now);
                 }
             }
-            _ => {}
         }
         group.capture.drop_expired(start);
         if let Ok(Err(_)) = node.runtime.run_until(deadline, leadership.changed()).await {

@@ -49,7 +49,10 @@ impl Replica {
         let index = candidates.clone().take_while(|id| **id != node.id).count();
         // The ids of one leader's groups tend to be congruent modulo the number of nodes.
         let (group, node_count) = (self.group.0 as usize, node.peers.read().len() + 1);
-        let rank = (index + group / node_count + group % node_count) % candidates.count().max(1);
+        let candidate_count = candidates.count().max(1);
+        let rank = (index + group / node_count + group % node_count) % candidate_count;
+        // A replica whose whole state is confirmed goes first.
+        let rank = if self.trust.is_verified() { rank } else { rank + candidate_count };
         node.timing.campaign_spacing * rank as u32 + node.timing.campaign_spacing / 8
     }
 
@@ -100,7 +103,11 @@ impl Replica {
         }
         let lease = node.timing.granted_lease;
         self.election.lease_end = self.election.lease_end.max(node.runtime.now() + lease);
-        HeartbeatAnswer::from_lease(lease, self.raft.raft_log.committed - self.applied_index)
+        HeartbeatAnswer::from_lease(
+            lease,
+            self.raft.raft_log.committed - self.applied_index,
+            self.trust.is_verified(),
+        )
     }
 
     /// A failed connection usually means a dead process, so the election timeout is skipped.

@@ -28,6 +28,7 @@ pub(super) struct Follower {
     pub answer_time: Option<Instant>,
     pub lease_end: Instant,
     unapplied_count: u64,
+    is_verified: bool,
     is_append_queued: bool,
     is_fetching: bool,
 }
@@ -69,7 +70,12 @@ impl Replica {
             && progress.state != ProgressState::Snapshot
             && (progress.state == ProgressState::Replicate || has_whole_log)
             && applied_index + MAX_CAUGHT_UP_LAG >= self.raft.raft_log.committed;
-        Some(FollowerStatus { matched_index: progress.matched, is_active, is_caught_up })
+        Some(FollowerStatus {
+            matched_index: progress.matched,
+            is_active,
+            is_caught_up,
+            is_verified: follower.is_verified,
+        })
     }
 
     pub(super) fn is_caught_up(&self, node: &Node, id: NodeId) -> bool {
@@ -172,8 +178,8 @@ impl Replica {
         let mut outcome = HeartbeatOutcome::Done;
         let Some((follower, progress)) = self.find_follower(term, id) else { return outcome };
         let needs_snapshot = match answer {
-            HeartbeatAnswer::Following { lease_milliseconds, unapplied_count } => {
-                follower.unapplied_count = unapplied_count;
+            HeartbeatAnswer::Following { lease_milliseconds, unapplied_count, is_verified } => {
+                (follower.unapplied_count, follower.is_verified) = (unapplied_count, is_verified);
                 let lease = Duration::from_millis(lease_milliseconds.into());
                 follower.lease_end = sent.time + lease.mul_f64(USABLE_LEASE_SHARE);
                 follower.answered_round = sent.round;

@@ -105,10 +105,6 @@ impl Trust {
         self.failed_rounds = (!is_confirmed).then_some((start, end));
     }
 
-    pub fn is_pass_urgent(&self) -> bool {
-        !self.is_verified || self.is_pass_requested
-    }
-
     pub fn request_pass(&mut self) {
         self.is_pass_requested = true;
     }
@@ -170,10 +166,11 @@ impl Replica {
         }
     }
 
-    pub fn receive_pass_request(&mut self, node: &Node, follower: NodeId) {
-        if self.is_caught_up(node, follower) {
-            self.trust.request_pass();
-        }
+    pub fn is_pass_urgent(&self, node: &Node) -> bool {
+        let mut followers = self.get_status(node).followers.into_values();
+        !self.trust.is_verified
+            || self.trust.is_pass_requested
+            || followers.any(|follower| follower.is_caught_up && !follower.is_verified)
     }
 
     /// A repeated call has no further effect.

@@ -19,12 +19,13 @@ impl SimulatedNode {
         });
     }
 
-    /// Sets each stored reference count that `should_change` selects to `byte_count`.
+    /// Sets each stored reference count that `should_change` selects to `byte_count`, with a
+    /// checksum of zeros.
     pub fn change_reference_counts(&self, byte_count: u8, mut should_change: impl FnMut() -> bool) {
         self.machine.get_disk().edit_stores(|entries| {
             for (key, value) in entries {
                 if find_shard_prefix(key) == Some(STRIPE_PREFIX) && should_change() {
-                    *value = stripefold_protocol::encode(&u64::from(byte_count)).into();
+                    *value = stripefold_protocol::encode(&(u64::from(byte_count) << 20)).into();
                 }
             }
         });

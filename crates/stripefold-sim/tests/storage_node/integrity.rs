@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
-use stripefold_protocol::metadata::{GetInodes, GetStripeStates, StripeState};
+use stripefold_protocol::metadata::{GetInodes, GetShardStatistics, GetStripeStates, StripeState};
 use stripefold_protocol::storage::DeleteStripes;
-use stripefold_protocol::{ExtentData, InodeId, NodeKind, Role, ShardId, Stripe};
+use stripefold_protocol::{ExtentData, InodeId, NodeKind, Role, ShardId, Stripe, encode};
 use stripefold_rpc::RpcClient;
 use stripefold_sim::checks::audit_fragments;
-use stripefold_sim::{SimulatedNode, generate_content};
+use stripefold_sim::{SimulatedNode, create_location, generate_content};
 
 use crate::{Fixture, TIMEOUT, run_scenario};
 
 /// The shard of the root directory, and so of all files of a fixture.
 const SHARD: ShardId = ShardId(0);
 const STRIPE_PREFIX: u8 = 7;
+const RETAINED_STRIPES_PREFIX: u8 = 10;
 /// Gives stripes with k = 1.
 const SMALL_FILE_LENGTH: usize = 3000;
 
@@ -69,21 +70,52 @@ fn a_leader_that_lost_its_reference_counts_deletes_nothing() {
 }
 
 #[test]
-fn a_leader_whose_count_reaches_zero_too_early_deletes_nothing() {
+fn a_leader_with_a_changed_reference_count_deletes_nothing() {
     run_scenario(
         |_| {},
         async |fixture| {
             const REMOVED_LENGTH: u8 = 100;
             fixture.write_file(SMALL_FILE_LENGTH).await.unwrap();
+            // Later commands make the executor drop its own copy of the count.
+            for name in ["a", "b", "c"] {
+                fixture.sleep_seconds(3).await;
+                let location = create_location(InodeId::ROOT, name);
+                fixture.mount.link(fixture.files[0].0, &location).await.unwrap();
+            }
             let leader = find_idle_leader(fixture).await;
             leader.change_reference_counts(REMOVED_LENGTH, || true);
             let (inode, length) =
                 (fixture.files[0].0, SMALL_FILE_LENGTH - usize::from(REMOVED_LENGTH));
             let changes = Default::default();
             fixture.mount.client.set_attributes(inode, Some(length as u64), changes).await.unwrap();
-            wait_for_replacement(fixture, &leader).await;
+            fixture.sleep_seconds(10).await;
+            let request = GetShardStatistics { shard: SHARD };
+            let statistics = fixture.cluster.call_leader(SHARD, &request).await.unwrap();
+            assert_eq!(statistics.miscounted_stripe_count, 1);
             let content = fixture.cluster.add_mount("reader").await.read_file(inode).await.unwrap();
             assert!(content == generate_content(0, SMALL_FILE_LENGTH)[..length]);
+        },
+    );
+}
+
+#[test]
+fn a_stripe_in_the_queue_of_the_leader_alone_is_not_deleted() {
+    run_scenario(
+        |settings| settings.garbage_retention = Duration::from_secs(20),
+        async |fixture| {
+            fixture.write_files(2).await;
+            let live_stripe = list_stripes(fixture).await[0];
+            let ((inode, _), changes) = (fixture.files.pop().unwrap(), Default::default());
+            fixture.mount.client.set_attributes(inode, Some(0), changes).await.unwrap();
+            let leader = find_idle_leader(fixture).await;
+            leader.machine.get_disk().edit_stores(|entries| {
+                let mut items = entries
+                    .iter_mut()
+                    .filter(|(key, _)| key.get(8) == Some(&RETAINED_STRIPES_PREFIX));
+                *items.next().unwrap().1 = encode(&live_stripe).into();
+            });
+            wait_for_replacement(fixture, &leader).await;
+            fixture.verify_files().await;
         },
     );
 }

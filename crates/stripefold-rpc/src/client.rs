@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::{Instant, Network, Runtime};
 use stripefold_protocol::{Address, ClusterId, Error, Request, Result, decode};
 
-use crate::client_connection::{ClientConnection, Dialer, PendingCall};
+use crate::client_connection::{ClientConnection, PendingCall};
+use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
 use crate::handshake::OwnCertificateRevoked;
 use crate::method_metrics::MethodMetrics;

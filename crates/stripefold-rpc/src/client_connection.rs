@@ -3,24 +3,21 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Connection, Instant, Network, Runtime};
-use stripefold_protocol::{Address, ClusterId, Error, Result, Role};
+use stripefold_platform::{Connection, Instant, Runtime};
+use stripefold_protocol::{Address, Error, Result};
 
+use crate::dialer::Dialer;
 use crate::frame::{
     FrameKind, Header, OutgoingFrame, Reader, SendQueue, Writer, create_protocol_error,
-};
-use crate::handshake::{
-    HANDSHAKE_TIMEOUT, OwnCertificateRevoked, create_timeout_error, exchange_greetings,
 };
 
 /// A caller writes to the socket itself, which saves a thread wake-up, if at most this many calls
@@ -42,55 +39,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// For this long after a failed handshake, calls fail without a new connection attempt.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const FAILURE_SUSPICION_DURATION: Duration = Duration::from_secs(1);
-
-pub(crate) struct Dialer {
-    pub runtime: Runtime,
-    pub network: Arc<dyn Network>,
-    pub cluster_id: ClusterId,
-    pub revoked_certificates: RwLock<Vec<u64>>,
-    pub is_own_certificate_revoked: AtomicBool,
-    /// The established connections, each with the certificate id of its server.
-    pub connections: Mutex<Vec<(u64, Weak<ClientConnection>)>>,
-}
-
-impl Dialer {
-    /// Closes the connections to servers with a revoked certificate.
-    pub fn close_revoked_connections(&self) {
-        let revoked_certificates = self.revoked_certificates.read();
-        self.connections.lock().retain(|(certificate_id, connection)| {
-            let Some(connection) = connection.upgrade() else { return false };
-            if revoked_certificates.contains(certificate_id) {
-                connection.retire(&format!("peer certificate {certificate_id:016x} is revoked"));
-            }
-            true
-        });
-    }
-
-    async fn connect(&self, address: &str) -> io::Result<Connection> {
-        self.network.resolve_address(address).await?;
-        let handshake = async {
-            let mut connection = self.network.connect(address).await?;
-            let peer = connection.peer;
-            if peer.role != Role::Node {
-                return Err(create_protocol_error(format!("server has role {:?}", peer.role)));
-            }
-            let is_revoked = self.revoked_certificates.read().contains(&peer.certificate_id);
-            exchange_greetings(&mut connection, self.cluster_id, is_revoked).await?;
-            Ok(connection)
-        };
-        let result = self.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;
-        result.unwrap_or_else(|_| Err(create_timeout_error())).inspect_err(|error| {
-            if error.get_ref().is_some_and(|cause| cause.is::<OwnCertificateRevoked>())
-                && !self.is_own_certificate_revoked.swap(true, Ordering::Relaxed)
-            {
-                tracing::error!(
-                    address,
-                    "{error}: all requests fail until it is restarted with a new one"
-                );
-            }
-        })
-    }
-}
 
 /// The message and the payload.
 type Response = (Bytes, Bytes);

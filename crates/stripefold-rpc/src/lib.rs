@@ -7,6 +7,7 @@ mod client;
 mod client_connection;
 mod clock;
 mod cluster;
+mod dialer;
 mod failed_nodes;
 mod frame;
 mod handshake;

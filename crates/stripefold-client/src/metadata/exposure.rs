@@ -14,14 +14,7 @@ impl Metadata {
     /// Returns when no other client denies the hidden entries that were read from `partition` at `index`.
     pub(super) async fn expose_entries(self: &Arc<Self>, partition: Partition, index: u64) {
         let Partition { directory, shard, .. } = partition;
-        let lease_term = self
-            .get_shard(shard)
-            .session
-            .get_session()
-            .map_or(self.cluster.get_settings().get_effective_lease_term(), |session| {
-                session.get_terms().lease_term
-            });
-        let deadline = self.get_runtime().now() + lease_term;
+        let deadline = self.get_runtime().now() + self.cluster.get_longest_lease_term();
         let request = WaitForRevocations { shard, directory, index };
         if self.cluster.call_leader(shard, &request, deadline).await.is_err() {
             self.get_runtime().sleep_until(deadline).await;

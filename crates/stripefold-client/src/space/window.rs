@@ -38,6 +38,7 @@ struct State {
     used_bytes: u64,
     close_count: u64,
     probe_time: Option<Instant>,
+    has_probe_failed: bool,
 }
 
 impl State {
@@ -81,17 +82,21 @@ impl Window {
         state.probe_time = Some(self.metadata.get_runtime().now());
     }
 
-    /// Waits only for the probe of a closed window.
+    /// Waits for the probe of a closed window, unless the last probe has failed.
     pub async fn take_share(self: &Arc<Self>, bytes: u64) -> Option<WindowShare> {
-        if self.state.lock().find_session().is_none() {
+        let should_wait = {
+            let state = self.state.lock();
+            state.find_session().is_none() && !state.has_probe_failed
+        };
+        if should_wait {
             Box::pin(self.probe_if_due()).await;
         }
         let mut state = self.state.lock();
-        let session = state.find_session()?;
         if self.is_probe_due(&state) && self.probe_lock.try_lock().is_ok() {
             let window = self.clone();
             self.metadata.spawn_background(async move { window.probe_if_due().await });
         }
+        let session = state.find_session()?;
         state.used_bytes = state.used_bytes.checked_add(bytes).filter(|sum| *sum <= state.size)?;
         Some(WindowShare { window: self.clone(), session, bytes })
     }
@@ -111,7 +116,7 @@ impl Window {
         };
         let result = runtime.run_with_timeout(PROBE_TIMEOUT, self.compute_size()).await.flatten();
         let mut state = self.state.lock();
-        state.probe_time = Some(runtime.now());
+        (state.probe_time, state.has_probe_failed) = (Some(runtime.now()), result.is_err());
         // After a failure an open window stays valid until it is closed.
         if let Ok((session, size)) = result
             && state.close_count == close_count

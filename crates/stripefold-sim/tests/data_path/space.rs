@@ -190,8 +190,9 @@ fn grants_and_reclamation_need_no_controller() {
         }
         fixture.cluster.get_status().await.unwrap_err();
         let mount = fixture.cluster.add_mount("mount").await;
+        mount.write_file(&create_location(InodeId::ROOT, "buffered"), &[1; KIB]).await.unwrap();
+        assert_eq!(fixture.take_count("stripefold_client_unbuffered_writes_total"), 0);
         let file_count = fill_cluster(&mount, "first").await.len();
-        assert!(fixture.take_count("stripefold_client_reserve_writes_total") > 0);
         for index in 0..file_count {
             mount.unlink(&create_location(InodeId::ROOT, format!("first-{index}"))).await.unwrap();
         }

@@ -23,3 +23,5 @@ The lost replicas can also return and form a second majority, so their ids must 
 
 A safe command therefore needs a repairing `fsck` for the namespace and a map that is rebuilt from the storage
 nodes' inventories. Without them it would turn an outage into silent damage later.
+
+`rollback.md` describes the command that was built later.

@@ -47,5 +47,7 @@ taken at the same time, and `fsck` names them. Repeated ids, epochs and returnin
 - Asking the storage nodes at start deadlocks when all addresses change at once, so they also report by themselves.
 - Marking all slots incomplete after a rollback of the map would verify them, but no slot completes while more than m are incomplete. The inventory comparison does it.
 - The segment log ended the process after `EIO`, below the code that decides what damage means. One failed sync left a node down until someone restarted it.
+- A shard that was added while a node was down got only two founders. When one of them turned out to be rolled back, the shard had no majority
+  without it, so the node waited for ever (2 of 200 seeds). Absent nodes now fill the list of founders.
 - A first test hid commits from the storage nodes by blocking links. The simulator delivered those messages after the partition, and the
   cluster refused for the wrong reason. The test now deletes the witnesses' files, and a twin without the mount shows that the cluster then serves.

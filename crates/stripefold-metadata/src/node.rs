@@ -153,10 +153,13 @@ impl Shards {
         let runtime = self.member.get_cluster().get_runtime();
         loop {
             let groups: BTreeMap<_, _> = hosted_shards.borrow_and_update().clone();
+            // A leader keeps its Raft host open, and a stopped host reports the end of a term later.
+            self.leaders
+                .write()
+                .retain(|shard, leader| groups.contains_key(shard) && leader.is_current());
             let watch_group =
                 |(shard, group)| runtime.spawn_scoped(self.clone().follow_leadership(shard, group));
             let _watchers: Vec<_> = groups.into_iter().map(watch_group).collect();
-            self.leaders.write().retain(|_, leader| leader.is_current());
             if hosted_shards.changed().await.is_err() {
                 return;
             }

@@ -34,7 +34,9 @@ pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize)
         let group = RaftGroupId(index as u32);
         planner.map.raft_groups.push(Vec::new());
         while planner.map.get_replicas(group).len() < replica_count
-            && let Some(node) = planner.choose_receiver(group, None)
+            && let Some(node) = planner
+                .choose_receiver(group, None)
+                .or_else(|| planner.choose_absent_founder(group))
         {
             planner.add_replica(group, node);
         }
@@ -153,6 +155,13 @@ impl<'a> Planner<'a> {
             .min_by_key(|node| {
                 (self.count_in_domain(&targets, *node, replaced), self.replica_counts[node])
             })
+    }
+
+    /// A group with fewer founders than replicas would not survive the loss of one of them.
+    fn choose_absent_founder(&self, group: RaftGroupId) -> Option<NodeId> {
+        let founders = self.map.get_replicas(group);
+        let controller_replicas = self.map.list_target_replicas(RaftGroupId::CONTROLLER);
+        controller_replicas.into_iter().find(|node| !founders.contains(node))
     }
 
     fn add_replica(&mut self, group: RaftGroupId, node: NodeId) {

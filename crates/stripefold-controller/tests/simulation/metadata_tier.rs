@@ -177,6 +177,21 @@ fn added_shards_count_once_they_serve() {
 }
 
 #[test]
+fn shard_added_while_a_node_is_down_has_all_its_founders() {
+    run_scenario(3, 6, async |cluster| {
+        let id = cluster.find_id(&cluster.metadata[2]).await;
+        cluster.metadata[2].kill();
+        cluster.world.sleep(6 * SECOND).await;
+        assert!(!cluster.fetch_map().await.nodes[&id].is_up);
+        cluster.administer(Administer::SetShardCount(7)).await.unwrap();
+        assert_eq!(cluster.fetch_map().await.raft_groups[7].len(), 3);
+        cluster.start_metadata(&cluster.metadata[2]);
+        cluster.wait_until_settled(20 * SECOND).await;
+        cluster.check_and_raise_shards(0).await;
+    });
+}
+
+#[test]
 fn a_revoked_certificate_is_refused() {
     run_scenario(3, 6, async |cluster| {
         let request = Administer::RevokeCertificate(cluster.admin_machine.get_certificate_id());

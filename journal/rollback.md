@@ -49,5 +49,7 @@ taken at the same time, and `fsck` names them. Repeated ids, epochs and returnin
 - The segment log ended the process after `EIO`, below the code that decides what damage means. One failed sync left a node down until someone restarted it.
 - A shard that was added while a node was down got only two founders. When one of them turned out to be rolled back, the shard had no majority
   without it, so the node waited for ever (2 of 200 seeds). Absent nodes now fill the list of founders.
+- A map without storage nodes seemed to need no witness. The map file lags by a second, so a copy of a new cluster lists none, and the
+  history forked (2 of 400 seeds). A restarted node now gives unlisted storage nodes time to report.
 - A first test hid commits from the storage nodes by blocking links. The simulator delivered those messages after the partition, and the
   cluster refused for the wrong reason. The test now deletes the witnesses' files, and a twin without the mount shows that the cluster then serves.

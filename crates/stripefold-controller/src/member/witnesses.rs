@@ -25,8 +25,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 const TOLERATED_FAILURE_COUNT: usize = 2;
-/// While a metadata node is missing, live mounts get this time to report what they have seen.
-const CLIENT_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The time in which live mounts and storage nodes report what they have seen without being asked.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long votes wait for further storage nodes once the first has answered.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,6 +37,8 @@ pub struct Witnesses {
     /// The nodes that have reported their evidence to this process, and when they first did.
     answer_times: Mutex<BTreeMap<NodeId, Instant>>,
     verdict: Mutex<Verdict>,
+    /// A cached map can predate all storage nodes. They report by themselves until this time.
+    unlisted_report_deadline: Instant,
 }
 
 /// Whether the node votes in groups that have had no leader since it started.
@@ -114,7 +116,9 @@ impl Witnesses {
     pub fn new(node_id: NodeId, cluster: ClusterClient, host: RaftHost) -> Self {
         host.set_votes_allowed(false);
         let (answer_times, verdict) = Default::default();
-        Self { node_id, cluster, host, answer_times, verdict }
+        let timeout = if host.list_groups().is_empty() { Duration::ZERO } else { REPORT_TIMEOUT };
+        let unlisted_report_deadline = cluster.get_runtime().now() + timeout;
+        Self { node_id, cluster, host, answer_times, verdict, unlisted_report_deadline }
     }
 
     pub fn get_verdict(&self) -> Verdict {
@@ -162,15 +166,18 @@ impl Witnesses {
         let times: BTreeSet<_> = (storage_nodes.iter())
             .filter_map(|node| Some((*answer_times.get(&node.id)?, node.id)))
             .collect();
-        let Some((first_time, _)) = times.first() else { return storage_nodes.is_empty() };
+        let now = self.cluster.get_runtime().now();
+        let Some((first_time, _)) = times.first() else {
+            return storage_nodes.is_empty() && now >= self.unlisted_report_deadline;
+        };
         let timeout = if storage_nodes.len() - times.len() > TOLERATED_FAILURE_COUNT {
             WITNESS_TIMEOUT
         } else if metadata_nodes.iter().any(|node| !answer_times.contains_key(&node.id)) {
-            CLIENT_REPORT_TIMEOUT
+            REPORT_TIMEOUT
         } else {
             Duration::ZERO
         };
-        self.cluster.get_runtime().now() >= *first_time + timeout
+        now >= *first_time + timeout
     }
 
     /// Any majority of a group holds each committed entry, unless a disk has lost it.

@@ -69,6 +69,25 @@ fn restored_cluster_refuses_and_deletes_nothing() {
 }
 
 #[test]
+fn copy_whose_map_file_lists_no_storage_node_is_refused() {
+    Simulation::new(1).run(async |world| {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        let backup = copy_disks(&nodes);
+        let mount = cluster.add_mount("writer").await;
+        mount.make_directory(InodeId::ROOT, "new").await.unwrap();
+        world.sleep(SECOND).await;
+        mount.machine.kill();
+        restore_disks(&nodes, &backup);
+        start_nodes(&nodes);
+        world.sleep(REFUSAL_DURATION).await;
+        let problems = Survey::collect(cluster.get_admin()).await.list_problems();
+        assert!(problems.len() == 3, "{problems:?}");
+        assert!(problems.iter().all(|text| text.contains("was committed")), "{problems:?}");
+    });
+}
+
+#[test]
 fn accepted_rollback_serves_the_copy_and_fences_old_mounts() {
     run_scenario(async |fixture| {
         assert_eq!(fixture.accept_rollback(true).await, Ok(0));

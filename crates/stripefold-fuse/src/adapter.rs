@@ -145,8 +145,8 @@ impl Adapter {
         if (should_clear_setid || is_empty) && changes.mode.is_none() {
             changes.mode = self.fetch_unprivileged_mode(inode).await?;
         }
-        if size.is_none() {
-            // A later write-back would replace the times.
+        if size.is_none() && changes.mtime.is_some() {
+            // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
         self.client.set_attributes(inode, size, changes).await

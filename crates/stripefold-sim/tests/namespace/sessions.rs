@@ -162,3 +162,23 @@ fn times_of_an_uncommitted_write_do_not_follow_the_clock_of_the_mount() {
         });
     }
 }
+
+#[test]
+fn sync_of_the_mount_commits_every_file_and_reports_a_loss_once() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, cluster } = scenario;
+        let inode = a.write_file(&create_location(ROOT, "file"), b"").await.unwrap();
+        let file = a.open_for_writing(inode).await.unwrap();
+        a.client.write(file.handle, 0, b"data").await.unwrap();
+        a.client.sync_all().await.unwrap();
+        assert_eq!(b.get_attributes(inode).await.unwrap().size, 4);
+
+        a.client.write(file.handle, 4, b"lost").await.unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        nodes.iter().for_each(|node| node.machine.pause());
+        scenario.sleep(3 * cluster.get_settings().request_timeout).await;
+        nodes.iter().for_each(|node| node.machine.resume());
+        assert_eq!(a.client.sync_all().await.unwrap_err().to_errno(), Errno::Io);
+        a.client.sync_all().await.unwrap();
+    });
+}

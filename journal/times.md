@@ -1,0 +1,53 @@
+# Times
+
+## Problem
+
+The shard dated each commit, so mtime advanced at `close` and git took fresh files for modified. A directory's times were
+used for 400 ms without a lease, so Python missed a module that another mount had closed in 44 of 50 tries.
+
+## Who dates a change
+
+The client has to, because `stat` shows the time before the commit. It then needs the cluster's time.
+
+| Option | Result |
+|---|---|
+| Let the shard date a change that no `stat` has seen | Not built. Files would be ordered by their `close`, not by their writes |
+| Take the offset from commit replies, as before | They now echo the client's own times, so the fastest oscillator would drag all clocks |
+| Follow the clock of each file's shard | Not built. Order between directories would depend on the skew of the nodes |
+| Let clients and nodes follow one node | Chosen. One request per machine every 5 s |
+
+If the root shard gets a leader whose clock is behind, times advance by 1 ns per change until it has caught up. Each mount's
+changes stay newer than what it has seen, but those of two mounts can then be out of order.
+
+## Directories
+
+A path walk and `stat` send the same GETATTR, so a walk cannot stay local while `stat` is exact.
+
+| Option | Result |
+|---|---|
+| Show a new time whenever there is no lease | Not built. Times would change after a single create by another mount |
+| Make each change of a split directory update its home shard | Not built. It adds a commit to every create in a large directory |
+| Read the partitions, unless they report many writers | Chosen |
+
+Four processes made 1,600 files of 16 KiB in one directory. Old and new alternated three times on a machine with a load of 70:
+
+| Mounts | Seconds before | After | Requests to the cluster before | After |
+|---|---|---|---|---|
+| 1 | 2.04-2.30 | 2.11-2.57 | 6,410 | 6,420 |
+| 2, exact | 3.13-3.23 | 3.81-3.92 | 9,670 | 12,840 |
+| 4, hot | 2.83-2.87 | 3.14 | 9,770 | 9,860 |
+
+With the last fix below, three more pairs for one mount took 2.34-3.45 s before and 2.66-3.45 s after, with equal request counts.
+Two mounts pay two reads per create for exact times. A hot directory pays two local GETATTRs, since a cached time would look unchanged.
+
+## Wrong guesses
+
+- **The latest time of all partitions shows every change.** The older of two concurrent changes can complete last, so a checksum
+  of all times is added.
+- **A rename is over when it returns.** In a split directory the old name is removed afterwards, and dating that step moved the
+  directory's mtime by 14 to 675 ns between two `stat` calls. Only the new name dates it now.
+- **Eight changes by two mounts make a split directory hot.** The differential test reached that with sequential calls and got a link
+  count of 2 for 5. Two mounts now need 32.
+- **Invalidating a directory after each own change is free,** since the kernel does so too. Linux 7.3 drops only the times, so this cost
+  the next path walk a GETATTR: 11,800 requests of the kernel instead of 9,600 in the first row above. It is now sent only while a
+  reply can still restore the old times.

@@ -38,6 +38,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_damaged_fragments_total",
             "stripefold_client_decoded_reads_total",
             "stripefold_client_expired_sessions_total",
+            "stripefold_client_lock_requests_total",
             "stripefold_client_reserve_writes_total",
             "stripefold_client_revoked_leases_total",
             "stripefold_client_unbuffered_writes_total",

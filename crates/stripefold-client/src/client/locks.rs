@@ -56,7 +56,7 @@ impl Client {
                 .acquire_lock((id, &handle.file), lock, kind, is_open)
                 .await;
         }
-        match locks.find_inode(inode).is_some_and(|inode| inode.unlock_range(id, lock)) {
+        match locks.find_inode(inode).map_or(Ok(false), |inode| inode.unlock_range(id, lock))? {
             true => self.0.files.commit(inode).await,
             false => Ok(()),
         }

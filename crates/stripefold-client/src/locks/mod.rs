@@ -15,7 +15,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::metadata::{ClaimMappedRange, FileLock, LockMode, SessionHandle};
+use stripefold_protocol::metadata::{
+    ClaimMappedRange, FileLock, LockMode, MAX_HELD_LOCK_COUNT, SessionHandle,
+};
 use stripefold_protocol::{Errno, Error, InodeId, Request, Result};
 
 pub(crate) use self::held::HeldLock;
@@ -119,15 +121,23 @@ impl InodeLocks {
 
     /// Returns true if the caller has to commit the file. Otherwise each lock that another client
     /// can take on the range recalls the grant, which commits it.
-    pub fn unlock_range(self: &Arc<Self>, handle: FileHandle, lock: FileLock) -> bool {
+    pub fn unlock_range(self: &Arc<Self>, handle: FileHandle, lock: FileLock) -> Result<bool> {
         self.update(|state| {
+            let is_split = |held: &HeldLock| {
+                has_same_owner(&held.lock, &lock)
+                    && held.lock.start < lock.start
+                    && lock.end < held.lock.end
+            };
+            if state.held.len() >= MAX_HELD_LOCK_COUNT && state.held.iter().any(is_split) {
+                return Err(Errno::NoLocks.into());
+            }
             let needs_commit = state.held.iter().any(|held| {
                 held.lock.overlaps(&lock)
                     && held.lock.owner == lock.owner
                     && !state.is_granted(&held.lock.with_mode(LockMode::Exclusive))
             });
             replace_range(&mut state.held, HeldLock { lock, handle, is_flushed: false });
-            needs_commit
+            Ok(needs_commit)
         })
     }
 

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::LockClass::{Flock, Range};
 use stripefold_protocol::metadata::LockMode::{Exclusive, Shared, Unlocked};
-use stripefold_protocol::metadata::{FileLock, MAX_LOCK_DEFERRAL};
+use stripefold_protocol::metadata::{FileLock, MAX_HELD_LOCK_COUNT, MAX_LOCK_DEFERRAL};
 
 use crate::locks::{create_lock, open_on_both, set_lock};
 use crate::*;
@@ -188,5 +188,24 @@ fn shared_memory_of_a_dead_client_is_locked_until_its_other_users_leave() {
         assert_eq!(b.client.check_mapped_write(file.inode, 0, 4096).await, Err(Errno::Io.into()));
         b.client.set_lock(other.handle, presence.with_mode(Unlocked)).await.unwrap();
         b.client.set_lock(other.handle, mutex).await.unwrap();
+    });
+}
+
+#[test]
+fn unlock_that_would_exceed_the_range_limit_is_refused() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (file, other) = open_on_both(scenario).await;
+        let create_hole =
+            |index: usize| FileLock::for_range(Unlocked, 2 * index as u64, 2 * index as u64);
+        a.client.set_lock(file.handle, FileLock::for_range(Exclusive, 0, u64::MAX)).await.unwrap();
+        for index in 1..MAX_HELD_LOCK_COUNT {
+            a.client.set_lock(file.handle, create_hole(index)).await.unwrap();
+        }
+        let last_hole = create_hole(MAX_HELD_LOCK_COUNT);
+        assert_eq!(a.client.set_lock(file.handle, last_hole).await, Err(Errno::NoLocks.into()));
+        b.client.set_lock(other.handle, create_hole(7).with_mode(Exclusive)).await.unwrap();
+        let result = b.client.set_lock(other.handle, last_hole.with_mode(Exclusive)).await;
+        assert_eq!(result, Err(Errno::WouldBlock.into()));
     });
 }

@@ -1,10 +1,77 @@
-# fjall or RocksDB
+# The key-value store
+
+**Problem.** Version 1 chose fjall for its latency ([below](#the-first-decision-on-speed)). Faults on real files then showed that it
+cannot be trusted. One flipped bit in a manifest made a leader answer "absent", which cost 80 of 240 files. A damaged sealed journal lost batches
+from the middle without an error. A torn page in the last batch was reported as damage. `ENOSPC` poisoned it, and deleted space stayed in use.
+
+**Options.**
+
+1. fjall with guards around it. The manifest can be verified from outside. The journal, the poisoning and the choice of compactions are
+   private, so this would have been a fork.
+2. RocksDB 11.8 with partitioned filters, a clock cache, 6 background jobs, compaction on deletions and WALs tracked in the manifest.
+3. `lsm-tree`, the engine inside fjall, with our segment log as its journal and our own two background threads.
+
+**Method.** `experiments/store-comparison ENGINE SCENARIO DIRECTORY`, on tmpfs. The 32-core machine had a load of 55 to 140 from other work throughout,
+so rates are low and noisy; only differences of several times mean anything. "fjall" has the options of version 1, but its own reads instead of our views.
+
+| | fjall | RocksDB | `lsm-tree` and our journal |
+|---|---|---|---|
+| Manifest and its pointer: 90 flipped bits, 9 truncations and a deletion each | 5 of 200 open with data missing | 7 of 200 open with a gap: later batches without earlier ones | All 200 refused |
+| Tables, the same faults | All refused | All refused | All refused |
+| Active journal: earlier state, error, no effect | 31, 65, 4 | 10, 90, 0 | 29, 71, 0 |
+| Writes after a full disk has space again | Never: `Poisoned` | After 1.1 s | After 0.6 s |
+| MiB before, and 20 s after deleting all values of 60 kB | 590, 590 | 836, 455 | 593, 0 |
+| The same with values of 200 bytes, in the same store | 1,014, 854 | 838, 121 | 577, 0 |
+| Four streams of 1 GiB in batches of 32 MiB, MB/s, three runs (the first on the disk) | 347, 487, 109 | 482, 334, 153 | 35, 26, 35 |
+| Longest other batch in those runs, s | 8.5, 5.8, 24.8 | 0.06, 0.09, 0.34 | 2.3, 2.6, 2.5 |
+| Load of 30 million entries, thousands per second: one after the other; all at once | 370; 212 | 525; 296 | 462; 234 |
+| Storm of 30,000 creates/s: apply p99.9 in ms, in the same two runs | 627, 428, 1,207; 1,042, 801, 636 | 3,025, 107, 2,109; 1,153, 3,729, 6,922 | 390, 493, 1,342; 1,326, 865, 391 |
+| Build | Cargo | 32 CPU-minutes of C++, and libclang | Cargo |
+
+An earlier state from the active journal is what a crash leaves too, and the Raft log or the fragment log replays the rest. The storms cannot tell the engines apart on
+this machine. In one, right after the load, our checkpoints waited up to 17 s for a compaction.
+
+**Choice.** Option 3.
+
+- RocksDB is much better at ingestion, and it would have replaced the most code of ours. But `librocksdb-sys`, `rust-librocksdb-sys` and `ckb-librocksdb-sys` all run bindgen at build
+  time, so a plain `cargo build` fails without libclang, and it takes a quarter of an hour on 2 cores. The conversion would have needed the old engine anyway.
+- We expected RocksDB to leave nothing to guard. It left two things: a manifest that it accepts although records are missing, and deleted space that its compaction on deletions did not return.
+- Option 3 reuses the log that the simulator and the fuzzer already test, and the views became simpler, because the store now knows its memtables. The price is about 1,000 more lines,
+  and `lsm-tree` stays pinned for its undocumented methods.
+
+**What `lsm-tree` needed.**
+
+| Finding | Answer |
+|---|---|
+| It writes the manifest's checksum and never reads it. Without `current` it creates an empty tree | Verify both before opening |
+| A failed flush or compaction leaves its tables on the full disk | Remove the files that no view uses, after checking which manifest is current |
+| A strategy cannot be implemented outside the crate, because its argument types are private. `major_compact` needs free space for all live data and blocks level 0 | `Leveled` with a threshold of 0 takes every table down, in bounded steps |
+| It compacts a table only into tables that span its whole key range | A least and a greatest key stay in the last level |
+| Tombstone counts say nothing about bytes: 3,000 tombstones can hide 180 MB | Sample blocks by offset, and look their keys up |
+| `drop_range` keeps the dropped tables until the next flush | Release the old version explicitly |
+
+**What the damage test on real processes found** ([testing.md](../docs/testing.md#damaged-files)). A block with `EIO` in a metadata node's identity file ended the node at every
+start. While writes failed, a metadata node took a new identity at every start, and the stores of those were never removed. Once the test itself was wrong: it damaged a
+second node before the first had noticed a failed flush, and the cluster rightly refused to go on.
+
+**Open.**
+
+- Ingestion misses the target of 100 MB/s. Writing tables is not the limit, as fjall's rate shows; it probably lets level 0 grow, which stalls the other writes. We wait for compactions.
+  From the source: level 0 is scored by its table count and spans all keys, so every few batches rewrite all of level 1, and no table moves down unchanged, because a neighbor spans the gap
+  of the new key range. One tree per key space would avoid both, and make a range deletion the removal of a directory. More compaction threads were not tried.
+- A sender has four permits for snapshots, and one slow receiver can hold all of them.
+- At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than below. The limit of 256 open tables is then exceeded too.
+- Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.
+
+## The first decision, on speed
+
+These measurements are of version 1, with fjall. Its views, point reads and table options are still in use.
 
 **Problem.** The store's format is released with version 1, and a survey had seen fjall stall writes for 600 ms at saturation, against 11 ms for RocksDB. RocksDB needs libclang and about 40 CPU-minutes to build.
 
 **What matters.** Raft applies entries to an in-memory overlay, which is written to the store once per second. A slow write therefore delays no request. A slow *read* does: each create looks up its absent name on the apply thread.
 
-**Method.** `experiments/store-comparison` loads 100 million entries (5.5 GB on disk), then runs three storms of 40 s. Each is open-loop: 30,000 creates/s, which is one node's share of 100,000/s with 5 replicas on 16 nodes, and 5,000 verified lookups/s of random old files. Both engines get the same cache, memtable size and two background threads. The VMs had 6 cores and 24 GiB; on each, the engines ran one after the other.
+**Method.** `experiments/store-comparison` then loaded 100 million entries (5.5 GB on disk), and ran three storms of 40 s. Each is open-loop: 30,000 creates/s, which is one node's share of 100,000/s with 5 replicas on 16 nodes, and 5,000 verified lookups/s of random old files. Both engines get the same cache, memtable size and two background threads. The VMs had 6 cores and 24 GiB; on each, the engines ran one after the other.
 
 | Step | Engine | Apply p50 | Apply p99.9 | Storms |
 |---|---|---|---|---|
@@ -28,7 +95,7 @@ RocksDB loaded at 233,000 to 291,000 entries/s and fjall at 187,000 to 201,000. 
 
 With that change, and with mimalloc as in the product, three storms at 100 million entries had an apply p99.9 of 291, 182 and 183 ms, against a median of 313 ms before. They ran on another VM, and the two changes were not separated, so the gain is uncertain. Alternating runs with a million entries, on a loaded machine, gave 302, 248 and 158 ms without the change and 209, 113 and 87 ms with it. With glibc's allocator the change made those runs worse, up to 2.1 s. Stalls of 200 to 300 ms remained.
 
-## Reads without the version lock
+### Reads without the version lock
 
 The earlier guesses were each a part of one cause. Under the lock that every read takes, a compaction finishes and syncs its last table of up to 64 MiB, syncs the manifest, removes obsolete tables and frees memtables. No setting moves that work. So each write now publishes a view that holds fjall's current memtables and tables, reads use only that view, and another thread drops old views. That replaced step 3 and a lock for snapshots. It depends on undocumented methods of fjall and lsm-tree, so both versions are pinned. The alternative was to keep a patched copy of lsm-tree.
 
@@ -42,7 +109,7 @@ Storms of 20 s on one store of 30 million entries and more, on 32 cores, each ju
 
 fjall exposes only its active memtable. A view that has missed an older one answers by a range read, which uses no filter. That probably caused the 348 ms, which did not recur after the last row's change. Single reads still take up to 41 ms; that cause was not traced.
 
-## Memory and the file count
+### Memory and the file count
 
 One metadata node with 4 shards, and 3 storage nodes that each hold one fragment of every file. Library clients created files of 16 bytes on a busy machine, before the change above. Memory is anonymous resident MiB.
 
@@ -58,7 +125,7 @@ The peak rises while the block cache fills: its 256 MiB occupy about 400. A furt
 
 At 20 million files a cold lookup makes about 10 disk reads. The rate was 1,600 to 6,300/s in later periods of 3 s, and 11,800 to 13,900/s with the tables in the page cache but not in the block cache.
 
-## Metadata larger than memory
+### Metadata larger than memory
 
 **Method.** `bench namespace` loaded 40 million files (7.1 GiB) into one node with 10 shards, at 56,000 files/s. The node ran on 8 cores in a
 memory cgroup of 1 GiB, after its files had been evicted with `POSIX_FADV_DONTNEED`. A blkio cgroup counted its reads, and in some runs limited
@@ -113,11 +180,3 @@ key spaces now wait, for at most 2 s per batch, while level 0 has more than 8 ru
 |---|---|---|---|---|
 | Without the wait | 4,406 MiB | 20 MiB/s | 663 | 23 s |
 | With it | 2,709 MiB | 7 MiB/s | 1,611 | 0.46 s |
-
-**Open.**
-
-- While a compaction runs, fjall's other worker spins on a full core: it keeps requeueing the next compaction message. With one worker, flushes would wait for compactions.
-- A snapshot goes through every level of compaction. Ingesting sorted tables would avoid that. Shards of 23 GB will probably need it.
-- A sender has four permits for snapshots, and one slow receiver can hold all of them.
-- At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than here. The limit of 256 open tables is then exceeded too.
-- Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.

@@ -61,7 +61,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn open(path: &Path, memtable_bytes: u64) -> io::Result<Self> {
-        // Opening the tree removes unknown tables, which could be those of a running compaction.
+        // Fails while the store is open: the tree would remove the output of a running compaction.
         drop(crate::SystemDisk::lock(path)?);
         let tree_path = path.join(TREE_DIRECTORY);
         let (tree, counter) = tree::open_tree(&tree_path)?;

@@ -17,7 +17,7 @@ use crate::{LogEvent, LogOptions, LogPosition, SegmentLog, Segments, SystemDisk}
 const OPTIONS: LogOptions = LogOptions { name: "journal", version: 2, segment_size: 1 << 30 };
 const TARGET_PART_BYTES: usize = 4 << 20;
 
-/// The log needs a runtime only for random salts, and to end the process after a failed sync.
+/// The log needs a runtime only for the random salts of its segments.
 static TOKIO: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_current_thread().build();
     runtime.expect("a runtime without drivers needs no resources")

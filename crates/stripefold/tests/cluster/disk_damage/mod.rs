@@ -214,17 +214,21 @@ impl CaseRunner<'_> {
             }
         }
         self.wait_until_healed(node);
-        if case.is_running && !had_write_error {
-            // A node reads most of its files only when it starts.
+        // The next case must not meet damage that this node has yet to notice. A node reads most
+        // of its files only when it starts, and a failed flush shows at the next checkpoint.
+        if case.is_running || had_write_error {
             self.cluster.kill_process(&node.name);
             self.change_files();
             self.wait_until_healed(node);
         }
         // Logs can keep damage in their unused records. Other files have none.
-        if matches!(case.fault, Fault::FlippedBit | Fault::Truncation)
-            && !case.kind.contains(".v#")
-            && !case.kind.contains("spare")
-        {
+        let is_log = case.kind.contains(".v#") || case.kind.contains("spare");
+        let must_be_replaced = match case.fault {
+            Fault::FlippedBit | Fault::Truncation => !is_log,
+            Fault::OldCopy | Fault::BadBlock => case.kind.contains("tables"),
+            _ => false,
+        };
+        if must_be_replaced && damaged_content.is_some() {
             wait_until("the file is replaced", || fs::read(&path).ok() != damaged_content);
             self.wait_until_healed(node);
         }

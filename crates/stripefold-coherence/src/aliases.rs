@@ -128,7 +128,11 @@ impl Aliases {
             moves.iter().map(|(source, _)| self.by_location.get(source).copied()).collect();
         moves.iter().for_each(|(_, target)| self.clear_location(target));
         for (id, (_, target)) in ids.into_iter().zip(moves) {
-            id.into_iter().for_each(|id| self.set_location(id, Location::clone(target)));
+            let Some(id) = id else { continue };
+            self.set_location(id, Location::clone(target));
+            // The kernel can apply a pending attempt before or after the rename.
+            let attempt = self.find_dentry(id).and_then(|dentry| dentry.attempt.as_mut());
+            attempt.into_iter().for_each(|attempt| *attempt = Sequence::MAX);
         }
     }
 
@@ -219,6 +223,7 @@ impl Coherence {
             }
             runtime.sleep(POLL_INTERVAL).await;
         }
+        self.poll_threads(|thread| thread.reply.can_displace(id, parent));
         let system_call = self.0.threads.read_system_call(thread);
         let mut state = self.0.state.lock();
         let is_safe = match system_call {
@@ -259,16 +264,17 @@ impl State {
         }
         if is_moved {
             let hashed_location = self.aliases.find_hashed_location(dentry);
+            let is_contested =
+                self.threads.values().any(|thread| thread.reply.can_displace(id, location.0));
             let thread = self.threads.entry(request.thread).or_default();
             match thread.move_attempt.take_if(|attempt| attempt.id == id) {
-                Some(attempt) if attempt.request == request.arrival => {
+                Some(attempt) if attempt.request == request.arrival && !is_contested => {
                     thread.move_attempt = Some(MoveAttempt { source: hashed_location, ..attempt });
                     self.aliases.find_dentry(id)?.attempt = Some(request.arrival);
                 }
-                failed_attempt => {
-                    self.actions
-                        .removals
-                        .extend(failed_attempt.map_or(hashed_location, |attempt| attempt.source));
+                attempt => {
+                    let failed_source = attempt.and_then(|attempt| attempt.source);
+                    self.actions.removals.extend(hashed_location.or(failed_source));
                     return Some((self.create_alias(inode, id, location), true));
                 }
             }

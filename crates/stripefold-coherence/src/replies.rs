@@ -105,7 +105,12 @@ impl State {
     ) -> Option<EntryTimeouts> {
         let inode = &attributes.inode;
         let (id, needs_getattr) = match inode.kind {
-            FileKind::Directory => self.place_directory(request, kind, &location, inode.id)?,
+            FileKind::Directory => {
+                let placement = self.place_directory(request, kind, &location, inode.id)?;
+                let reply = &mut self.threads.entry(request.thread).or_default().reply;
+                reply.placements.push((placement.0, location.0));
+                placement
+            }
             _ => {
                 self.aliases.clear_location(&location);
                 (inode.id.into(), false)

@@ -40,6 +40,8 @@ pub struct SentReply {
     pub entries: Vec<SentEntry>,
     /// Set if the reply can revalidate a dentry: its inode, and each location that it has had since.
     pub revalidation: Option<(InodeId, Vec<Location>)>,
+    /// The directories whose dentries the reply puts into a parent, with or without a timeout.
+    pub placements: Vec<(KernelId, KernelId)>,
     /// The hazards that depend on the application of the reply.
     pub hazards: Vec<(KernelId, Sequence)>,
 }
@@ -47,6 +49,11 @@ pub struct SentReply {
 impl SentReply {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.hazards.is_empty()
+    }
+
+    /// True if the reply would move the dentry of `id` out of `parent`.
+    pub fn can_displace(&self, id: KernelId, parent: KernelId) -> bool {
+        self.placements.iter().any(|placement| placement.0 == id && placement.1 != parent)
     }
 
     pub fn depends_on(&self, lease: LeaseId) -> bool {

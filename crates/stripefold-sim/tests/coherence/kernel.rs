@@ -79,6 +79,8 @@ impl Dentry {
 #[derive(Default)]
 pub struct Caches {
     pub attribute_version: u64,
+    /// The attribute version at the last eviction of an inode, which stands for `evict_ctr`.
+    eviction_version: u64,
     pub inodes: BTreeMap<KernelId, Arc<KernelInode>>,
     /// The hashed dentries.
     pub dentries: BTreeMap<Location, Arc<Dentry>>,
@@ -130,7 +132,11 @@ impl Kernel {
         version: Option<u64>,
     ) {
         let (new_version, mut state) = (self.bump_version(), inode.state.lock());
-        if version.is_none_or(|version| state.attribute_version <= version) {
+        let min_version = match state.attribute_version {
+            0 => self.caches.lock().eviction_version,
+            version => version,
+        };
+        if version.is_none_or(|version| min_version <= version) {
             (state.mode, state.attribute_version) = (mode, new_version);
             state.valid_until = self.compute_deadline(timeout);
         }
@@ -186,7 +192,13 @@ impl Kernel {
             Arc::strong_count(dentry) > 1 || !self.world.generate_bool(probability)
         });
         let unused = caches.inodes.extract_if(.., |_, inode| Arc::strong_count(inode) == 1);
-        unused.map(|(id, inode)| (id, inode.state.lock().lookup_count)).collect()
+        let requests: Vec<_> =
+            unused.map(|(id, inode)| (id, inode.state.lock().lookup_count)).collect();
+        if !requests.is_empty() {
+            caches.attribute_version += 1;
+            caches.eviction_version = caches.attribute_version;
+        }
+        requests
     }
 
     /// `fuse_reverse_inval_entry`.

@@ -38,7 +38,8 @@ The kernel repeats a call once. With four threads renaming between two directori
 |---|---|
 | Let a repeated call pass newer hazards | Not built. It is exact only if it is still the same call, and a repetition can end without a request |
 | Delay acknowledgements during a repetition | Not built. Two mounts that both do so form the old cycle |
-| Drop all names where the call can take a lock, and give none for 1 s | Chosen |
+| Drop all names where the call can take a lock, and give none for 1 s | Chosen. A rename's other directory is guessed from recent changes, and 3 of about 175 simulated runs, each with 17 bursts of conflicting changes, still waited one term |
+| Drop all names of the mount | Not built. Parallel renames in one directory would keep every other directory uncached |
 
 ## Moved directories
 
@@ -51,9 +52,26 @@ now allow no failure.
 
 - A mark of a repeated call was thought safe to expire after `request_timeout`. A call that had waited that long got its second `ESTALE`.
 - Dropping a directory's names was thought to prevent further hazards. The attributes in unconfirmed replies made new ones in a split directory.
-- The simulation found three more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
+- The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of
-  locations moved a directory whose name a file had since taken.
+  locations moved a directory whose name a file had since taken. A late reply moved a dentry back after a confirmed move.
 
 ## Measurements
 
+Release builds on an idle machine with 32 cores, run alternately, with 4 mounts and 64 workers. Medians, with ranges.
+The right column of the first table also contains other changes, such as exact directory times.
+
+| 3 runs | Version 1 | With this module |
+|---|---|---|
+| Warm stats/s | 12.0M (11.7M-12.4M) | 12.5M (12.5M-12.6M) |
+| Warm failed lookups/s | 16.6M (16.5M-17.1M) | 17.1M (16.8M-17.4M) |
+| `make -j16` of git, s | 15.9 (15.8-16.7) | 16.6 (16.6-17.7) |
+| No-op `make`, s | 0.62 (0.60-0.64) | 0.64 (0.64-0.66) |
+
+| 5 runs | The commit before | With this module |
+|---|---|---|
+| `mix`, per s | 72.7k (68.5k-79.9k) | 76.9k (76.3k-81.0k) |
+| `create-rename`, per s | 2,154 (2,021-2,228) | 2,184 (2,083-2,237) |
+| `make -j16` of git until it stopped at a missing directory, s | 8.79 (8.22-9.19) | 8.55 (8.37-9.18) |
+
+One build of git sent 6,226 LOOKUP and 7,603 GETATTR requests, against 9,736 and 6,286 in version 1.

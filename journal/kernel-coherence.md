@@ -38,7 +38,7 @@ The kernel repeats a call once. With four threads renaming between two directori
 |---|---|
 | Let a repeated call pass newer hazards | Not built. It is exact only if it is still the same call, and a repetition can end without a request |
 | Delay acknowledgements during a repetition | Not built. Two mounts that both do so form the old cycle |
-| Drop all names where the call can take a lock, and give none for 1 s | Chosen. A rename's other directory is guessed from recent changes, and 3 of about 175 simulated runs, each with 17 bursts of conflicting changes, still waited one term |
+| Drop all names where the call can take a lock, and give none for 1 s | Chosen. A rename's other directory is guessed from recent changes, and 3 of 200 simulated runs, each with 17 bursts of conflicting changes, still waited one term |
 | Drop all names of the mount | Not built. Parallel renames in one directory would keep every other directory uncached |
 
 ## Moved directories

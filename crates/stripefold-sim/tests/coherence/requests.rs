@@ -25,6 +25,8 @@ pub struct Thread {
     pub id: ThreadId,
     pub mount: Mount,
     pub request_count: Cell<u64>,
+    /// How long the thread gets no CPU after its next reply.
+    pub next_delay: Cell<Duration>,
 }
 
 pub struct GrantedEntry {
@@ -97,6 +99,15 @@ impl Mount {
 }
 
 impl Thread {
+    pub fn new(id: ThreadId, mount: &Mount) -> Self {
+        Self {
+            id,
+            mount: mount.clone(),
+            request_count: Cell::default(),
+            next_delay: Cell::default(),
+        }
+    }
+
     fn set_waiting(kernel: &Kernel, id: ThreadId, is_waiting: bool) {
         kernel.caches.lock().calls.get_mut(&id).expect("a system call is running").1 = is_waiting;
     }
@@ -128,6 +139,7 @@ impl Thread {
             result
         });
         let result = reply.await.expect("the mount is running");
+        self.mount.kernel.world.sleep(self.next_delay.take()).await;
         self.mount.kernel.preempt().await;
         result
     }

@@ -222,11 +222,7 @@ pub async fn run_workload(world: World, plan: Plan) -> Statistics {
             Path(directory, Name::new(index.to_string().as_bytes()).unwrap())
         };
         let paths: Vec<_> = (0..name_count).map(create_path).collect();
-        let threads = (1..=THREADS_PER_MOUNT).map(|id| Thread {
-            id,
-            mount: mount.clone(),
-            request_count: Cell::new(0),
-        });
+        let threads = (1..=THREADS_PER_MOUNT).map(|id| Thread::new(id, mount));
         join_all(threads.map(|thread| workload.run_thread(thread, &paths))).await;
     };
     let background = join(workload.inject_faults(&mounts, plan), workload.reclaim_memory(&mounts));

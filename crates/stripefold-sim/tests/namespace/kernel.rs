@@ -78,7 +78,8 @@ fn holder_that_is_cut_off_revokes_its_kernel_leases_before_the_shard_stops_waiti
         scenario.cluster.get_world().get_network().isolate_machine(&holder.machine);
         let (_, delay) =
             scenario.measure_duration(scenario.a.write_file(&holder.location, b"")).await;
-        assert!(holder.is_revoked() && delay > LEASE_TERM / 2, "{delay:?}");
+        assert!(holder.is_revoked(), "[stale answer] the kernel still has the lapsed lease");
+        assert!(delay > LEASE_TERM / 2, "{delay:?}");
     });
 }
 

@@ -1,0 +1,43 @@
+//! Orders of events that the random workload produces too rarely.
+
+use std::time::Duration;
+
+use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::{FileKind, InodeId, Name};
+use stripefold_sim::{ClusterOptions, SimulatedCluster};
+use stripefold_sim_platform::Simulation;
+
+use crate::HEALTHY;
+use crate::requests::{Mount, Thread};
+use crate::system_calls::Path;
+
+#[test]
+fn late_reply_does_not_create_an_inode_with_revoked_attributes() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let (inode, name) = (
+            writer.make_directory(InodeId::ROOT, "name").await.unwrap(),
+            Name::new(b"name").unwrap(),
+        );
+        let mount = Mount::start(&cluster, "reader", HEALTHY.kernel).await;
+        let [starved, other] = [1, 2].map(|id| Thread::new(id, &mount));
+        let path = Path(mount.kernel.get_inode(InodeId::ROOT.into(), FileKind::Directory), name);
+        // The client gets its leases, and the kernel only the attributes of the root.
+        for _ in 0..5 {
+            world.sleep(Duration::from_millis(300)).await;
+            mount.client.lookup(InodeId::ROOT, &path.1).await.unwrap();
+            mount.client.get_attributes(inode).await.unwrap();
+            other.fstat(&path.0).await.unwrap();
+        }
+        starved.next_delay.set(Duration::from_millis(200));
+        let change_mode = async {
+            world.sleep(Duration::from_millis(50)).await;
+            let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+            writer.client.set_attributes(inode, None, changes).await.unwrap();
+        };
+        futures::join!(starved.stat(&path), change_mode).0.unwrap();
+        let (_, found) = other.stat(&path).await.unwrap();
+        assert_eq!(found, Some((inode, 0o700)), "[stale answer]");
+    });
+}

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stripefold_bench::{
-    BuildArguments, MergeArguments, MountedDirectory, NamespaceArguments, RunArguments,
-    connect_clients, merge_reports, run_build, run_namespace_workload, run_workloads,
+    BuildArguments, JobArguments, MergeArguments, MountedDirectory, NamespaceArguments,
+    RunArguments, connect_clients, merge_reports, run_build, run_job, run_namespace_workload,
+    run_workloads,
 };
 use stripefold_protocol::Role;
 
@@ -20,6 +21,8 @@ pub enum BenchCommand {
     Namespace(Box<NamespaceGeneratorArguments>),
     /// Extract and build a tarball on mounted directories and on a local disk
     Build(BuildArguments),
+    /// Populate, build, publish, read and delete a workspace on mounted directories and on a local disk
+    Job(JobArguments),
     /// Merge the JSON results of several generators
     Merge(MergeArguments),
 }
@@ -61,6 +64,7 @@ impl BenchCommand {
             Self::Run(arguments) => arguments.run(),
             Self::Namespace(arguments) => arguments.run(),
             Self::Build(arguments) => run_build(&arguments),
+            Self::Job(arguments) => run_job(&arguments),
             Self::Merge(arguments) => merge_reports(&arguments).map(drop),
         }
     }

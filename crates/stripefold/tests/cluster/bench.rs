@@ -17,3 +17,14 @@ fn all_workloads_pass_on_mounts_and_on_the_library() {
     }
     assert_eq!(std::fs::read_dir(cluster.get_mountpoint(0)).unwrap().count(), 0);
 }
+
+#[test]
+fn whole_job_passes_on_two_mounts_and_leaves_nothing() {
+    let cluster = TestCluster::start();
+    let mounts = [0, 1].map(|index| cluster.get_mountpoint(index).display().to_string()).join(",");
+    let arguments = ["bench", "job", "--units", "30", "--jobs", "4", "--mount", &mounts];
+    let output = run_command(&mut cluster.create_command(&arguments));
+    let steps: Vec<_> = output.lines().map(|line| line[..12].trim()).collect();
+    assert_eq!(steps, ["step", "populate", "build", "publish", "read", "delete", "whole job"]);
+    assert_eq!(std::fs::read_dir(cluster.get_mountpoint(1)).unwrap().count(), 0);
+}

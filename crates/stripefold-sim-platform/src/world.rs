@@ -40,12 +40,16 @@ impl Simulation {
     }
 
     /// Runs until `main`, which need not be `Send`, completes. Then ends every process.
+    /// `STRIPEFOLD_SEED_OFFSET` is added to the seed, which runs any test on other schedules.
     ///
     /// # Panics
     /// If any task panics, if `main` can never complete, or if a limit is exceeded.
     pub fn run<F: Future>(self, main: impl FnOnce(World) -> F) -> F::Output {
-        let seed = self.seed;
-        self.try_run(main).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"))
+        let offset = std::env::var("STRIPEFOLD_SEED_OFFSET")
+            .map_or(0, |text| text.parse().expect("STRIPEFOLD_SEED_OFFSET is an integer"));
+        let seed = self.seed.wrapping_add(offset);
+        let result = Self { seed, ..self }.try_run(main);
+        result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"))
     }
 
     /// Like [`Self::run`], but returns the description of a failure.

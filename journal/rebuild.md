@@ -114,7 +114,14 @@ The steps, for 8+3 at 1/10. The last column is 4+2 with a fifth of the data and 
 | The skipped source remains a spare for pulls | 0.34, 0.42 | 0.53, 0.54 |
 | Hedges at twice the median, but only when no batch waits | 0.36, 0.42 | 0.77, 0.79 |
 
-Short rebuilds remain slower than before at 1/10, because the slow node accepts two decodes before it knows its latency.
+Those were two seeds. Others gave as little as 0.19, because the slow node accepts two decodes before it knows its latency.
+A trace showed that their receivers never hedged: one without any answer had no median, so nothing was late.
+
+| Step | Seeds below 0.5 in the short rebuild | Lowest |
+|---|---|---|
+| As above | 6 of 14 | 0.19 |
+| The median starts at 500 ms at most | 1 of 59 | 0.15: both calls of a batch had gone to the slow node |
+| A batch never has two calls to one node | 0 of 60 | 0.54; the median is 0.95 |
 
 ## The rate control was blind
 

@@ -27,6 +27,8 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_COUNT: u32 = 64;
 /// A decode is late after this multiple of the median latency.
 const LATE_FACTOR: u32 = 2;
+/// Applies before the first answer and limits that answer, since it can come from a slow node.
+const MAX_INITIAL_MEDIAN: Duration = Duration::from_millis(500);
 const MEDIAN_STEP: f64 = 1.25;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -38,7 +40,7 @@ pub struct DecodeFragments {
     pub target: SlotId,
     pub pulls: Vec<Pull>,
     /// A node that expects to take longer answers `Busy`.
-    pub max_latency: Option<Duration>,
+    pub max_latency: Duration,
 }
 define_request!(212, DecodeFragments => Vec<Fragment>, Role::NODE);
 
@@ -56,13 +58,13 @@ impl Decoders {
         Self { loads, median_latency, permits: Semaphore::new(DECODE_CONCURRENCY) }
     }
 
-    fn get_max_latency(&self) -> Option<Duration> {
-        self.median_latency.lock().map(|median| median * LATE_FACTOR)
+    fn get_max_latency(&self) -> Duration {
+        self.median_latency.lock().unwrap_or(MAX_INITIAL_MEDIAN) * LATE_FACTOR
     }
 
     fn record_latency(&self, latency: Duration) {
         let mut median = self.median_latency.lock();
-        let median = median.get_or_insert(latency);
+        let median = median.get_or_insert(latency.min(MAX_INITIAL_MEDIAN));
         *median = latency.clamp(median.div_f64(MEDIAN_STEP), median.mul_f64(MEDIAN_STEP));
     }
 }
@@ -81,8 +83,10 @@ pub async fn decode_remotely(
     for attempt_count in 1..=MAX_ATTEMPT_COUNT {
         let estimate = |id: &&NodeId| decoders.loads.estimate_delay(runtime, **id);
         let Some(&decoder) = candidates.iter().min_by_key(estimate) else { break };
+        // Two calls to one slow node would both be late.
+        candidates.remove(&decoder);
         // The limit grows, because all nodes can have become slower.
-        let max_latency = decoders.get_max_latency().map(|latency| latency * attempt_count);
+        let max_latency = decoders.get_max_latency() * attempt_count;
         let request = DecodeFragments { node: decoder, target, pulls: pulls.clone(), max_latency };
         let (start, running_pull) = (runtime.now(), decoders.loads.start_pull(runtime, decoder));
         calls.push(async move {
@@ -95,21 +99,19 @@ pub async fn decode_remotely(
         // While other batches wait, a late one delays nothing.
         let should_hedge = || {
             node.rebuild_batches.available_permits() > 0
-                && decoders.get_max_latency().is_some_and(|max| runtime.now() - start > max)
+                && runtime.now() - start > decoders.get_max_latency()
         };
         loop {
             match runtime.run_with_timeout(HEDGE_CHECK_INTERVAL, calls.next()).await {
                 Ok(Some(Ok(fragments))) => return Ok(fragments),
-                Ok(Some(Err((_, Error::Busy))) | None) => break,
-                Ok(Some(Err((failed_decoder, _)))) => {
-                    candidates.remove(&failed_decoder);
+                Ok(Some(Err((busy_decoder, Error::Busy)))) => {
+                    candidates.insert(busy_decoder);
                     break;
                 }
-                Err(_) if calls.len() == 1 && candidates.len() > 1 && should_hedge() => {
-                    candidates.remove(&decoder);
-                    break;
-                }
-                Err(_) => {}
+                Ok(None) => break,
+                Ok(Some(Err(_))) if !candidates.is_empty() => break,
+                Err(_) if calls.len() == 1 && !candidates.is_empty() && should_hedge() => break,
+                _ => {}
             }
         }
     }
@@ -125,8 +127,7 @@ pub async fn serve_decoding(
     let Node { runtime, decoders, .. } = node;
     let permit = runtime.run_with_timeout(PERMIT_TIMEOUT, decoders.permits.acquire());
     let _permit = permit.await.map_err(|_| Error::Busy)?;
-    if request.max_latency.is_some_and(|max| decoders.loads.estimate_delay(runtime, node.id) > max)
-    {
+    if decoders.loads.estimate_delay(runtime, node.id) > request.max_latency {
         return Err(Error::Busy);
     }
     let running_pull = decoders.loads.start_pull(runtime, node.id);

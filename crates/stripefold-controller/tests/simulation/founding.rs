@@ -77,7 +77,13 @@ fn a_restart_of_everything_in_any_order_moves_nothing() {
         cluster.check_and_raise_shards(1).await;
         let map = cluster.fetch_map().await;
         assert_eq!(map.placement_groups, old_map.placement_groups);
-        assert_eq!(map.raft_groups, old_map.raft_groups);
+        let mut replica_lists = [map.raft_groups.clone(), old_map.raft_groups.clone()];
+        // A node that starts over 3 s after the election is marked down and loses its rank as the
+        // preferred leader, but keeps its replicas.
+        if map.raft_groups[0].iter().any(|id| map.nodes[id].version != old_map.nodes[id].version) {
+            replica_lists.iter_mut().flatten().for_each(|replicas| replicas.sort());
+        }
+        assert_eq!(replica_lists[0], replica_lists[1]);
     });
 }
 

@@ -136,7 +136,7 @@ impl<M: StateMachine> Replica<M> {
             }
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());
-            let step = choose_membership_step(&status, &targets, node_id).or_else(|| {
+            let step = choose_membership_step(&map, &status, &targets, node_id).or_else(|| {
                 // The controller's leader keeps the failure detector's state, so it is not balanced.
                 let preferred_leader =
                     *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
@@ -163,8 +163,9 @@ impl<M: StateMachine> Replica<M> {
     }
 }
 
-/// Adds before it removes, so that a move never lowers the number of voters.
+/// Adds before it removes, so that a move never lowers the number of live voters.
 fn choose_membership_step(
+    map: &ClusterMap,
     status: &GroupStatus,
     targets: &[NodeId],
     node_id: NodeId,
@@ -173,6 +174,13 @@ fn choose_membership_step(
     let is_caught_up =
         |id: &&NodeId| status.followers.get(id).is_some_and(|follower| follower.is_caught_up);
     let mut missing_voters = targets.iter().filter(|id| !voters.contains(id));
+    let surplus_voters = voters.iter().filter(|id| !targets.contains(id));
+    let is_down = |id: &&NodeId| map.nodes.get(id).is_none_or(|node| !node.is_up);
+    // The remaining voters must be able to commit without the removed one.
+    let is_removable = |id: &&NodeId| {
+        let ready_count = voters.iter().filter(|other| other != id).filter(is_caught_up).count();
+        **id != node_id && 2 * (ready_count + 1) >= voters.len()
+    };
     if targets.is_empty() {
         return None;
     }
@@ -181,21 +189,23 @@ fn choose_membership_step(
     } else if let Some(id) = missing_voters.clone().find(|id| !learners.contains(id)) {
         MembershipChange::AddLearner(*id)
     } else if let Some(id) = missing_voters.clone().find(is_caught_up) {
-        MembershipChange::Promote(*id)
+        // Beside a voter that is down, a fourth voter would be part of every quorum. It can be on
+        // the same machine, whose second failure would then stop the group.
+        let down_voter = surplus_voters.filter(is_down).find(is_removable);
+        match down_voter.filter(|_| voters.len() >= targets.len()) {
+            Some(down_id) => MembershipChange::Remove(*down_id),
+            None => MembershipChange::Promote(*id),
+        }
     } else if missing_voters.next().is_some() {
         return Some(Step::Wait);
     } else {
-        let surplus_voters = voters.iter().filter(|id| !targets.contains(id));
         let id = surplus_voters.min_by_key(|id| (**id == node_id, is_caught_up(id)))?;
         if *id == node_id {
             return Some(
                 targets.iter().find(is_caught_up).map_or(Step::Wait, |id| Step::Transfer(*id)),
             );
         }
-        // The remaining voters must be able to commit without the removed one.
-        let ready_count =
-            voters.iter().filter(|other| *other != id).filter(is_caught_up).count() + 1;
-        if 2 * ready_count < voters.len() {
+        if !is_removable(&id) {
             return Some(Step::Wait);
         }
         MembershipChange::Remove(*id)

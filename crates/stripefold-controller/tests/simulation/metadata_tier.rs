@@ -68,6 +68,24 @@ fn a_corrupt_store_replaces_its_old_identity() {
 }
 
 #[test]
+fn a_second_failure_of_a_node_during_its_replacement_stops_no_group() {
+    for delay in (0..12).map(|index| SECOND * index / 20) {
+        run_scenario(3, 6, async |cluster| {
+            let failed_node = cluster.world.choose_item(&cluster.metadata);
+            cluster.check_and_raise_shards(0).await;
+            failed_node.kill();
+            failed_node.get_disk().wipe();
+            cluster.start_metadata(failed_node);
+            let is_moving = || !cluster.admin.get_map().replica_plan.leaving_replicas.is_empty();
+            assert!(cluster.world.wait_until(10 * SECOND, is_moving).await);
+            cluster.world.sleep(delay).await;
+            failed_node.kill();
+            cluster.check_and_raise_shards(1).await;
+        });
+    }
+}
+
+#[test]
 fn corrupt_identity_and_map_files_keep_the_identity() {
     run_scenario(3, 6, async |cluster| {
         let failed_node = cluster.world.choose_item(&cluster.metadata);

@@ -84,6 +84,16 @@ fn failing_writes_leave_no_files_of_unused_identities() {
 }
 
 #[test]
+fn one_full_metadata_disk_refuses_no_write() {
+    check_role(ProcessRole::Metadata, |runner, nodes| {
+        for (node, is_running) in nodes.iter_mut().zip([true, false, true]) {
+            let kind = "#-raft-log-#-#.v# (last)".into();
+            assert!(runner.run_case(node, &Case { kind, fault: Fault::FullDisk, is_running }));
+        }
+    });
+}
+
+#[test]
 fn running_storage_node_restores_deleted_files_and_keeps_them_private() {
     let cluster =
         TestCluster::configure().with_storage_nodes(5).with_setting("scrub_interval=2s").start();
@@ -203,9 +213,6 @@ impl CaseRunner<'_> {
         eprintln!("{}: {case:?} in {}", node.name, path.display());
         let damaged_content = fs::read(&path).ok();
         let had_write_error = node.disk.faults.lock().unwrap().write_error.is_some();
-        // A metadata node with a full disk refuses new data, which is the right answer.
-        self.workload.may_lack_space =
-            case.fault == Fault::FullDisk && node.name.starts_with("metadata");
         match had_write_error {
             true => self.use_files_during_write_errors(&node.disk),
             false => {
@@ -213,10 +220,13 @@ impl CaseRunner<'_> {
                 self.verify_files();
             }
         }
+        if had_write_error && node.name.starts_with("metadata") {
+            self.wait_for_checkpoints(node);
+        }
         self.wait_until_healed(node);
         // The next case must not meet damage that this node has yet to notice. A node reads most
-        // of its files only when it starts, and a failed flush shows at the next checkpoint.
-        if case.is_running || had_write_error {
+        // of its files only when it starts.
+        if case.is_running {
             self.cluster.kill_process(&node.name);
             self.change_files();
             self.wait_until_healed(node);
@@ -250,6 +260,21 @@ impl CaseRunner<'_> {
         self.verify_files();
         repair.join().unwrap();
         self.change_files();
+    }
+
+    /// A failed flush shows only at the next checkpoint. The first one counted can be older.
+    fn wait_for_checkpoints(&mut self, node: &Node) {
+        let cluster = self.cluster;
+        let count_checkpoints =
+            || cluster.read_metric(&node.name, "stripefold_raft_checkpoint_seconds_count");
+        for _ in 0..2 {
+            self.wait_until_healed(node);
+            let previous_count = count_checkpoints();
+            wait_until("the node has written a checkpoint", || {
+                self.workload.change_files(&cluster.get_mountpoint(0), &mut self.random, 1);
+                count_checkpoints() > previous_count
+            });
+        }
     }
 
     fn change_files(&mut self) {

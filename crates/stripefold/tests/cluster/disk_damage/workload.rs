@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io;
 use std::path::Path;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
-use crate::harness::{generate_bytes, wait_until};
+use crate::harness::generate_bytes;
 use crate::posix::support::{list_names, save_file};
 
 const DIRECTORY_COUNT: u32 = 6;
@@ -22,8 +21,6 @@ const ATTRIBUTE_LENGTH: usize = 6000;
 pub struct Workload {
     /// The seed of each file's content and attribute.
     seeds: BTreeMap<String, u64>,
-    /// Calls are repeated after `ENOSPC`.
-    pub may_lack_space: bool,
 }
 
 fn generate_content(seed: u64) -> Vec<u8> {
@@ -36,40 +33,24 @@ fn draw_name(random: &mut StdRng) -> String {
 }
 
 impl Workload {
-    #[track_caller]
-    fn run_call(&self, call: impl Fn() -> io::Result<()>) {
-        let mut result = Ok(());
-        wait_until("there is space again", || {
-            result = call();
-            !self.may_lack_space
-                || result
-                    .as_ref()
-                    .err()
-                    .is_none_or(|error| error.kind() != io::ErrorKind::StorageFull)
-        });
-        result.unwrap();
-    }
-
     /// Writes, renames and removes files.
     pub fn change_files(&mut self, root: &Path, random: &mut StdRng, count: usize) {
         for _ in 0..count {
             let (name, seed) = (draw_name(random), random.random());
             let path = root.join(&name);
             match self.seeds.remove(&name) {
-                Some(_) if random.random_ratio(1, 5) => self.run_call(|| fs::remove_file(&path)),
+                Some(_) if random.random_ratio(1, 5) => fs::remove_file(&path).unwrap(),
                 Some(seed) if random.random_ratio(1, 4) => {
                     let target = draw_name(random);
-                    self.run_call(|| fs::create_dir_all(root.join(&target).parent().unwrap()));
-                    self.run_call(|| fs::rename(&path, root.join(&target)));
+                    fs::create_dir_all(root.join(&target).parent().unwrap()).unwrap();
+                    fs::rename(&path, root.join(&target)).unwrap();
                     self.seeds.insert(target, seed);
                 }
                 _ => {
-                    self.run_call(|| fs::create_dir_all(path.parent().unwrap()));
-                    self.run_call(|| save_file(&path, generate_content(seed)));
+                    fs::create_dir_all(path.parent().unwrap()).unwrap();
+                    save_file(&path, generate_content(seed)).unwrap();
                     let attribute = generate_bytes(!seed, ATTRIBUTE_LENGTH);
-                    self.run_call(|| {
-                        Ok(setxattr(&path, ATTRIBUTE_NAME, &attribute, XattrFlags::empty())?)
-                    });
+                    setxattr(&path, ATTRIBUTE_NAME, &attribute, XattrFlags::empty()).unwrap();
                     self.seeds.insert(name, seed);
                 }
             }

@@ -26,4 +26,5 @@ stripe's description, so a storage node refuses a second content under one id, a
 
 A mount can outlive a restore and still hold inode numbers. Deriving each number from the time was rejected: the log
 entries of format 1 would get other numbers when they are replayed. A separate command at the start of each term
-skips to the number of the present time. A clock that is set back to the lost period defeats that.
+skips to the number of the present time. A clock that is set back to the lost period defeated that, so each
+timeline also adds the numbers of 203 days.

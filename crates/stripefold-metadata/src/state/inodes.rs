@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_SYMLINK_LENGTH,
@@ -74,8 +75,11 @@ impl Applier<'_> {
         const NANOSECONDS_PER_NUMBER: i128 = 16_000;
         /// Leaves half of the numbers if a clock is far ahead.
         const MAX_SKIPPED_NUMBER: i128 = 1 << 47;
-        let number =
-            ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).clamp(0, MAX_SKIPPED_NUMBER);
+        /// The numbers of 203 days, in case the clock was set back together with the state.
+        const NUMBERS_PER_TIMELINE: i128 = 1 << 40;
+        let number = ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).max(0)
+            + i128::from(get_timeline(self.index)) * NUMBERS_PER_TIMELINE;
+        let number = number.min(MAX_SKIPPED_NUMBER);
         let header = &mut self.state.header;
         // The root directory, which the first configuration creates, has number 1.
         if header.configuration.shard_count > 0 {

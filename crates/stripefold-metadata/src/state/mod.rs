@@ -27,6 +27,8 @@ mod workflows;
 #[cfg(test)]
 mod file_tests;
 #[cfg(test)]
+mod limit_tests;
+#[cfg(test)]
 mod namespace_tests;
 #[cfg(test)]
 mod stripe_tests;

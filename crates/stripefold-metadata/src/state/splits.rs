@@ -19,6 +19,9 @@ const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 /// It takes about 44 clients to set this many bits of [`Activity::client_bits`].
 const MANY_CLIENT_BIT_COUNT: u32 = 32;
 const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
+/// A split moves all entries in one write set, which holds this many of the longest names. A
+/// directory gets larger only while the cluster has a single shard, and then stays whole.
+pub(super) const MAX_SPLIT_ENTRY_COUNT: u64 = 32_768;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Activity {
@@ -106,6 +109,7 @@ impl Applier<'_> {
             let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
+                && partition.entry_count <= MAX_SPLIT_ENTRY_COUNT
                 && self.check_no_exclusive_lease(directory, None).is_ok()
             {
                 partition.status = PartitionStatus::Draining;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
-use stripefold_raft::{GroupStore, StateMachine};
+use stripefold_raft::{GroupStore, MAX_COMMAND_LENGTH, StateMachine};
 
 use super::*;
 use crate::requests::ExecuteStep;
@@ -55,6 +55,7 @@ impl TestCluster {
         let command = TimedCommand { time: Timestamp(0), command };
         let (output, write_set) =
             store.record_write_set(|store| state.execute(replica.index, command, store));
+        assert!(write_set.len() <= MAX_COMMAND_LENGTH, "{} bytes", write_set.len());
         replica.state.apply(replica.index, &write_set, &mut replica.store).unwrap();
         output.unwrap()
     }
@@ -66,6 +67,10 @@ impl TestCluster {
                 ShardState::load(replica.state.id.into(), replica.index, &replica.store).unwrap();
             replica.executor_copy = (replica.state.clone(), replica.store.copy_for_execution());
         }
+    }
+
+    pub fn start_timeline(&mut self, shard: ShardId, timeline: u64) {
+        self.0[usize::from(shard.0)].index = timeline * history::TIMELINE_LENGTH;
     }
 
     pub fn get_reader(&self, shard: ShardId) -> Reader<'_> {

@@ -3,6 +3,7 @@
 //! Types are encoded with postcard, on the wire and on disk. That encoding depends on the order of
 //! fields and variants, so a reordering is a format change.
 
+pub mod acknowledgement;
 pub mod controller;
 pub mod history;
 pub mod metadata;

@@ -57,6 +57,10 @@ pub struct Settings {
     /// A leader answers reads without a round trip while its followers' leases last. Turn it off
     /// if clocks can run more than 20% apart or stand still (journal/leader-lease-reads.md).
     pub leader_lease_reads: bool,
+    /// From this round trip to a shard's leader on, a client collects the replicas' acknowledgements
+    /// itself. That saves half a round trip and costs a message per replica (journal/early-replies.md).
+    #[serde(with = "humantime_serde")]
+    pub early_reply_round_trip: Duration,
     /// The applied log that a metadata node keeps, so that a returning replica needs no snapshot.
     pub raft_log_retention: ByteSize,
 
@@ -117,6 +121,7 @@ impl Default for Settings {
 
             election_timeout: Duration::from_millis(500),
             leader_lease_reads: true,
+            early_reply_round_trip: Duration::from_micros(500),
             raft_log_retention: ByteSize::mib(256),
 
             lease_term: Duration::from_secs(5),

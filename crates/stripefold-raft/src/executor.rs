@@ -5,13 +5,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
+use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::group::{GroupCore, receive_result};
 use crate::node::Node;
-use crate::replica::{Completion, Replica};
+use crate::replica::{Completion, EntryTicket, Replica, WriteSetEntry};
 use crate::{CacheMisses, Group, GroupStore, MAX_COMMAND_LENGTH, StateMachine};
 
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
@@ -40,9 +42,20 @@ pub trait Executable: StateMachine {
     fn prefetch(&self, command: &Self::Command, store: &GroupStore, misses: &CacheMisses);
 }
 
+/// Runs right after a command. Returns the encoded response to its client if nothing but the commit
+/// of the entry has to precede that.
+pub type Preview<M> = fn(&M, &<M as Executable>::Reply) -> Option<Bytes>;
+
+/// Makes the replicas acknowledge an entry to the client that has chosen `ticket`.
+pub struct TicketRequest<M: Executable> {
+    pub ticket: Ticket,
+    /// Without it the client has to wait for the ordinary reply.
+    pub preview: Option<Preview<M>>,
+}
+
 /// Holds the reply until its entry is applied, so that the caller is woken only once.
 type ReplySender<M> = oneshot::Sender<Result<<M as Executable>::Reply>>;
-type Request<M> = (<M as Executable>::Command, ReplySender<M>);
+type Request<M> = (<M as Executable>::Command, Option<TicketRequest<M>>, ReplySender<M>);
 
 /// Accepts commands for one term.
 pub struct Executor<M: Executable> {
@@ -68,11 +81,15 @@ impl<M: Executable> Executor<M> {
 
     /// Enqueued at the call, in call order. Resolves after the local apply. `NotLeader` leaves the
     /// outcome unknown; `Busy` means overload and has no effect.
-    pub fn execute(&self, command: M::Command) -> impl Future<Output = Result<M::Reply>> + use<M> {
+    pub fn execute(
+        &self,
+        command: M::Command,
+        ticket: Option<TicketRequest<M>>,
+    ) -> impl Future<Output = Result<M::Reply>> + use<M> {
         let (node, start) = (self.node.clone(), self.node.runtime.now());
         let (sender, receiver) = oneshot::channel();
         let is_full = matches!(
-            self.sender.try_send((command, sender)),
+            self.sender.try_send((command, ticket, sender)),
             Err(mpsc::error::TrySendError::Full(_))
         );
         async move {
@@ -134,7 +151,7 @@ impl<M: Executable> StateCopy<M> {
             return;
         }
         let mut misses = CacheMisses::new(true);
-        let mut commands: Vec<_> = requests.iter().map(|(command, _)| command).collect();
+        let mut commands: Vec<_> = requests.iter().map(|(command, ..)| command).collect();
         for _ in 0..CacheMisses::MAX_ROUND_COUNT {
             commands.retain(|command| {
                 let previous_count = misses.get_count();
@@ -164,7 +181,7 @@ impl<M: Executable> StateCopy<M> {
         let first_index = match admission {
             Ok(index) => index,
             Err(error) => {
-                requests.drain(..).for_each(|(_, sender)| drop(sender.send(Err(error.clone()))));
+                requests.drain(..).for_each(|(.., sender)| drop(sender.send(Err(error.clone()))));
                 return Ok(true);
             }
         };
@@ -176,7 +193,7 @@ impl<M: Executable> StateCopy<M> {
 
         let (mut entries, mut size, mut is_logged) = (Vec::with_capacity(requests.len()), 0, true);
         let mut remaining_requests = std::mem::take(requests).into_iter();
-        for ((command, sender), index) in remaining_requests.by_ref().zip(first_index..) {
+        for ((command, ticket, sender), index) in remaining_requests.by_ref().zip(first_index..) {
             let (reply, write_set) =
                 self.store.record_write_set(|store| self.machine.execute(index, command, store));
             let reply = reply?;
@@ -189,8 +206,12 @@ impl<M: Executable> StateCopy<M> {
                 break;
             }
             size += write_set.len();
+            let ticket = ticket.map(|TicketRequest { ticket, preview }| EntryTicket {
+                ticket,
+                response: preview.and_then(|preview| preview(&self.machine, &reply)),
+            });
             let complete: Completion = Box::new(|result| drop(sender.send(result.map(|_| reply))));
-            entries.push((write_set, complete));
+            entries.push(WriteSetEntry { write_set, ticket, complete });
             if size >= MAX_BATCH_SIZE {
                 break;
             }

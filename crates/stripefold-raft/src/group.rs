@@ -171,7 +171,7 @@ impl<M: StateMachine> Group<M> {
     }
 
     /// Returns once this node, confirmed as leader after the call began, has applied everything
-    /// that was committed before the call.
+    /// that was committed before the call, even if only its client knew that.
     pub async fn confirm_leadership(&self) -> Result<()> {
         let receiver = self.core.replica.lock().start_read(&self.node)?;
         match receiver {

@@ -251,6 +251,7 @@ async fn recover_node(
         log_queue: LogQueue::new(runtime.generate_u64(), replayed.own_counter.unwrap_or(0)),
         apply_queues,
         checkpoints: Default::default(),
+        tickets: Default::default(),
         witnesses: Mutex::new(WitnessTable::new(replayed.witnessed)),
         groups: Default::default(),
         group_count: Default::default(),

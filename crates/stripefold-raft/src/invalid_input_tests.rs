@@ -82,7 +82,11 @@ impl Generator<'_> {
             2 => Body::RequestVote { kind, last: id, committed },
             3 => Body::TimeoutNow,
             4..7 => Body::AnswerVote { is_pre_vote, is_granted, committed },
-            _ => Body::Append { run: EntryRun { previous: id, entries }, commit_index: index },
+            _ => Body::Append {
+                run: EntryRun { previous: id, entries },
+                commit_index: index,
+                tickets: Vec::new(),
+            },
         };
         Message { group: GROUP, term: self.generate_term(), body }
     }

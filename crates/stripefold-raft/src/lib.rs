@@ -3,6 +3,7 @@
 //! raft-rs decides elections, replication and commitment. Timers, heartbeats, reads, snapshots and
 //! storage are implemented here, per node instead of per group. See `docs/design/raft.md`.
 
+mod acknowledgements;
 mod apply;
 mod cache_misses;
 mod checkpoint;
@@ -36,7 +37,7 @@ mod write_set;
 pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;
 pub use comparison::PREFER_LEADER_KEY;
-pub use executor::{Executable, Executor};
+pub use executor::{Executable, Executor, Preview, TicketRequest};
 pub use group::{
     FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH, ProposalTotals,
 };

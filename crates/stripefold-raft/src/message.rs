@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::{NodeId, RaftGroupId, Role, define_request, encode};
 
 use crate::GroupMembers;
@@ -97,7 +98,8 @@ pub(crate) struct Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Append { run: EntryRun, commit_index: u64 },
+    // Each ticket has the index of an entry of the message's term.
+    Append { run: EntryRun, commit_index: u64, tickets: Vec<(u64, Ticket)> },
     AppendAccepted { index: u64 },
     AppendRejected { index: u64, hint: EntryId },
     RequestVote { kind: VoteKind, last: EntryId, committed: EntryId },
@@ -124,7 +126,8 @@ impl Message {
             |is_pre_vote| Body::AnswerVote { is_pre_vote, is_granted: !message.reject, committed };
         let body = match message.msg_type {
             MessageType::MsgAppend => {
-                Body::Append { run: EntryRun::new(id, &message.entries), commit_index: commit }
+                let run = EntryRun::new(id, &message.entries);
+                Body::Append { run, commit_index: commit, tickets: Vec::new() }
             }
             MessageType::MsgAppendResponse if message.reject => {
                 Body::AppendRejected { index, hint: EntryId { index: message.reject_hint, ..id } }
@@ -147,7 +150,7 @@ impl Message {
     pub fn into_raft(self, sender: NodeId) -> RaftMessage {
         let mut message = RaftMessage { from: sender.0, term: self.term, ..Default::default() };
         message.msg_type = match self.body {
-            Body::Append { run, commit_index } => {
+            Body::Append { run, commit_index, .. } => {
                 (message.log_term, message.index) = (run.previous.term, run.previous.index);
                 message.commit = commit_index;
                 message.entries = run.into_entries().into();
@@ -197,15 +200,31 @@ impl Message {
         !matches!(self.body, Body::Append { .. } | Body::RequestVote { .. } | Body::TimeoutNow)
     }
 
+    pub fn list_tickets(&self) -> impl Iterator<Item = (RaftGroupId, EntryId, Ticket)> {
+        let tickets = match &self.body {
+            Body::Append { tickets, .. } => &tickets[..],
+            _ => &[],
+        };
+        tickets
+            .iter()
+            .map(|&(index, ticket)| (self.group, EntryId { term: self.term, index }, ticket))
+    }
+
+    /// True if the leader that has created `entry` counts this message towards its commit.
+    pub fn accepts_entry(&self, group: RaftGroupId, entry: EntryId) -> bool {
+        (self.group, self.term) == (group, entry.term)
+            && matches!(self.body, Body::AppendAccepted { index } if index >= entry.index)
+    }
+
     /// An upper bound of the encoded length.
     pub fn estimate_length(&self) -> usize {
-        let Body::Append { run, .. } = &self.body else { return 64 };
+        let Body::Append { run, tickets, .. } = &self.body else { return 64 };
         let lengths = run.entries.iter().map(|(_, payload)| match payload {
             Payload::Command(command) => 32 + command.len(),
             Payload::Membership(_) => 32,
             Payload::Comparison(step) => 32 + encode(step).len(),
         });
-        64 + lengths.sum::<usize>()
+        64 + 20 * tickets.len() + lengths.sum::<usize>()
     }
 }
 

@@ -13,6 +13,7 @@ use stripefold_protocol::{NodeId, RaftGroupId, Result, Settings};
 use stripefold_rpc::RpcClient;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::acknowledgements::TicketTable;
 use crate::apply::ApplyQueues;
 use crate::checkpoint::CheckpointSignals;
 use crate::group::{GroupCore, ProposalTotals};
@@ -41,6 +42,7 @@ pub(crate) struct Node {
     pub log_queue: LogQueue,
     pub apply_queues: ApplyQueues,
     pub checkpoints: CheckpointSignals,
+    pub tickets: TicketTable,
     pub witnesses: Mutex<WitnessTable>,
     /// Includes removed groups, which keep their term and vote.
     pub groups: RwLock<BTreeMap<RaftGroupId, Arc<GroupCore>>>,
@@ -178,6 +180,7 @@ impl Node {
                     group.update(&self, |replica| replica.tick(&self, now, is_late));
                 deadline = campaign_time.map_or(deadline, |time| time.min(deadline));
             }
+            self.tickets.remove_expired(now);
             self.log_queue.flush_idle_witnesses(&self, now);
         }
     }

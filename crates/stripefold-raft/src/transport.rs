@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Task;
+use stripefold_protocol::acknowledgement::Acknowledgement;
 use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
 use stripefold_rpc::Router;
 use tokio::sync::Notify;
@@ -21,7 +22,10 @@ use crate::witness::Rollback;
 use crate::{comparison, snapshot};
 
 /// One request waits for the peer's sync while the next travels. More only cost CPU time.
-const MAX_REQUESTS_IN_FLIGHT: usize = 2;
+const MIN_REQUESTS_IN_FLIGHT: usize = 2;
+/// A long link gets one more request for each such time, so that no entry waits for a round trip.
+const ROUND_TRIP_PER_REQUEST: Duration = Duration::from_micros(500);
+const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 /// A request ends with the message that exceeds this length.
 const TARGET_REQUEST_LENGTH: usize = 2 << 20;
 const MAX_OUTBOX_LENGTH: usize = 64 << 20;
@@ -119,10 +123,12 @@ impl Peer {
     async fn send_messages(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
         let mut requests = FuturesUnordered::new();
         loop {
+            let may_send = requests.len() < MIN_REQUESTS_IN_FLIGHT
+                || requests.len() < self.get_request_limit(&node);
             tokio::select! {
                 biased;
                 Some(()) = requests.next() => {}
-                () = self.outbox_wakeup.notified(), if requests.len() < MAX_REQUESTS_IN_FLIGHT => {
+                () = self.outbox_wakeup.notified(), if may_send => {
                     let (messages, required_batch) = self.take_messages(&node);
                     if !messages.is_empty() {
                         requests.push(self.deliver_messages(&node, messages, required_batch));
@@ -130,6 +136,12 @@ impl Peer {
                 }
             }
         }
+    }
+
+    fn get_request_limit(&self, node: &Node) -> usize {
+        let round_trip = node.rpc.get_min_round_trip(&self.address).unwrap_or_default();
+        let added_count = round_trip.div_duration_f64(ROUND_TRIP_PER_REQUEST) as usize;
+        (MIN_REQUESTS_IN_FLIGHT + added_count).min(MAX_REQUESTS_IN_FLIGHT)
     }
 
     fn take_messages(&self, node: &Arc<Node>) -> (Vec<Message>, BatchNumber) {
@@ -308,6 +320,12 @@ pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     add_route(node, router, snapshot::receive_chunk);
     add_route(node, router, comparison::receive_message);
     let node = Arc::downgrade(node);
+    let ticket_node = node.clone();
+    router.route(move |_, request| {
+        let node = ticket_node.upgrade().ok_or(Error::WrongNode);
+        let acknowledgement = node.and_then(|node| node.wait_for_acknowledgement(request));
+        async move { acknowledgement?.await }
+    });
     router.route(move |_, request| {
         let node = node.upgrade().ok_or(Error::WrongNode);
         async move { comparison::trust_replica(node?, request).await }
@@ -320,8 +338,10 @@ async fn receive_messages(
     messages: Vec<Message>,
 ) -> Result<Vec<Message>> {
     let mut answers = Answers { receiver: sender, messages: Vec::new(), required_batch: 0 };
+    let mut tickets = Vec::new();
     for message in messages {
         if let Some(group) = node.find_group(message.group) {
+            tickets.extend(message.list_tickets());
             let mut replica = group.replica.lock();
             replica.receive_message(&node, sender, message);
             replica.dispatch_work(&node, &group, Some(&mut answers));
@@ -329,9 +349,17 @@ async fn receive_messages(
     }
     tokio::select! {
         biased;
-        () = node.log_queue.wait_until_durable(answers.required_batch) => Ok(answers.messages),
-        _ = node.lifecycle.wait_until_stopped() => Err(Error::WrongNode),
+        () = node.log_queue.wait_until_durable(answers.required_batch) => {}
+        _ = node.lifecycle.wait_until_stopped() => return Err(Error::WrongNode),
     }
+    // A client hears exactly what the leader hears.
+    for (group, entry, ticket) in tickets {
+        if answers.messages.iter().any(|answer| answer.accepts_entry(group, entry)) {
+            let acknowledgement = Acknowledgement { node: node.id, entry, early_reply: None };
+            node.publish_acknowledgement(group, ticket, acknowledgement);
+        }
+    }
+    Ok(answers.messages)
 }
 
 async fn receive_heartbeats(

@@ -130,6 +130,11 @@ impl RpcClient {
             .unwrap_or_default()
     }
 
+    /// The shortest call on the present connection to `address`.
+    pub fn get_min_round_trip(&self, address: &Address) -> Option<Duration> {
+        self.find_connection(address)?.get_min_round_trip()
+    }
+
     fn find_connection(&self, address: &Address) -> Option<Arc<ClientConnection>> {
         self.0.connections.read().get(address).cloned()
     }

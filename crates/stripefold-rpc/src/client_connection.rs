@@ -57,7 +57,9 @@ struct State {
     queue: SendQueue,
     /// Set if the connection's task has to write.
     needs_write: bool,
-    calls: FxHashMap<u64, oneshot::Sender<Response>>,
+    /// Each call has its start time.
+    calls: FxHashMap<u64, (Instant, oneshot::Sender<Response>)>,
+    min_round_trip: Option<Duration>,
     last_call_id: u64,
     last_call_time: Instant,
     last_receive_time: Instant,
@@ -129,8 +131,8 @@ impl ClientConnection {
         }
         state.last_call_id += 1;
         state.last_call_time = self.runtime.now();
-        let call_id = state.last_call_id;
-        state.calls.insert(call_id, sender);
+        let (call_id, start) = (state.last_call_id, state.last_call_time);
+        state.calls.insert(call_id, (start, sender));
         state.queue.push(FrameKind::Request, method, call_id, frame);
         let should_write_inline = !state.needs_write
             && state.calls.len() <= MAX_INLINE_CALL_COUNT
@@ -140,6 +142,10 @@ impl ClientConnection {
             self.request_write(&mut self.state.lock());
         }
         Ok(PendingCall { connection: self, call_id, receiver })
+    }
+
+    pub fn get_min_round_trip(&self) -> Option<Duration> {
+        self.state.lock().min_round_trip
     }
 
     pub fn get_last_receive_time(&self) -> Instant {
@@ -302,9 +308,10 @@ impl ClientConnection {
             let response = header.read_body(&mut reader, on_progress).await?;
             let mut state = self.state.lock();
             self.record_receipt(&mut state);
-            let sender = state.calls.remove(&header.call_id);
-            drop(state);
-            if let Some(sender) = sender {
+            if let Some((start, sender)) = state.calls.remove(&header.call_id) {
+                let duration = state.last_receive_time - start;
+                state.min_round_trip = Some(duration.min(state.min_round_trip.unwrap_or(duration)));
+                drop(state);
                 drop(sender.send(response));
             }
         }

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use crate::RpcClient;
 use crate::leader::LeaderRoute;
 use crate::outage::Outages;
+use crate::quorum::QuorumCalls;
 use crate::relay::Relays;
 use crate::settings_history::SettingsHistory;
 
@@ -54,6 +55,7 @@ pub(crate) struct ClusterState {
     pub routes: RwLock<FxHashMap<RaftGroupId, Arc<LeaderRoute>>>,
     pub relays: Mutex<Relays>,
     pub outages: Outages,
+    pub quorum_calls: QuorumCalls,
 }
 
 impl ClusterClient {
@@ -72,6 +74,7 @@ impl ClusterClient {
             routes: RwLock::default(),
             relays: Mutex::default(),
             outages: Outages::default(),
+            quorum_calls: QuorumCalls::default(),
         });
         let _map_task = Arc::new(state.runtime.spawn_scoped(state.clone().poll_map()));
         Self { state, _map_task }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use crate::ClusterClient;
 use crate::client_connection::PING_DELAY;
+use crate::quorum::TicketBackoff;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +29,7 @@ pub(crate) struct LeaderRoute {
     leader_change: Notify,
     /// The earliest time of the next probe, and the number of probes so far.
     probes: Mutex<(Instant, usize)>,
+    pub ticket_backoff: TicketBackoff,
 }
 
 impl LeaderRoute {
@@ -204,7 +206,7 @@ impl ClusterClient {
         }
     }
 
-    fn get_route(&self, group: RaftGroupId) -> Arc<LeaderRoute> {
+    pub(crate) fn get_route(&self, group: RaftGroupId) -> Arc<LeaderRoute> {
         if let Some(route) = self.state.routes.read().get(&group) {
             return route.clone();
         }
@@ -214,6 +216,7 @@ impl ClusterClient {
             leader,
             leader_change: Notify::new(),
             probes: Mutex::default(),
+            ticket_backoff: TicketBackoff::default(),
         });
         self.state.routes.write().entry(group).or_insert(route).clone()
     }

@@ -14,6 +14,7 @@ mod handshake;
 mod leader;
 mod method_metrics;
 mod outage;
+mod quorum;
 mod relay;
 mod resolver;
 mod router;

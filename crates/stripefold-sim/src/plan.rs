@@ -67,6 +67,7 @@ impl Plan {
             metadata_replica_count: Some(replica_count),
             node_out_timeout: choose_seconds(&[2, 4, 10]),
             leader_lease_reads: world.generate_bool(0.7),
+            early_reply_round_trip: Duration::from_micros(*world.choose_item(&[0, 0, 500])),
             raft_log_retention: ByteSize::kib(*world.choose_item(&[16, 256, 8192])),
             metadata_cache_size: ByteSize::kib(*world.choose_item(&[16, 1024, 1024])),
             lease_term: choose_seconds(&[1, 2, 5]),

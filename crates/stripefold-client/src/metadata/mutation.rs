@@ -137,7 +137,7 @@ impl Metadata {
         let (handle, request_time) = (session.get_handle(), self.get_runtime().now());
         // A full window is retried like a conflict.
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
-        let request = Mutate {
+        let build_request = |ticket| Mutate {
             session: handle,
             cache: self.get_cache_id(),
             sequence: numbers.sequence,
@@ -145,8 +145,9 @@ impl Metadata {
             stripe_watermark: numbers.stripe_watermark,
             observed_time: self.clock.get_latest_time(),
             operation: operation.clone(),
+            ticket,
         };
-        let result = self.cluster.call_leader(handle.shard, &request, deadline).await;
+        let result = self.cluster.call_quorum(handle.shard, build_request, deadline).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
         match result {

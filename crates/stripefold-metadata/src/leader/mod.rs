@@ -4,6 +4,7 @@ mod cold_reads;
 mod contention;
 mod directory_writers;
 mod early_collection;
+mod early_replies;
 mod exclusive;
 mod garbage;
 mod index_clock;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
-use stripefold_raft::{Executor, Group, Leadership};
+use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
@@ -31,6 +32,7 @@ use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
 use self::directory_writers::DirectoryWriters;
 use self::early_collection::EarlyCollection;
+use self::early_replies::EarlyReplies;
 use self::lock_queues::LockQueues;
 use self::sessions::SessionTimers;
 use self::transactions::Drivers;
@@ -65,6 +67,7 @@ pub struct Leader {
     directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
     early_collection: EarlyCollection,
+    early_replies: EarlyReplies,
     /// The directories whose exclusive lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     /// Also signals the end of a recall.
@@ -102,6 +105,7 @@ impl Leader {
             directory_writers: Mutex::default(),
             drivers: Mutex::default(),
             early_collection: EarlyCollection::default(),
+            early_replies: EarlyReplies::default(),
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
             lock_queues: Mutex::default(),
@@ -185,6 +189,7 @@ impl Leader {
         read_state: Arc<impl ReadState<T>>,
         is_long: bool,
     ) -> Result<Versioned<T>> {
+        self.early_replies.record_query();
         self.confirm_leadership().await?;
         let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT;
         loop {
@@ -232,9 +237,19 @@ impl Leader {
         observed_time: Timestamp,
         command: Command,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        self.propose_command(observed_time, command, None)
+    }
+
+    fn propose_command(
+        self: &Arc<Self>,
+        observed_time: Timestamp,
+        command: Command,
+        ticket: Option<TicketRequest<ShardState>>,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.choose_time_after(observed_time);
-        let proposal =
-            self.is_current().then(|| self.executor.execute(TimedCommand { time, command }));
+        let proposal = self
+            .is_current()
+            .then(|| self.executor.execute(TimedCommand { time, command }, ticket));
         let leader = self.clone();
         async move {
             let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;

@@ -9,6 +9,7 @@ use futures::future::{OptionFuture, Shared, join, join_all};
 use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, ShardId};
 
+use super::early_replies::preview_mutation;
 use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
@@ -37,8 +38,9 @@ impl Leader {
             return Err(Error::Busy);
         }
         let (session, sequence, cache) = (request.session.id, request.sequence, request.cache);
-        let output = self
-            .propose_after(request.observed_time, Command::Mutate { owner, is_disk_full, request });
+        let (observed_time, ticket) = (request.observed_time, request.ticket);
+        let command = Command::Mutate { owner, is_disk_full, request };
+        let output = self.propose_with_ticket(observed_time, command, ticket, preview_mutation);
         let mut reply = output.await?.reply;
         if let Reply::Progress(Progress::Running(number)) = reply {
             if let Ok(effects) = self.drive_transaction(number).await {

@@ -103,6 +103,7 @@ impl TestCluster {
             stripe_watermark: 0,
             observed_time: Timestamp(0),
             operation,
+            ticket: None,
         }
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{AttributeChanges, SessionHandle};
+use crate::acknowledgement::Ticket;
 use crate::{
     CacheId, Entry, ExtentData, FileKind, Inode, InodeId, MODE_MASK, Name, Role, ShardId,
     Timestamp, define_request,
@@ -33,6 +34,8 @@ pub struct Mutate {
     /// The latest time that the client has seen or chosen. The shard dates the mutation after it.
     pub observed_time: Timestamp,
     pub operation: Operation,
+    #[serde(default)]
+    pub ticket: Option<Ticket>,
 }
 define_request!(120, Mutate => Effects, Role::ANY);
 

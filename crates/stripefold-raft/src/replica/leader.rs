@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Replica;
 use super::replication::Follower;
+use super::tickets::{EntryTicket, Tickets};
 use crate::MembershipChange;
 use crate::apply::AnyOutput;
 use crate::entry::{EntryId, Payload, get_entry_size};
@@ -25,6 +26,12 @@ const STALLED_LOG_FACTOR: u32 = 10;
 /// Receives the outcome of a proposal.
 pub(crate) type Completion = Box<dyn FnOnce(Result<AnyOutput>) + Send>;
 pub(super) type OutputReceiver = oneshot::Receiver<Result<AnyOutput>>;
+
+pub(crate) struct WriteSetEntry {
+    pub write_set: Bytes,
+    pub ticket: Option<EntryTicket>,
+    pub complete: Completion,
+}
 
 struct Proposal {
     index: u64,
@@ -57,6 +64,7 @@ pub(super) struct LeaderState {
     proposals: VecDeque<Proposal>,
     proposal_size: usize,
     reads: VecDeque<Read>,
+    pub tickets: Tickets,
 }
 
 impl LeaderState {
@@ -160,16 +168,20 @@ impl Replica {
         node: &Node,
         term: u64,
         first_index: u64,
-        entries: Vec<(Bytes, Completion)>,
+        entries: Vec<WriteSetEntry>,
     ) -> bool {
         let error = match self.admit_write_sets(node, term) {
             Ok(index) => (index != first_index).then_some(Error::Busy),
             Err(error) => Some(error),
         };
-        for (write_set, complete) in entries {
-            match &error {
-                Some(error) => complete(Err(error.clone())),
-                None => self.append_entry(node, Payload::Command(write_set), complete),
+        for WriteSetEntry { write_set, ticket, complete } in entries {
+            if let Some(error) = &error {
+                complete(Err(error.clone()));
+                continue;
+            }
+            self.append_entry(node, Payload::Command(write_set), complete);
+            if let Some(ticket) = ticket {
+                self.add_ticket(ticket);
             }
         }
         error.is_none()
@@ -250,6 +262,7 @@ impl Replica {
         self.check_trusted()?;
         let Some(leader) = &mut self.leader else { return Err(self.create_not_leader_error()) };
         let index = self.raft.raft_log.committed.max(leader.first_index);
+        let index = index.max(leader.tickets.early_index);
         let has_lease = leader.transfer_deadline.is_none() && node.runtime.now() < leader.lease_end;
         let counters = &node.counters;
         if has_lease { &counters.lease_reads } else { &counters.quorum_reads }.increment(1);

@@ -6,6 +6,7 @@ mod election;
 mod evidence;
 mod leader;
 mod replication;
+mod tickets;
 mod trust;
 
 use std::sync::Arc;
@@ -19,9 +20,10 @@ pub(crate) use self::durability::CommittedEntries;
 use self::durability::WriteState;
 use self::election::ElectionState;
 use self::evidence::Evidence;
-pub(crate) use self::leader::Completion;
 use self::leader::LeaderState;
+pub(crate) use self::leader::{Completion, WriteSetEntry};
 pub(crate) use self::replication::HeartbeatOutcome;
+pub(crate) use self::tickets::EntryTicket;
 use self::trust::Trust;
 use crate::entry::{EntryId, get_membership_change};
 use crate::entry_log::EntryLog;
@@ -266,6 +268,7 @@ impl Replica {
         self.schedule_write(node, core);
         self.schedule_replication(node, core);
         self.route_messages(node, answers);
+        self.acknowledge_tickets(node);
         self.complete_reads();
         self.evict_entries(node);
         if let Some(watchers) = &self.watchers {
@@ -307,7 +310,11 @@ impl Replica {
     fn route_messages(&mut self, node: &Node, mut answers: Option<&mut Answers>) {
         let required_batch = self.get_required_batch();
         for raft_message in self.raft.msgs.drain(..) {
-            let Some(message) = Message::from_raft(self.group, &raft_message) else { continue };
+            let Some(mut message) = Message::from_raft(self.group, &raft_message) else { continue };
+            if let Some(leader) = self.leader.as_ref().filter(|leader| leader.term == message.term)
+            {
+                leader.tickets.attach_to(&mut message);
+            }
             let receiver = NodeId(raft_message.to);
             match &mut answers {
                 Some(answers) if answers.receiver == receiver && message.is_answer() => {

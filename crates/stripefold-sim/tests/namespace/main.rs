@@ -1,6 +1,7 @@
 //! The client's sessions, lease cache, listings and locks, against simulated metadata nodes.
 
 mod directories;
+mod early_replies;
 mod exclusive;
 mod failover;
 mod kernel;

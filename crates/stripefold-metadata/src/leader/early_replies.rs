@@ -1,0 +1,82 @@
+//! Decides which clients may return on their replicas' acknowledgements, before the ordinary reply.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::acknowledgement::Ticket;
+use stripefold_protocol::{Result, Timestamp, encode};
+use stripefold_raft::{Preview, TicketRequest};
+
+use super::Leader;
+use crate::state::{Command, Outcome, Output, Progress, Reply, ShardState};
+
+/// A shard with more is limited by throughput, so its clients should stop asking.
+const MAX_PENDING_COUNT: usize = 16;
+/// Each query that has waited for an entry suspends early replies for this many commit latencies.
+const SUSPENSION_FACTOR: u32 = 2;
+const MAX_COUNTED_QUERY_COUNT: u32 = 32;
+
+/// An early reply saves its client half a round trip, and costs each concurrent query about as much.
+#[derive(Default)]
+pub(super) struct EarlyReplies {
+    pending_count: AtomicUsize,
+    delayed_query_count: AtomicU32,
+    suspension_end: Mutex<Instant>,
+}
+
+impl EarlyReplies {
+    pub fn record_query(&self) {
+        if self.pending_count.load(Relaxed) > 0 {
+            self.delayed_query_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn admit_entry(&self, now: Instant) -> bool {
+        let add_entry = |count| (count < MAX_PENDING_COUNT).then_some(count + 1);
+        now >= *self.suspension_end.lock()
+            && self.pending_count.fetch_update(Relaxed, Relaxed, add_entry).is_ok()
+    }
+
+    fn finish_entry(&self, start: Instant, now: Instant) {
+        self.pending_count.fetch_sub(1, Relaxed);
+        let query_count = self.delayed_query_count.swap(0, Relaxed).min(MAX_COUNTED_QUERY_COUNT);
+        let mut end = self.suspension_end.lock();
+        *end = (*end).max(now + (now - start) * SUSPENSION_FACTOR * query_count);
+    }
+}
+
+impl Leader {
+    /// Like `propose_after`, for a request from `call_quorum`. The future must run to its end.
+    pub(super) async fn propose_with_ticket(
+        self: &Arc<Self>,
+        observed_time: Timestamp,
+        command: Command,
+        ticket: Option<Ticket>,
+        preview: Preview<ShardState>,
+    ) -> Result<Output> {
+        let Some(ticket) = ticket else { return self.propose_after(observed_time, command).await };
+        let start = self.runtime.now();
+        let is_admitted = self.early_replies.admit_entry(start);
+        let request = TicketRequest { ticket, preview: is_admitted.then_some(preview) };
+        let result = self.propose_command(observed_time, command, Some(request)).await;
+        if is_admitted {
+            self.early_replies.finish_entry(start, self.runtime.now());
+        }
+        result
+    }
+}
+
+/// The response to a mutation that waits for no other shard and no revocation.
+pub(super) fn preview_mutation(state: &ShardState, output: &Output) -> Option<Bytes> {
+    let Reply::Progress(Progress::Finished(Outcome { result: Ok(step), lease_keys })) =
+        &output.reply
+    else {
+        return None;
+    };
+    let has_revocations = lease_keys.iter().any(|key| state.leases.has_revocations(*key));
+    (!has_revocations).then(|| encode(&step.effects).into())
+}

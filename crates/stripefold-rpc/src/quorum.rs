@@ -1,0 +1,177 @@
+//! Calls that return as soon as a majority of the replicas has acknowledged their log entry, half a
+//! round trip before the leader's reply.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::acknowledgement::{Acknowledgement, Ticket, WaitForAcknowledgement};
+use stripefold_protocol::{RaftGroupId, Request, Result, ShardId, decode};
+
+use crate::ClusterClient;
+
+/// A process with more concurrent calls is limited by throughput, which the extra messages lower.
+const MAX_CONCURRENT_CALL_COUNT: usize = 8;
+const MAX_SKIPPED_CALL_COUNT: u32 = 64;
+
+pub(crate) struct QuorumCalls {
+    outstanding_count: AtomicUsize,
+    early_replies: Counter,
+    ordinary_replies: Counter,
+}
+
+impl Default for QuorumCalls {
+    fn default() -> Self {
+        let register = |reply| counter!("stripefold_rpc_quorum_calls_total", "reply" => reply);
+        Self {
+            outstanding_count: AtomicUsize::new(0),
+            early_replies: register("early"),
+            ordinary_replies: register("ordinary"),
+        }
+    }
+}
+
+struct CallGuard<'a>(&'a QuorumCalls);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.outstanding_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Skips exponentially more calls while a group's acknowledgements gain nothing.
+#[derive(Default)]
+pub(crate) struct TicketBackoff(Mutex<BackoffCounts>);
+
+#[derive(Default)]
+struct BackoffCounts {
+    remaining_count: u32,
+    next_count: u32,
+}
+
+impl TicketBackoff {
+    fn admit_call(&self) -> bool {
+        let mut counts = self.0.lock();
+        let is_admitted = counts.remaining_count == 0;
+        counts.remaining_count = counts.remaining_count.saturating_sub(1);
+        is_admitted
+    }
+
+    fn record_outcome(&self, has_returned_early: bool) {
+        let mut counts = self.0.lock();
+        *counts = match has_returned_early {
+            true => BackoffCounts::default(),
+            false => BackoffCounts {
+                remaining_count: counts.next_count,
+                next_count: (2 * counts.next_count + 1).min(MAX_SKIPPED_CALL_COUNT),
+            },
+        };
+    }
+}
+
+impl ClusterClient {
+    /// Like [`Self::call_leader`], for a request that becomes one log entry. `build_request` gets
+    /// a ticket if the acknowledgements are worth their messages.
+    pub async fn call_quorum<R: Request>(
+        &self,
+        shard: ShardId,
+        build_request: impl FnOnce(Option<Ticket>) -> R,
+        deadline: Instant,
+    ) -> Result<R::Response> {
+        let (group, calls) = (RaftGroupId::from(shard), &self.state.quorum_calls);
+        let (call_count, _guard) =
+            (calls.outstanding_count.fetch_add(1, Relaxed), CallGuard(calls));
+        let route = self.get_route(group);
+        let is_worthwhile = call_count < MAX_CONCURRENT_CALL_COUNT
+            && self.is_leader_distant(group)
+            && route.ticket_backoff.admit_call();
+        let ticket = is_worthwhile.then(|| Ticket(self.get_runtime().generate_u64()));
+        let request = build_request(ticket);
+        let ordinary_reply = self.call_leader(shard, &request, deadline);
+        let Some(ticket) = ticket else { return ordinary_reply.await };
+        let (result, is_early) = tokio::select! {
+            biased;
+            result = ordinary_reply => (result, false),
+            Some(response) = self.collect_acknowledgements(group, ticket) => {
+                (decode(&response), true)
+            }
+        };
+        route.ticket_backoff.record_outcome(is_early);
+        if is_early { &calls.early_replies } else { &calls.ordinary_replies }.increment(1);
+        result
+    }
+
+    fn is_leader_distant(&self, group: RaftGroupId) -> bool {
+        let address = self.get_leader_hint(group).and_then(|leader| self.get_address(leader).ok());
+        let round_trip = address.and_then(|address| self.get_rpc().get_min_round_trip(&address));
+        round_trip.is_some_and(|time| time >= self.get_settings().early_reply_round_trip)
+    }
+
+    /// Returns the encoded response once the entry of `ticket` is committed.
+    async fn collect_acknowledgements(&self, group: RaftGroupId, ticket: Ticket) -> Option<Bytes> {
+        let (request, map) = (WaitForAcknowledgement { group, ticket }, self.get_map());
+        let timeout = self.get_settings().election_timeout;
+        let replicas = map.get_replicas(group).iter();
+        let mut calls: FuturesUnordered<_> =
+            replicas.map(|node| self.call_node(*node, &request, timeout)).collect();
+        let mut acknowledgements = Vec::new();
+        while let Some(result) = calls.next().await {
+            acknowledgements.extend(result);
+            if let Some(response) = find_committed_response(&acknowledgements) {
+                return Some(response.clone());
+            }
+        }
+        None
+    }
+}
+
+/// Raft's commit condition. A repeated request gives one ticket several entries, whose
+/// acknowledgements must not add up.
+fn find_committed_response(acknowledgements: &[Acknowledgement]) -> Option<&Bytes> {
+    acknowledgements.iter().find_map(|leader| {
+        let reply = leader.early_reply.as_ref()?;
+        let voters = reply.voters.iter().filter(|voter| {
+            acknowledgements
+                .iter()
+                .any(|other| (other.node, other.entry) == (**voter, leader.entry))
+        });
+        (2 * voters.count() > reply.voters.len()).then_some(&reply.response)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::NodeId;
+    use stripefold_protocol::acknowledgement::EarlyReply;
+    use stripefold_protocol::history::EntryId;
+
+    use super::*;
+
+    /// Each follower is a node id, a term and an index. Node 1 leads 5 voters, with entry (7, 9).
+    fn is_committed(followers: &[(u64, u64, u64)]) -> bool {
+        let create_acknowledgement = |&(node, term, index): &(u64, u64, u64)| Acknowledgement {
+            node: NodeId(node),
+            entry: EntryId { term, index },
+            early_reply: (node == 1).then(|| EarlyReply {
+                response: Bytes::new(),
+                voters: (1..=5).map(NodeId).collect(),
+            }),
+        };
+        let replicas = followers.iter().chain(&[(1, 7, 9)]);
+        find_committed_response(&Vec::from_iter(replicas.map(create_acknowledgement))).is_some()
+    }
+
+    #[test]
+    fn only_distinct_voters_with_the_same_entry_form_a_majority() {
+        assert!(is_committed(&[(2, 7, 9), (5, 7, 9)]));
+        assert!(!is_committed(&[(2, 7, 9)]));
+        for other in [(2, 7, 9), (6, 7, 9), (3, 8, 9), (3, 7, 10)] {
+            assert!(!is_committed(&[(2, 7, 9), other]), "{other:?} was counted");
+        }
+    }
+}

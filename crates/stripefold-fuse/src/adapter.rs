@@ -129,7 +129,10 @@ impl Adapter {
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
         match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
-            None => self.client.get_attributes(inode).await,
+            None => {
+                let needs_times = || self.coherence.needs_directory_times(caller.thread_id);
+                self.client.get_needed_attributes(inode, needs_times).await
+            }
         }
     }
 

@@ -85,12 +85,21 @@ impl Threads for ProcessTable {
     }
 }
 
-/// `line` has the number of the call and its arguments, unless the thread is running.
+/// `line` has the number of the call, its 6 arguments, the stack pointer and the program counter,
+/// unless the thread is running.
 fn parse_system_call(line: &str) -> Option<SystemCall> {
-    let mut fields = line.split_whitespace();
-    let number: c_long = fields.next()?.parse().ok()?;
-    let mut classify_open = |flags_index| {
-        let flags = u64::from_str_radix(fields.nth(flags_index)?.strip_prefix("0x")?, 16).ok()?;
+    const STACK_POINTER_INDEX: usize = 6;
+    let (number, registers) = line.split_once(' ')?;
+    let number: c_long = number.parse().ok()?;
+    let get_register = |index| {
+        u64::from_str_radix(registers.split_whitespace().nth(index)?.strip_prefix("0x")?, 16).ok()
+    };
+    // A 32-bit program has other numbers, and an `io_uring` worker shows the call of its creator.
+    if get_register(STACK_POINTER_INDEX).is_some_and(|address| address <= u32::MAX.into()) {
+        return None;
+    }
+    let classify_open = |flags_index| {
+        let flags = get_register(flags_index)?;
         Some(if flags & libc::O_CREAT as u64 == 0 { SystemCall::Other } else { SystemCall::Change })
     };
     Some(match number {
@@ -223,5 +232,15 @@ mod tests {
             });
         }
         assert_eq!(parse_system_call("running\n"), None);
+    }
+
+    #[test]
+    fn call_is_unknown_without_a_64_bit_stack() {
+        let parse_unlink = |stack_pointer: u64| {
+            let number = libc::SYS_unlinkat;
+            parse_system_call(&format!("{number} 0x3 0x0 0x0 0x0 0x0 0x0 {stack_pointer:#x} 0x0\n"))
+        };
+        assert_eq!(parse_unlink(0x7ffd_0000_0000), Some(SystemCall::Change));
+        assert_eq!([parse_unlink(0xffdd_0000), parse_unlink(0)], [None, None]);
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct DirectoryState {
     /// Under the `Attributes` key, when the request was sent that found the directory hot.
     hot_time: Option<Instant>,
     is_refreshing: bool,
+    /// The earliest time at which a call that needs no times causes that request.
+    next_refresh_time: Instant,
 }
 
 impl ShardCache {
@@ -112,6 +114,16 @@ impl ShardCache {
             self.requests.push(CacheRequest::RefreshDirectory(id));
         }
         Some(inode)
+    }
+
+    /// Asks for the times and their leases in the background, so that the kernel can cache them again.
+    pub fn refresh_directory(&mut self, id: InodeId) {
+        let now = self.now;
+        let state = &mut self.ensure_unit(LeaseKey::Attributes(id)).directory;
+        if now >= state.next_refresh_time {
+            state.next_refresh_time = now + HOT_REFRESH_AGE;
+            self.requests.push(CacheRequest::RefreshDirectory(id));
+        }
     }
 
     /// `hot_time` is that of the request which found the directory hot, if it did.

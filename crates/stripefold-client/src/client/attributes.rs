@@ -19,6 +19,16 @@ const CAPABILITY_XATTR: &[u8] = b"security.capability";
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
+        self.get_needed_attributes(inode, || true).await
+    }
+
+    /// Like [`Self::get_attributes`], but the times and link count of a directory can be outdated
+    /// if `needs_times` returns false. It is called only if that saves a message.
+    pub async fn get_needed_attributes(
+        &self,
+        inode: InodeId,
+        needs_times: impl FnOnce() -> bool,
+    ) -> Result<AttributeReply> {
         let metadata = &self.0.metadata;
         let kind = metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode));
         if kind != Some(FileKind::Directory) {
@@ -27,7 +37,7 @@ impl Client {
                 return Ok(self.create_attribute_reply(inode));
             }
         }
-        metadata.get_directory(inode).await
+        metadata.get_directory(inode, needs_times).await
     }
 
     /// The attributes of an open file without a message. They can lack the changes that other

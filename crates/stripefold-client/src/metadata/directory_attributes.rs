@@ -72,14 +72,24 @@ impl Metadata {
         Some(AttributeReply { inode, validity })
     }
 
-    /// Attributes that show every completed change.
-    pub async fn get_directory(self: &Arc<Self>, id: InodeId) -> Result<AttributeReply> {
+    /// Attributes that show every completed change, of entries only if `needs_times` returns true.
+    pub async fn get_directory(
+        self: &Arc<Self>,
+        id: InodeId,
+        needs_times: impl FnOnce() -> bool,
+    ) -> Result<AttributeReply> {
         let hot_inode = self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
         let inode = match hot_inode {
             Some(inode) => self.advance_times(inode),
             None => match self.find_directory(id) {
                 Some(reply) => return Ok(reply),
-                None => Box::pin(self.fetch_directory(id)).await?,
+                None => match self.find_inode(id).filter(|_| !needs_times()) {
+                    Some(inode) => {
+                        self.access_cache(id.get_shard(), |cache| cache.refresh_directory(id));
+                        inode
+                    }
+                    None => Box::pin(self.fetch_directory(id)).await?,
+                },
             },
         };
         Ok(AttributeReply { inode, validity: Validity::default() })

@@ -145,9 +145,12 @@ impl Thread {
     }
 
     pub async fn send_getattr(&self, id: KernelId) -> Result<(Arc<Inode>, Duration)> {
+        let thread = self.id;
         self.send_request(move |Mount { client, coherence, .. }, request| async move {
             coherence.pass_gate(&request, id).await?;
-            let reply = client.get_attributes(coherence.get_inode_id(id)).await?;
+            let needs_times = || coherence.needs_directory_times(thread);
+            let reply =
+                client.get_needed_attributes(coherence.get_inode_id(id), needs_times).await?;
             Ok((reply.inode.clone(), coherence.grant_attributes(&request, id, &reply)))
         })
         .await

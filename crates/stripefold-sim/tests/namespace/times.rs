@@ -88,6 +88,33 @@ fn directory_shows_each_change_of_one_mount_at_once_and_then_stays() {
 }
 
 #[test]
+fn permission_check_stays_local_while_another_mount_changes_entries() {
+    run_directory_scenarios(async |scenario, directory| {
+        let Scenario { a, b, .. } = scenario;
+        let check_permissions = || b.client.get_needed_attributes(directory, || false);
+        let get_timeout = |reply: stripefold_client::AttributeReply| {
+            reply.validity.get_timeout(b.client.get_runtime().now())
+        };
+        let times = wait_for_local_times(scenario, b, directory).await;
+        a.write_file(&create_location(directory, "file"), b"").await.unwrap();
+        let reply = check_permissions().now_or_never().expect("the check waited for a message");
+        assert_eq!(get_timeout(reply.unwrap()), Duration::ZERO);
+        assert!(read_times(b, directory).await.0 > times.0);
+
+        a.write_file(&create_location(directory, "other"), b"").await.unwrap();
+        for _ in 0..10 {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            check_permissions().await.unwrap();
+        }
+        assert!(get_timeout(check_permissions().await.unwrap()) > Duration::ZERO);
+
+        let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+        a.client.set_attributes(directory, None, changes).await.unwrap();
+        assert_eq!(check_permissions().await.unwrap().inode.mode, 0o700);
+    });
+}
+
+#[test]
 fn hot_directory_keeps_path_walks_local_and_never_looks_unchanged() {
     run_directory_scenarios(async |scenario, directory| {
         let mut writers = Vec::new();

@@ -11,6 +11,7 @@ use stripefold_platform::{KeyValueReader, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, Result};
 
 use crate::CacheMisses;
+use crate::overlay_key::OverlayKey;
 use crate::state_store::{KeySpace, StateStore};
 use crate::write_set::RecordedChange;
 
@@ -24,7 +25,7 @@ struct Change {
     is_new: bool,
 }
 
-type Overlay = BTreeMap<Bytes, Change>;
+type Overlay = BTreeMap<OverlayKey, Change>;
 
 #[derive(Clone)]
 enum Backing {
@@ -50,9 +51,12 @@ pub(crate) struct FrozenChanges(Arc<Overlay>);
 
 impl FrozenChanges {
     pub fn to_batch(&self, key_space: KeySpace) -> WriteBatch {
+        let mut buffer = Vec::new();
         self.0
             .iter()
-            .map(|(key, change)| (key_space.add_prefix(key), change.value.clone()))
+            .map(|(key, change)| {
+                (key_space.add_prefix(key.write_to(&mut buffer)), change.value.clone())
+            })
             .collect()
     }
 }
@@ -110,7 +114,10 @@ impl GroupStore {
 
     /// With `misses`, a read that needs the disk is recorded there and fails with `Busy`.
     pub fn get_or_record(&self, key: &[u8], misses: Option<&CacheMisses>) -> Result<Option<Bytes>> {
-        if let Some(change) = self.active.get(key).or_else(|| self.frozen.get(key)) {
+        let overlay_key = OverlayKey::new(key);
+        if let Some(change) =
+            self.active.get(&overlay_key).or_else(|| self.frozen.get(&overlay_key))
+        {
             return Ok(change.value.clone());
         }
         let (store, key) = match &self.backing {
@@ -167,15 +174,19 @@ impl GroupStore {
         self.change(key.into(), None, false);
     }
 
-    pub(crate) fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+    fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+        self.change_overlay(&key, value.clone(), is_new);
         if let Some(changes) = &mut self.recorded_changes {
-            changes.push(RecordedChange { key: key.clone(), value: value.clone(), is_new });
+            changes.push(RecordedChange { key, value, is_new });
         }
+    }
+
+    pub(crate) fn change_overlay(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
         let is_new = is_new && !self.is_copy;
         let key_size = CHANGE_OVERHEAD + key.len();
         let get_size = |value: &Option<Bytes>| key_size + value.as_ref().map_or(0, Bytes::len);
         self.active_size += get_size(&value);
-        match self.active.entry(key) {
+        match self.active.entry(OverlayKey::new(key)) {
             Entry::Vacant(entry) => drop(entry.insert(Change { value, is_new })),
             Entry::Occupied(entry) if value.is_none() && entry.get().is_new => {
                 self.active_size -= key_size + get_size(&entry.remove().value);
@@ -192,7 +203,7 @@ impl GroupStore {
         if end.as_ref().is_some_and(|end| *end <= start) {
             return None;
         }
-        let changes = self.active.range::<[u8], _>(create_bounds(&start, end.as_deref()));
+        let changes = self.active.range(create_bounds(&start, end.as_deref()));
         Some(CapturedRange {
             active: changes.map(|(key, change)| (key.clone(), change.clone())).collect(),
             frozen: self.frozen.clone(),
@@ -242,8 +253,9 @@ impl GroupStore {
     }
 }
 
-fn create_bounds<'a>(start: &'a [u8], end: Option<&'a [u8]>) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
-    (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded))
+fn create_bounds(start: &[u8], end: Option<&[u8]>) -> (Bound<OverlayKey>, Bound<OverlayKey>) {
+    let end = end.map(OverlayKey::new);
+    (Bound::Included(OverlayKey::new(start)), end.map_or(Bound::Unbounded, Bound::Excluded))
 }
 
 /// Merges `overlay` into the keys that `scan_lower` visits.
@@ -254,13 +266,17 @@ fn scan_overlay(
     visitor: ScanVisitor<'_>,
     scan_lower: impl FnOnce(ScanVisitor<'_>) -> Result<()>,
 ) -> Result<()> {
-    let mut changes = overlay.range::<[u8], _>(create_bounds(start, end)).peekable();
+    let mut changes = overlay.range(create_bounds(start, end)).peekable();
+    let mut buffer = Vec::new();
     // Visits the changes up to and including a lower key, or all that remain.
     let mut merge = |lower: Option<(&[u8], &[u8])>| {
         let mut is_replaced = false;
-        while let Some((key, change)) =
-            changes.next_if(|(key, _)| lower.is_none_or(|(lower_key, _)| key[..] <= *lower_key))
-        {
+        while let Some(&(key, change)) = changes.peek() {
+            let key = key.write_to(&mut buffer);
+            if lower.is_some_and(|(lower_key, _)| key > lower_key) {
+                break;
+            }
+            changes.next();
             is_replaced = lower.is_some_and(|(lower_key, _)| key == lower_key);
             if let Some(value) = &change.value {
                 visitor(key, value)?;

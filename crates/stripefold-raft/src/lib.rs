@@ -23,6 +23,7 @@ mod members;
 mod message;
 mod migration;
 mod node;
+mod overlay_key;
 mod replica;
 mod rollback;
 mod snapshot;

@@ -3,7 +3,7 @@
 //! A write set is the byte [`WRITE_SET_VERSION`] and then, per key in ascending order, a [`Head`],
 //! the key and the value.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, Result};
 
@@ -24,9 +24,9 @@ struct Head {
     action: Action,
 }
 
-pub(crate) struct RecordedChange {
-    pub key: Bytes,
-    pub value: Option<Bytes>,
+pub(crate) struct RecordedChange<B = Bytes> {
+    pub key: B,
+    pub value: Option<B>,
     /// The key was absent before this change.
     pub is_new: bool,
 }
@@ -51,16 +51,17 @@ impl GroupStore {
                 write_set.first()
             )));
         };
-        // All keys and values share this allocation.
-        let mut changes = Bytes::copy_from_slice(changes);
+        // All values share this allocation.
+        let buffer = Bytes::copy_from_slice(changes);
+        let mut changes = &buffer[..];
         while !changes.is_empty() {
             let RecordedChange { key, value, is_new } =
                 decode_change(&mut changes).ok_or_else(|| {
                     let offset = write_set.len() - changes.len();
                     Error::Corrupt(format!("a write set is malformed at offset {offset}"))
                 })?;
-            observe(&key, value.as_deref())?;
-            self.change(key, value, is_new);
+            observe(key, value)?;
+            self.change_overlay(key, value.map(|value| buffer.slice_ref(value)), is_new);
         }
         Ok(())
     }
@@ -89,10 +90,10 @@ fn encode_write_set(mut changes: Vec<RecordedChange>) -> Bytes {
     bytes.into()
 }
 
-fn decode_change(changes: &mut Bytes) -> Option<RecordedChange> {
+fn decode_change<'a>(changes: &mut &'a [u8]) -> Option<RecordedChange<&'a [u8]>> {
     let (Head { key_length, action }, rest) = postcard::take_from_bytes(changes).ok()?;
-    changes.advance(changes.len() - rest.len());
-    let mut take_bytes = |length| (length <= changes.len()).then(|| changes.split_to(length));
+    *changes = rest;
+    let mut take_bytes = |length| changes.split_off(..length);
     let key = take_bytes(key_length)?;
     let value = match action {
         Action::Delete => None,

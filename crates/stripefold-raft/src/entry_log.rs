@@ -56,6 +56,10 @@ impl EntryLog {
         self.last_index
     }
 
+    pub fn get_cache_size(&self) -> usize {
+        self.cache_size
+    }
+
     pub fn get_first_cached_index(&self) -> u64 {
         self.last_index + 1 - self.cache.len() as u64
     }

@@ -118,6 +118,19 @@ impl Replica {
         self.raft.store().locate(index, 1).first().is_some_and(|range| range.0 == position)
     }
 
+    /// No request waits for a shard's follower, so it applies a whole batch at a time, or what it
+    /// has at a heartbeat. That saves a wake-up per entry, and most cache misses.
+    pub(super) fn is_apply_due(&self) -> bool {
+        let log = &self.raft.raft_log;
+        let is_follower = self.leader.is_none() && self.get_leader().is_some();
+        let may_wait = is_follower
+            && self.group.to_shard().is_some()
+            && self.applied_index >= self.heartbeat_commit_index
+            && log.store.get_cache_size() < TARGET_RECORD_SIZE;
+        let min_count = if may_wait { MAX_APPLY_BATCH_LENGTH as u64 } else { 1 };
+        self.applied_index + min_count <= log.committed
+    }
+
     /// Committed entries are durable on a quorum, so applying does not wait for the local sync.
     pub fn get_committed_entries(&self) -> CommittedEntries {
         let log = &self.raft.raft_log;

@@ -101,6 +101,7 @@ impl Replica {
         if heartbeat.commit_index <= self.raft.raft_log.last_index() {
             self.raft.raft_log.commit_to(heartbeat.commit_index);
         }
+        self.heartbeat_commit_index = self.raft.raft_log.committed;
         let lease = node.timing.granted_lease;
         self.election.lease_end = self.election.lease_end.max(node.runtime.now() + lease);
         HeartbeatAnswer::from_lease(

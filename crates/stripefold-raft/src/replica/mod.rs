@@ -72,6 +72,8 @@ pub(crate) struct Replica {
     members_index: u64,
     applied_index: u64,
     is_apply_scheduled: bool,
+    /// The commit index at the last heartbeat.
+    heartbeat_commit_index: u64,
     min_snapshot: EntryId,
     write: WriteState,
     election: ElectionState,
@@ -100,6 +102,7 @@ impl Replica {
             members_index: applied_index,
             applied_index,
             is_apply_scheduled: false,
+            heartbeat_commit_index: 0,
             min_snapshot: checkpoint.min_snapshot,
             election: ElectionState::default(),
             evidence: Evidence::default(),
@@ -260,7 +263,7 @@ impl Replica {
         if matches!(self.phase, Phase::Open | Phase::Applying)
             && !self.is_apply_scheduled
             && !self.trust.is_divergent()
-            && self.applied_index < self.raft.raft_log.committed
+            && self.is_apply_due()
         {
             self.is_apply_scheduled = true;
             node.apply_queues.schedule_group(core);

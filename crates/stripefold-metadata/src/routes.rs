@@ -276,6 +276,13 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &ReadTree| request.shard,
+        |leader, _, request| async move {
+            check_length("directories", request.directories.len(), MAX_BATCH_LENGTH)?;
+            leader.read_tree(request).await
+        },
+    );
+    routes.add(
         |request: &GetXattrs| request.inode.get_shard(),
         |leader, _, request| async move {
             leader.query(move |reader| reader.get_xattrs(request.inode)).await

@@ -1,6 +1,7 @@
 //! Cluster settings: the `[settings]` table of the cluster file.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -98,6 +99,12 @@ pub struct Settings {
     pub read_ahead_size: ByteSize,
     /// Limits the small stripes that a client keeps after writing them. 0 disables that cache.
     pub written_cache_size: ByteSize,
+    /// Each mount caches file data in a subdirectory of this. Unset by default, since it needs a local
+    /// disk. Set it where mounts read the same files again after a remount, or more files than their
+    /// memory holds (journal/disk-cache.md).
+    pub disk_cache_directory: Option<PathBuf>,
+    /// Limits the disk cache of each mount.
+    pub disk_cache_size: ByteSize,
 
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
@@ -139,6 +146,8 @@ impl Default for Settings {
             write_buffer_size: ByteSize::mib(128),
             read_ahead_size: ByteSize::mib(64),
             written_cache_size: ByteSize::mib(32),
+            disk_cache_directory: None,
+            disk_cache_size: ByteSize::gib(10),
 
             metadata_cache_size: ByteSize::mib(128),
             exclusive_leases: true,
@@ -190,6 +199,10 @@ impl Settings {
             ByteSize(MAX_FRAGMENT_LENGTH.into()),
         )?;
         check_range("written_cache_size", self.written_cache_size, ByteSize(0), ByteSize::tib(1))?;
+        check_range("disk_cache_size", self.disk_cache_size, ByteSize::mib(2), ByteSize::tib(1))?;
+        if let Some(path) = self.disk_cache_directory.as_ref().filter(|path| path.is_relative()) {
+            return Err(format!("setting disk_cache_directory is {path:?}, but must be absolute"));
+        }
         check_range("read_ahead_size", self.read_ahead_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("write_buffer_size", self.write_buffer_size, ByteSize::mib(1), ByteSize::tib(1))
     }

@@ -163,7 +163,15 @@ impl SimulatedCluster {
     /// Starts a client on `machine`, after killing its running process.
     pub async fn start_mount(&self, machine: &Machine) -> Result<SimulatedMount> {
         let platform = machine.start(Role::Client);
-        let connection = Client::connect(platform.runtime, platform.network, self.config.clone());
+        let config = self.config.clone();
+        let connection = async move {
+            let has_disk_cache = config.settings.disk_cache_directory.is_some();
+            let client = Client::connect(platform.runtime, platform.network, config).await?;
+            if has_disk_cache && let Err(error) = client.open_disk_cache(platform.disk).await {
+                tracing::info!(%error, "mounting without the disk cache");
+            }
+            Ok(client)
+        };
         let client = machine.spawn(connection).await.unwrap_or(Err(Error::Timeout))?;
         Ok(SimulatedMount::new(&self.world, machine, client))
     }

@@ -181,7 +181,9 @@ fn parse_setting(key: &str, value: &Value) -> Result<Value> {
                 !is_ambiguous,
                 "setting {key} is {value}: `M` is ambiguous, use `min` or `days`"
             );
-            check(lowercase.as_str().into()).or_else(|error| {
+            // A path keeps its letter case.
+            let result = check(text.into()).or_else(|_| check(lowercase.as_str().into()));
+            result.or_else(|error| {
                 lowercase.parse().ok().and_then(|typed| check(typed).ok()).ok_or(error)
             })
         }

@@ -18,6 +18,7 @@ mod admin;
 mod bench;
 mod daemon;
 mod data_directory;
+mod disk_cache;
 mod founding_marker;
 mod generate;
 mod history;

@@ -5,12 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use stripefold_client::Client;
 use stripefold_fuse::MountOptions;
 use stripefold_protocol::Role;
 
 use crate::config::ClusterOptions;
 use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until_signal};
+use crate::disk_cache::open_disk_cache;
 
 #[derive(clap::Args)]
 pub struct MountArguments {
@@ -46,6 +48,12 @@ pub struct MountArguments {
     /// Let O_EXCL creates return before they are durable; unsafe for lock files that stay open
     #[arg(long = "defer-exclusive-creates", env = "STRIPEFOLD_DEFER_EXCLUSIVE_CREATES")]
     defer_exclusive_creates: bool,
+    /// Cache file data below this local directory [default: the setting disk_cache_directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    disk_cache_directory: Option<PathBuf>,
+    /// Limit of this mount's disk cache [default: the setting disk_cache_size]
+    #[arg(long, value_name = "SIZE")]
+    disk_cache_size: Option<ByteSize>,
     /// The most threads that read requests from the kernel
     #[arg(long = "fuse-threads", value_name = "COUNT")]
     fuse_thread_count: Option<NonZeroUsize>,
@@ -59,7 +67,13 @@ pub struct MountArguments {
 
 impl MountArguments {
     pub fn run(self) -> Result<()> {
-        let config = self.cluster.load_config()?;
+        let mut config = self.cluster.load_config()?;
+        let settings = &mut config.settings;
+        if let Some(directory) = &self.disk_cache_directory {
+            settings.disk_cache_directory = Some(std::path::absolute(directory)?);
+        }
+        settings.disk_cache_size = self.disk_cache_size.unwrap_or(settings.disk_cache_size);
+        settings.validate().map_err(anyhow::Error::msg)?;
         let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
         stripefold_fuse::check_fuse_available()?;
         let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
@@ -85,6 +99,9 @@ impl MountArguments {
             let client = Client::connect(runtime, network, config)
                 .await
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
+            if let Some(directory) = &client.get_cluster().get_settings().disk_cache_directory {
+                open_disk_cache(&client, directory, &self.mountpoint).await;
+            }
             let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
                 .with_context(describe_failure)?;
             if self.should_start_session {

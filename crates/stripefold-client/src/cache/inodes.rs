@@ -82,6 +82,15 @@ impl ShardCache {
         Some(self.inodes.get(&id)?.inode.kind)
     }
 
+    /// Up to `max_count` of the regular files under the valid lease of `directory`.
+    pub fn list_cached_files(&mut self, directory: InodeId, max_count: usize) -> Vec<InodeId> {
+        let unit = self.find_leased_unit(LeaseKey::Contents(directory));
+        let ids = unit.iter().flat_map(|(unit, _)| &unit.inodes);
+        let mut ids: Vec<_> = ids.copied().take(max_count).collect();
+        ids.retain(|id| self.find_kind(*id) == Some(FileKind::Regular));
+        ids
+    }
+
     /// Requests the leases that cover `inode`, and returns their keys.
     pub fn request_inode_leases(&mut self, inode: &Inode) -> [Option<LeaseKey>; 2] {
         let has_leased_times = inode.kind == FileKind::Directory && inode.partitions.is_empty();

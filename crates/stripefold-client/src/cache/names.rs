@@ -159,6 +159,15 @@ impl ShardCache {
         })
     }
 
+    /// Call it on the cache of the directory's home shard.
+    pub fn is_worth_reading_ahead(&mut self, directory: InodeId) -> bool {
+        let key = LeaseKey::Contents(directory);
+        let is_listed = self.find_leased_unit(key).is_some_and(|(unit, unchanged_since)| {
+            unit.names.listing.is_some_and(|listing| listing.index >= unchanged_since)
+        });
+        !is_listed && !self.is_backing_off(key) && self.get_partitions(directory).is_none()
+    }
+
     /// Requests the lease and, when it is worth its cost, the listing.
     pub fn record_miss(&mut self, partition: Partition) {
         self.record_misses(partition, 1);

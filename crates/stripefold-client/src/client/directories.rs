@@ -104,6 +104,7 @@ impl Client {
         position: &DirectoryPosition,
     ) -> Result<(PartitionPage, Option<DirectoryPosition>)> {
         let metadata = &self.0.metadata;
+        let is_walk = metadata.begin_listing(directory).await;
         let partitions = metadata.get_partitions(directory);
         let home_shard = [directory.get_shard()];
         let shards = partitions.as_deref().unwrap_or(&home_shard);
@@ -118,6 +119,7 @@ impl Client {
         let page = metadata
             .read_partition(partition, position.clone(), *position == get_start(index))
             .await?;
+        metadata.end_listing(directory, is_walk, &page.entries).await;
         if page.is_leased {
             if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {
                 let key = LeaseKey::Contents(directory);

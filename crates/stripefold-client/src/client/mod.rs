@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Network, Runtime};
+use stripefold_platform::{Disk, Network, Runtime};
 use stripefold_protocol::{ClusterConfig, Errno, Result};
 use stripefold_rpc::ClusterClient;
 
@@ -75,6 +75,11 @@ impl Client {
         Ok(client)
     }
 
+    /// Caches file data on `disk` from now on, up to `disk_cache_size`.
+    pub async fn open_disk_cache(&self, disk: Arc<dyn Disk>) -> Result<()> {
+        self.0.files.open_disk_cache(disk, self.get_cluster().get_config().cluster_id).await
+    }
+
     pub fn get_cluster(&self) -> &ClusterClient {
         self.0.metadata.get_cluster()
     }
@@ -119,6 +124,7 @@ impl Client {
         self.0.files.take_failure();
         let result = self.sync_all().await;
         self.0.metadata.close_sessions().await;
+        self.0.files.flush_disk_cache().await;
         result
     }
 }

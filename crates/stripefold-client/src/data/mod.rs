@@ -5,6 +5,7 @@ mod budget;
 mod buffer_pool;
 mod commit;
 mod compaction;
+mod disk_cache;
 mod extents;
 mod file;
 mod full_storage;
@@ -16,26 +17,29 @@ mod overlay;
 mod placement;
 mod read;
 mod readahead;
+mod sibling_files;
 mod stripe_reader;
 mod stripe_writer;
 mod written_stripes;
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{Error, Inode, InodeId, Result, Settings};
+use stripefold_platform::{Disk, Instant, Runtime};
+use stripefold_protocol::{ClusterId, Error, Inode, InodeId, Result, Settings};
 use tokio::sync::Semaphore;
 
 use self::budget::WriteBudget;
 use self::buffer_pool::BufferPool;
 use self::compaction::Compactor;
+use self::disk_cache::DiskCache;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
 use self::nodes::StorageNodes;
 use self::readahead::Prefetches;
+use self::sibling_files::SiblingFiles;
 use self::written_stripes::WrittenStripes;
 use crate::metadata::Metadata;
 use crate::space::Space;
@@ -60,7 +64,9 @@ struct Context {
     parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
     prefetches: Prefetches,
+    sibling_files: SiblingFiles,
     written_stripes: WrittenStripes,
+    disk_cache: OnceLock<Arc<DiskCache>>,
     compactor: Compactor,
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
@@ -84,10 +90,25 @@ impl Files {
             parity_buffers: BufferPool::new(batch_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
             upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
             prefetches: Prefetches::default(),
+            sibling_files: SiblingFiles::default(),
             written_stripes: WrittenStripes::new(written_cache_size),
+            disk_cache: OnceLock::new(),
             compactor: Compactor::default(),
             last_failure: Mutex::default(),
         }))
+    }
+
+    pub async fn open_disk_cache(&self, disk: Arc<dyn Disk>, cluster_id: ClusterId) -> Result<()> {
+        let capacity = self.0.get_settings().disk_cache_size.as_u64();
+        let cache = DiskCache::open(self.0.runtime.clone(), disk, capacity, cluster_id).await?;
+        let result = self.0.disk_cache.set(Arc::new(cache));
+        result.map_err(|_| Error::Invalid("the client already has a disk cache".to_owned()))
+    }
+
+    pub async fn flush_disk_cache(&self) {
+        if let Some(cache) = self.0.disk_cache.get() {
+            cache.flush().await;
+        }
     }
 
     /// `inode` is the current committed state.

@@ -54,6 +54,10 @@ impl File {
         let deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
         let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::new());
+        if position == 0 {
+            let inode = self.state.lock().inode.clone();
+            self.context.prefetch_siblings(&inode);
+        }
         let mut view = self.get_extent_view(position).await?;
         self.read_ahead(&view, &range);
         loop {
@@ -145,7 +149,7 @@ impl Context {
             Part::Stored(piece) => Some((0, *piece)),
             Part::Ready(_) => None,
         });
-        let spans = self.prefetches.merge_absent(pieces.collect());
+        let spans = self.merge_absent(pieces.collect());
         for span in spans.iter().filter(|span| span.piece_count > 1) {
             self.prefetch(span);
         }
@@ -156,9 +160,27 @@ impl Context {
             Part::Ready(bytes) => Ok(bytes),
             Part::Stored(piece) => match self.prefetches.read(&piece).await {
                 Some(bytes) => Ok(bytes),
-                None => read_piece(&self.nodes, piece, deadline).await,
+                None => self.fetch_piece(piece, deadline).await,
             },
         }
+    }
+
+    pub(super) fn fetch_piece(
+        &self,
+        piece: Piece,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Bytes>> + use<> {
+        let (nodes, disk_cache) = (self.nodes.clone(), self.disk_cache.get().cloned());
+        async move {
+            match disk_cache {
+                Some(cache) => Box::pin(cache.read_piece(&nodes, piece, deadline)).await,
+                None => read_piece(&nodes, piece, deadline).await,
+            }
+        }
+    }
+
+    pub(super) fn is_on_disk(&self, piece: &Piece) -> bool {
+        self.disk_cache.get().is_some_and(|cache| cache.contains(piece))
     }
 }
 

@@ -14,7 +14,7 @@ use stripefold_protocol::{ExtentData, StripeId};
 use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
-use super::stripe_reader::{Piece, read_piece};
+use super::stripe_reader::Piece;
 
 const MAX_STREAM_COUNT: usize = 4;
 const MAX_WINDOW_LENGTH: u64 = 8 << 20;
@@ -94,7 +94,7 @@ impl File {
                 }
             }
         }
-        let mut spans = self.context.prefetches.merge_absent(pieces).into_iter();
+        let mut spans = self.context.merge_absent(pieces).into_iter();
         if let Some(refused) = spans.find(|span| !self.context.prefetch(span)) {
             stream.prefetch_end = refused.file_offset;
         }
@@ -174,12 +174,9 @@ impl Entries {
 }
 
 impl Prefetches {
-    /// Merges those of `pieces`, each with its file offset, that are not prefetched.
-    pub fn merge_absent(&self, mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
+    pub fn contains_all(&self, pieces: &[Piece]) -> bool {
         let mut entries = self.0.lock();
-        pieces.retain(|(_, piece)| entries.find(piece).is_none());
-        drop(entries);
-        merge_pieces(pieces)
+        pieces.iter().all(|piece| entries.find(piece).is_some())
     }
 
     /// Returns the bytes of `piece` if a prefetch contains all of them.
@@ -200,6 +197,15 @@ impl Prefetches {
 }
 
 impl Context {
+    /// Merges those of `pieces`, each with its file offset, that are neither prefetched nor on disk.
+    pub(super) fn merge_absent(&self, mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
+        pieces.retain(|(_, piece)| !self.is_on_disk(piece));
+        let mut entries = self.prefetches.0.lock();
+        pieces.retain(|(_, piece)| entries.find(piece).is_none());
+        drop(entries);
+        merge_pieces(pieces)
+    }
+
     /// Returns false if `span` would exceed `read_ahead_size`.
     pub(super) fn prefetch(&self, span: &Span) -> bool {
         let piece = span.range;
@@ -216,8 +222,7 @@ impl Context {
                 _ => return false,
             }
         }
-        let (nodes, deadline) = (self.nodes.clone(), self.compute_deadline());
-        let read = async move { read_piece(&nodes, piece, deadline).await.ok() };
+        let read = self.fetch_piece(piece, self.compute_deadline()).map(Result::ok);
         let bytes = self.runtime.spawn_scoped(read).shared();
         let unread_length = span.used_length;
         entries.by_key.insert(key, Entry { piece, bytes, unread_length, start_time: now });

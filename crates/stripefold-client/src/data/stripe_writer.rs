@@ -206,6 +206,10 @@ async fn write_stripes(
         reservations.push(reservation);
     }
     try_join_all(writes).await?;
+    if let Some(cache) = context.disk_cache.get() {
+        let chunks = stripes.iter().zip(data.chunks(max_length));
+        chunks.for_each(|(stripe, chunk)| cache.insert_stripe(*stripe, chunk));
+    }
     if let [stripe] = stripes[..] {
         context.written_stripes.insert(stripe.id, data);
     }

@@ -11,6 +11,8 @@ mod mutation;
 mod reads;
 mod renewal;
 mod session;
+mod walk_window;
+mod walks;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,6 +32,7 @@ pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
 pub(crate) use self::session::{Session, StripeReservation};
+use self::walks::Walks;
 use crate::KernelCache;
 use crate::cache::{CacheContext, CacheRequest, ShardCache};
 use crate::clock::ChangeClock;
@@ -49,6 +52,7 @@ pub(crate) struct Metadata {
     next_lapse_check: RwLock<Instant>,
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
+    walks: Walks,
     /// Set once a shard has lost changes that this client has seen.
     rollback: OnceLock<Error>,
     pub pins_outdated: Notify,
@@ -99,6 +103,7 @@ impl Metadata {
             next_lapse_check: RwLock::default(),
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
+            walks: Walks::default(),
             rollback: OnceLock::new(),
             pins_outdated: Notify::new(),
             stop_sender: Mutex::new(Some(stop_sender)),

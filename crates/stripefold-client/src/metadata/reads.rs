@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use stripefold_protocol::metadata::{
-    DirectoryPage, DirectoryPosition, ExtentPage, GetExtents, GetInodes, GetXattrs, LeaseKey,
-    Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
+    DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes, GetXattrs,
+    LeaseKey, Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
 };
 use stripefold_protocol::{
     Entry, Errno, Error, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
@@ -231,19 +231,29 @@ impl Metadata {
             self.expose_entries(partition, reply.index).await;
         }
         if should_cache {
-            // Short batches keep the cache available to other threads.
-            for batch in reply.value.entries.chunks_mut(64) {
-                self.access_cache(shard, |cache| {
-                    for (name, found) in batch {
-                        cache.insert_name(directory, name, Some(found.entry), reply.index);
-                        if let Some(inode) = found.inode.take() {
-                            self.insert_inode(cache, inode, reply.index);
-                        }
-                    }
-                });
-            }
+            self.insert_entries(partition, &mut reply.value.entries, reply.index);
         }
         Ok(reply)
+    }
+
+    /// Caches `entries`, and moves their inodes to the cache.
+    pub(super) fn insert_entries(
+        self: &Arc<Self>,
+        partition: Partition,
+        entries: &mut [(Name, FoundEntry)],
+        index: u64,
+    ) {
+        // Short batches keep the cache available to other threads.
+        for batch in entries.chunks_mut(64) {
+            self.access_cache(partition.shard, |cache| {
+                for (name, found) in batch {
+                    cache.insert_name(partition.directory, name, Some(found.entry), index);
+                    if let Some(inode) = found.inode.take() {
+                        self.insert_inode(cache, inode, index);
+                    }
+                }
+            });
+        }
     }
 
     /// Returns entries of `partition` from `start`.

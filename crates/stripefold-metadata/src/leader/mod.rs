@@ -13,6 +13,7 @@ mod lock_recalls;
 mod maintenance;
 mod sessions;
 mod transactions;
+mod tree_reads;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -21,6 +21,7 @@ mod store;
 mod stored_inode;
 mod stripes;
 mod transactions;
+mod tree_reads;
 mod version_1;
 mod workflows;
 

@@ -5,9 +5,11 @@ mod lock;
 mod mutation;
 mod query;
 mod session;
+mod tree;
 
 pub use attributes::*;
 pub use lock::*;
 pub use mutation::*;
 pub use query::*;
 pub use session::*;
+pub use tree::*;

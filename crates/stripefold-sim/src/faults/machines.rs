@@ -24,6 +24,18 @@ impl FaultInjector {
         }
     }
 
+    pub(super) async fn damage_client_disk(&self, client: &ClientMachine) {
+        let (world, disk) = (&self.world, client.machine.get_disk());
+        match world.generate_in_range(0..4) {
+            0 => disk.set_failing(true),
+            1 => disk.set_capacity(disk.get_used_bytes()),
+            _ => (0..*world.choose_item(&[1, 40])).for_each(|_| _ = disk.flip_random_bit(|_| true)),
+        }
+        self.wait_during_fault().await;
+        disk.set_failing(false);
+        disk.set_capacity(1 << 40);
+    }
+
     async fn pause_machine(&self, machine: &Machine) {
         machine.pause();
         self.wait_during_fault().await;

@@ -51,6 +51,8 @@ pub enum FaultKind {
     ClientCrash,
     ClientPause,
     ClientPartition,
+    /// The disk of a mount's cache is damaged, failing or full, which permits no error.
+    ClientDisk,
     /// Adds shards, and adds, drains and removes nodes.
     Membership,
     /// Beyond promise 4: all nodes lose power at once.
@@ -219,6 +221,11 @@ impl FaultInjector {
             FaultKind::ClientCrash | FaultKind::ClientPause | FaultKind::ClientPartition => {
                 let client = world.choose_item(&self.clients);
                 let fault = self.inject_client_fault(kind, client);
+                return self.run_exclusively(kind, &client.machine, fault).await;
+            }
+            FaultKind::ClientDisk => {
+                let client = world.choose_item(&self.clients);
+                let fault = self.damage_client_disk(client);
                 return self.run_exclusively(kind, &client.machine, fault).await;
             }
             FaultKind::Membership => self.change_membership().await,

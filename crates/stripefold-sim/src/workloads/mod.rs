@@ -8,6 +8,7 @@ mod namespace;
 mod records;
 mod regions;
 mod replacement;
+mod trees;
 
 use std::sync::Arc;
 
@@ -37,6 +38,8 @@ pub enum WorkloadKind {
     Contention,
     /// Files that are created under an exclusive lease, while other mounts use their names.
     Exclusive,
+    /// Walks that read listings and files ahead, while other mounts change the tree.
+    Trees,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -60,6 +63,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
+        WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
     })
 }
 

@@ -10,7 +10,7 @@ use crate::register::Register;
 use crate::{Location, SimulatedMount, create_location};
 
 /// The inode under the name, and the length of its content, which is generated from its id.
-type TargetHistory = Register<Option<(InodeId, usize)>>;
+pub(super) type TargetHistory = Register<Option<(InodeId, usize)>>;
 
 pub(super) struct Replacement {
     root: InodeId,
@@ -43,16 +43,8 @@ impl PooledWorkload for Replacement {
         let directory = *world.choose_item(&[self.root, self.staging_directory]);
         let name = format!("temporary-{index}-{}", world.generate_in_range(0..4));
         let source = create_location(directory, name);
-        let file = mount.create_file(&source).await?;
         let max_exponent = if world.generate_bool(0.1) { 23 } else { 16 };
-        let (inode, length) = (file.inode, generate_length(world, max_exponent));
-        mount.client.write(file.handle, 0, &generate_content(inode.0, length)).await?;
-        file.close().await?;
-        tracing::debug!(%inode, index, "replacing target");
-        history.lock().begin_write(Some((inode, length)));
-        mount.rename(&source, &self.get_location(index), RenameMode::Replace).await?;
-        tracing::debug!(%inode, index, "replaced target");
-        history.lock().acknowledge_write(world.now());
+        replace_target(mount, &source, &self.get_location(index), &history, max_exponent).await?;
         self.targets.release_object(index);
         Ok(())
     }
@@ -63,35 +55,65 @@ impl PooledWorkload for Replacement {
         index: usize,
         history: &Mutex<TargetHistory>,
     ) -> Result<()> {
-        let start = mount.world.now();
-        let inode = mount.lookup(&self.get_location(index)).await?;
-        let permitted: Vec<_> =
-            history.lock().list_permitted_values(start).into_iter().copied().collect();
-        let Some(version) = permitted.iter().find(|version| version.map(|v| v.0) == inode) else {
-            panic!("[close-to-open] target-{index} is {inode:x?}, expected {permitted:x?}");
-        };
-        let Some((inode, length)) = *version else { return Ok(()) };
-        let retention = mount.client.get_cluster().get_settings().garbage_retention;
-        let file = match mount.open_file(inode, OpenOptions::default()).await {
-            // The file was replaced and reclaimed between a slow lookup and the open.
-            Err(Error::Posix(Errno::Stale | Errno::NotFound))
-                if mount.world.now() - start > retention / 2
-                    && history.lock().get_latest() != version =>
-            {
-                return Ok(());
-            }
-            result => result?,
-        };
-        // An open file stays readable after it is replaced.
-        if mount.world.generate_bool(0.02) {
-            mount.world.sleep(mount.world.generate_duration(retention / 2..=retention * 2)).await;
-        }
-        let content = mount.read_to_end(&file).await?;
-        assert!(
-            content == generate_content(inode.0, length),
-            "[wrong bytes] inode {inode} has {} bytes that differ from the {length} written",
-            content.len()
-        );
-        Ok(())
+        verify_target(mount, &self.get_location(index), history, 0.02).await
     }
+}
+
+/// Writes up to `2^max_exponent` bytes to `source`, and renames it to `target`.
+pub(super) async fn replace_target(
+    mount: &SimulatedMount,
+    source: &Location,
+    target: &Location,
+    history: &Mutex<TargetHistory>,
+    max_exponent: u32,
+) -> Result<()> {
+    let file = mount.create_file(source).await?;
+    let (inode, length) = (file.inode, generate_length(&mount.world, max_exponent));
+    mount.client.write(file.handle, 0, &generate_content(inode.0, length)).await?;
+    file.close().await?;
+    tracing::debug!(%inode, ?target, "replacing target");
+    history.lock().begin_write(Some((inode, length)));
+    mount.rename(source, target, RenameMode::Replace).await?;
+    tracing::debug!(%inode, ?target, "replaced target");
+    history.lock().acknowledge_write(mount.world.now());
+    Ok(())
+}
+
+/// With `delay_probability` the file stays open beyond its retention before it is read.
+pub(super) async fn verify_target(
+    mount: &SimulatedMount,
+    target: &Location,
+    history: &Mutex<TargetHistory>,
+    delay_probability: f64,
+) -> Result<()> {
+    let start = mount.world.now();
+    let inode = mount.lookup(target).await?;
+    let permitted: Vec<_> =
+        history.lock().list_permitted_values(start).into_iter().copied().collect();
+    let Some(version) = permitted.iter().find(|version| version.map(|v| v.0) == inode) else {
+        panic!("[close-to-open] {target:?} is {inode:x?}, expected {permitted:x?}");
+    };
+    let Some((inode, length)) = *version else { return Ok(()) };
+    let retention = mount.client.get_cluster().get_settings().garbage_retention;
+    let file = match mount.open_file(inode, OpenOptions::default()).await {
+        // The file was replaced and reclaimed between a slow lookup and the open.
+        Err(Error::Posix(Errno::Stale | Errno::NotFound))
+            if mount.world.now() - start > retention / 2
+                && history.lock().get_latest() != version =>
+        {
+            return Ok(());
+        }
+        result => result?,
+    };
+    // An open file stays readable after it is replaced.
+    if mount.world.generate_bool(delay_probability) {
+        mount.world.sleep(mount.world.generate_duration(retention / 2..=retention * 2)).await;
+    }
+    let content = mount.read_to_end(&file).await?;
+    assert!(
+        content == generate_content(inode.0, length),
+        "[wrong bytes] inode {inode} has {} bytes that differ from the {length} written",
+        content.len()
+    );
+    Ok(())
 }

@@ -1,9 +1,11 @@
 //! The client's data path against production nodes, in simulated time.
 
+mod disk_cache;
 mod failures;
 mod fixture;
 mod latency;
 mod placement;
+mod prefetch;
 mod requests;
 mod saturation;
 mod semantics;

@@ -5,6 +5,7 @@ mod bench;
 mod build;
 mod caching;
 mod commands;
+mod disk_cache;
 mod disk_damage;
 mod durability;
 mod format_fixture;

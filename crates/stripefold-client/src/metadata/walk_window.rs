@@ -1,0 +1,184 @@
+//! Detects a walk of a tree and chooses the directories to read ahead of it. It sends no message.
+//!
+//! Weights are those of [`stripefold_protocol::metadata::ReadTree`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{DIRECTORY_WEIGHT, MAX_TREE_WEIGHT};
+use stripefold_protocol::{InodeId, ShardId};
+
+/// A listing continues a walk if its parent was listed this recently.
+const DESCENT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RECENT_LISTING_COUNT: usize = 32;
+/// A walk ends after this time without a step, and a directory unvisited for so long is skipped.
+const WALK_TIMEOUT: Duration = Duration::from_secs(10);
+const INITIAL_WINDOW: usize = 1024;
+/// The window grows by this multiple of each visited directory, which bounds the wasted reads.
+const WINDOW_GROWTH_FACTOR: usize = 8;
+/// The weight of a directory that is being read.
+const ESTIMATED_WEIGHT: usize = 32;
+const MAX_BATCH_LENGTH: usize = 256;
+const MAX_REQUEST_COUNT: usize = 32;
+const MAX_PENDING_COUNT: usize = 65_536;
+
+#[derive(Default)]
+pub(super) struct WalkWindow {
+    /// The subdirectories of the latest listings.
+    recent_listings: VecDeque<(Instant, Vec<InodeId>)>,
+    last_step_time: Instant,
+    /// The limit of `unvisited_weight`.
+    window: usize,
+    /// A stack, so that the order is close to that of a depth-first walk.
+    pending: Vec<InodeId>,
+    /// The directories that are requested or read, and not listed yet.
+    unvisited: FxHashMap<InodeId, Unvisited>,
+    unvisited_weight: usize,
+    next_expiry_time: Instant,
+    request_count: usize,
+}
+
+struct Unvisited {
+    weight: usize,
+    request_time: Instant,
+    is_in_flight: bool,
+}
+
+pub(super) struct TreeRequest {
+    pub shard: ShardId,
+    pub directories: Vec<InodeId>,
+    pub max_weight: usize,
+}
+
+impl WalkWindow {
+    /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
+    pub fn begin_listing(&mut self, directory: InodeId, now: Instant) -> bool {
+        if now - self.last_step_time > WALK_TIMEOUT {
+            (self.window, self.pending) = (0, Vec::new());
+        }
+        if now >= self.next_expiry_time {
+            self.next_expiry_time = now + WALK_TIMEOUT / 10;
+            self.unvisited.retain(|_, item| now - item.request_time < WALK_TIMEOUT);
+            self.unvisited_weight = self.unvisited.values().map(|item| item.weight).sum();
+        }
+        self.recent_listings.retain(|(time, _)| now - *time < DESCENT_TIMEOUT);
+        if !self.unvisited.contains_key(&directory) {
+            let mut listings = self.recent_listings.iter();
+            let Some(index) = listings.position(|(_, ids)| ids.contains(&directory)) else {
+                return false;
+            };
+            let (_, siblings) = self.recent_listings.remove(index).unwrap_or_default();
+            self.push_pending(siblings.into_iter().filter(|id| *id != directory));
+        }
+        self.last_step_time = now;
+        self.window = self.window.max(INITIAL_WINDOW);
+        true
+    }
+
+    /// Call with a page of `entry_count` entries, of which `subdirectories` are directories.
+    pub fn end_listing(
+        &mut self,
+        directory: InodeId,
+        is_walk: bool,
+        entry_count: usize,
+        subdirectories: &[InodeId],
+        now: Instant,
+    ) {
+        self.remove_unvisited(directory);
+        if is_walk {
+            let growth = WINDOW_GROWTH_FACTOR * (DIRECTORY_WEIGHT + entry_count);
+            self.window = self.window.saturating_add(growth);
+            self.push_pending(subdirectories.iter().copied());
+        }
+        // In a walk, a subdirectory that was cached already must continue it too.
+        if !subdirectories.is_empty() {
+            self.recent_listings.truncate(MAX_RECENT_LISTING_COUNT - 1);
+            self.recent_listings.push_front((now, subdirectories.to_vec()));
+        }
+    }
+
+    /// The first of `directories` is read first.
+    fn push_pending(&mut self, directories: impl DoubleEndedIterator<Item = InodeId>) {
+        self.pending.extend(directories.rev());
+        if self.pending.len() > MAX_PENDING_COUNT {
+            self.pending.drain(..self.pending.len() - MAX_PENDING_COUNT / 2);
+        }
+    }
+
+    fn remove_unvisited(&mut self, id: InodeId) {
+        self.unvisited_weight -= self.unvisited.remove(&id).map_or(0, |item| item.weight);
+    }
+
+    fn insert_unvisited(&mut self, id: InodeId, item: Unvisited) {
+        self.remove_unvisited(id);
+        self.unvisited_weight += item.weight;
+        self.unvisited.insert(id, item);
+    }
+
+    /// `None` unless `directory` is read ahead.
+    pub fn is_in_flight(&self, directory: InodeId) -> Option<bool> {
+        self.unvisited.get(&directory).map(|item| item.is_in_flight)
+    }
+
+    /// Each request needs a call of [`Self::end_request`]. The walk is waiting for the attributes of
+    /// the first `urgent_count` pending directories, so those can exceed the window.
+    pub fn take_requests(
+        &mut self,
+        max_window: usize,
+        urgent_count: usize,
+        now: Instant,
+        mut is_cached: impl FnMut(InodeId) -> bool,
+    ) -> Vec<TreeRequest> {
+        let free_weight = self.window.min(max_window).saturating_sub(self.unvisited_weight);
+        let urgent_count = urgent_count.min(max_window / ESTIMATED_WEIGHT + 1);
+        let urgent_start = self.pending.len().saturating_sub(urgent_count);
+        let max_count = match self.request_count < MAX_REQUEST_COUNT {
+            true => free_weight / ESTIMATED_WEIGHT,
+            false => 0,
+        };
+        let (mut batches, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        while count < MAX_BATCH_LENGTH
+            && (count < max_count || self.pending.len() > urgent_start)
+            && let Some(id) = self.pending.pop()
+        {
+            if !self.unvisited.contains_key(&id) && !is_cached(id) {
+                let item =
+                    Unvisited { weight: ESTIMATED_WEIGHT, request_time: now, is_in_flight: true };
+                self.insert_unvisited(id, item);
+                batches.entry(id.get_shard()).or_default().push(id);
+                count += 1;
+            }
+        }
+        self.request_count += batches.len();
+        let weight_share = free_weight / batches.len().max(1);
+        let requests = batches.into_iter().map(|(shard, directories)| {
+            let max_weight =
+                weight_share.max(directories.len() * ESTIMATED_WEIGHT).min(MAX_TREE_WEIGHT);
+            TreeRequest { shard, directories, max_weight }
+        });
+        requests.collect()
+    }
+
+    /// `results` has the weight of each directory that the shard has examined, and is empty after a
+    /// failure. `subdirectories` are their entries.
+    pub fn end_request(
+        &mut self,
+        request: &TreeRequest,
+        results: &[(InodeId, usize)],
+        subdirectories: Vec<InodeId>,
+        now: Instant,
+    ) {
+        self.request_count -= 1;
+        request.directories.iter().for_each(|id| self.remove_unvisited(*id));
+        for &(id, weight) in results {
+            self.insert_unvisited(id, Unvisited { weight, request_time: now, is_in_flight: false });
+        }
+        if !results.is_empty() {
+            let mut remaining = [&request.directories[..], &subdirectories].concat();
+            remaining.retain(|id| !self.unvisited.contains_key(id));
+            self.push_pending(remaining.into_iter());
+        }
+    }
+}

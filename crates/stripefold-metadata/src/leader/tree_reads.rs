@@ -1,0 +1,57 @@
+//! Reads directories and their descendants in this shard, level by level.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use stripefold_protocol::metadata::{
+    DIRECTORY_WEIGHT, LeaseKey, MAX_TREE_WEIGHT, ReadTree, TreeDirectory, TreeItem, Versioned,
+};
+use stripefold_protocol::{CacheId, InodeId, Result};
+
+use super::Leader;
+
+/// Each directory is a query of its own, so that the shard's lock is held for one page at most.
+const MAX_CONCURRENT_QUERIES: usize = 16;
+
+impl Leader {
+    pub async fn read_tree(self: Arc<Self>, request: ReadTree) -> Result<Versioned<Vec<TreeItem>>> {
+        let ReadTree { directories, max_weight, cache, .. } = request;
+        let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
+        let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
+        while remaining_weight > 0 && !queue.is_empty() {
+            let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
+            let queries = batch.iter().map(|directory| self.read_tree_item(*directory, cache));
+            for item in try_join_all(queries).await? {
+                if remaining_weight == 0 {
+                    break;
+                }
+                let weight =
+                    item.content.as_ref().map_or(DIRECTORY_WEIGHT, TreeDirectory::get_weight);
+                remaining_weight = remaining_weight.saturating_sub(weight);
+                let subdirectories =
+                    item.content.iter().flat_map(TreeDirectory::list_subdirectories);
+                // A client that holds the lease probably has the listing, and otherwise asks for it.
+                self.read(|reader| {
+                    queue.extend(subdirectories.filter(|id| {
+                        id.get_shard() == self.shard && !reader.has_contents_lease(*id, cache)
+                    }))
+                });
+                items.push(item);
+            }
+        }
+        let index = items.iter().map(|item| item.index).min();
+        Ok(Versioned { index: index.unwrap_or_default(), value: items })
+    }
+
+    async fn read_tree_item(self: &Arc<Self>, id: InodeId, cache: CacheId) -> Result<TreeItem> {
+        let is_contended =
+            self.contention.lock().is_contended(self.runtime.now(), LeaseKey::Contents(id), cache);
+        let query = self.query_in_pool(move |reader| match is_contended {
+            true => Ok(None),
+            false => reader.read_idle_directory(id, cache),
+        });
+        let Versioned { index, value: content } = query.await?;
+        Ok(TreeItem { id, index, content })
+    }
+}

@@ -1,0 +1,49 @@
+//! Listings that a client reads ahead of a walk.
+
+use stripefold_protocol::metadata::{
+    DirectoryPosition, LeaseKey, MAX_PAGE_LENGTH, ReadDirectory, TreeDirectory,
+};
+use stripefold_protocol::{CacheId, Error, InodeId, Result};
+
+use super::Reader;
+
+impl Reader<'_> {
+    pub fn has_contents_lease(&self, directory: InodeId, cache: CacheId) -> bool {
+        let mut holders = self.state.leases.list_holders(LeaseKey::Contents(directory));
+        holders.any(|(_, holder)| holder == cache)
+    }
+
+    /// `None` unless one page holds the whole directory and no other client has to be waited for.
+    pub fn read_idle_directory(
+        &self,
+        directory: InodeId,
+        cache: CacheId,
+    ) -> Result<Option<TreeDirectory>> {
+        let is_short = self
+            .find_partition(directory)?
+            .is_some_and(|partition| partition.entry_count <= MAX_PAGE_LENGTH as u64);
+        // Without a pending revocation no cache denies an entry, so none is hidden.
+        if !is_short
+            || self.has_other_exclusive_holder(directory, cache)
+            || self.state.leases.has_revocations(LeaseKey::Contents(directory))
+        {
+            return Ok(None);
+        }
+        let request = ReadDirectory {
+            shard: self.state.id,
+            directory,
+            is_split: false,
+            start: DirectoryPosition::AtHash(0),
+            should_include_inodes: true,
+            cache,
+        };
+        let page = match self.read_directory(&request) {
+            Err(Error::Conflict | Error::DirectorySplit { .. } | Error::Posix(_)) => {
+                return Ok(None);
+            }
+            result => result?.value,
+        };
+        let inode = self.read_inode(directory)?.filter(|_| page.is_last);
+        Ok(inode.map(|inode| TreeDirectory { inode, entries: page.entries }))
+    }
+}

@@ -14,6 +14,7 @@ mod striped;
 mod types;
 
 pub use client::{Client, DirectChange, Permissions, get_permissions};
+pub use data::{PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use types::*;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use stripefold_client::PackStore;
 use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
@@ -13,7 +14,7 @@ use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::leader::{Leader, MAX_COLD_READ_COUNT};
+use crate::leader::{Leader, MAX_COLD_READ_COUNT, StagingBudget};
 use crate::routes::add_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::space::DiskSpaces;
@@ -40,14 +41,16 @@ impl MetadataNode {
 
 pub struct Shards {
     pub member: Member<ShardState>,
-    clock: Arc<ClusterClock>,
+    pub clock: Arc<ClusterClock>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
     /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     leadership_changed: Notify,
     pub disks: Arc<DiskSpaces>,
-    cold_read_permits: Arc<Semaphore>,
+    pub cold_read_permits: Arc<Semaphore>,
+    pub pack_store: Arc<PackStore>,
+    pub staging_budget: Arc<StagingBudget>,
 }
 
 pub async fn start_metadata_node(
@@ -65,6 +68,8 @@ pub async fn start_metadata_node(
             leadership_changed: Notify::new(),
             disks: Arc::new(DiskSpaces::new(platform.runtime.clone())),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
+            pack_store: Arc::new(PackStore::new(member.get_cluster().clone())),
+            staging_budget: Arc::default(),
         };
         add_routes(shards.insert(Arc::new(created)), router);
     })
@@ -100,17 +105,7 @@ impl Shards {
         if !leadership.is_serving || receiver.has_changed().is_err() {
             return Err(Error::NotLeader { leader: leadership.leader });
         }
-        let (cluster, permits) =
-            (self.member.get_cluster().clone(), self.cold_read_permits.clone());
-        let leader = Leader::start(
-            shard,
-            leadership.term,
-            group,
-            cluster,
-            self.clock.clone(),
-            permits,
-            self.disks.clone(),
-        );
+        let leader = Leader::start(shard, leadership.term, group, self);
         leaders.insert(shard, leader.clone());
         drop(leaders);
         self.leader_started.notify_waiters();

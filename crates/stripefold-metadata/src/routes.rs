@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::metadata::*;
-use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant};
+use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
@@ -64,6 +64,13 @@ fn add_space_routes(routes: &mut Routes<'_>) {
         |leader, peer, RenewSpaceGrant { session }| async move {
             leader.authorize(session.id, peer.certificate_id).await?;
             leader.disks.renew_grant(leader.get_session_rank(session.id)).await
+        },
+    );
+    routes.add(
+        |request: &RequestStagingCredit| request.session.shard,
+        |leader, peer, RequestStagingCredit { session }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            Ok(leader.grant_staging_credit(session.id))
         },
     );
 }

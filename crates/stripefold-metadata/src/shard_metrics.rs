@@ -35,6 +35,7 @@ fn export_shard(shard: ShardId, statistics: ShardStatistics, new_entry_count: u6
         ("stripefold_metadata_inodes", statistics.inode_count),
         ("stripefold_metadata_stripes", statistics.stripe_count),
         ("stripefold_metadata_miscounted_stripes", statistics.miscounted_stripe_count),
+        ("stripefold_metadata_staged_windows", statistics.staged_window_count),
         ("stripefold_metadata_sessions", statistics.session_count),
         ("stripefold_metadata_leases", statistics.lease_count),
         ("stripefold_metadata_transactions", statistics.transaction_count),

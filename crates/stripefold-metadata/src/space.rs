@@ -90,6 +90,10 @@ impl DiskSpaces {
         limits.available_bytes == 0 && limits.grant_bytes > 0
     }
 
+    pub fn get_available_bytes(&self) -> u64 {
+        self.limits.read().available_bytes
+    }
+
     /// Returns 0 unless space is known to be available.
     pub fn compute_grant(&self, rank: u64) -> u64 {
         let limits = self.limits.read();

@@ -94,6 +94,13 @@ pub struct StripeId {
 }
 
 impl StripeId {
+    /// Set in the sequence of a pack. The sequences of a client are smaller.
+    pub const PACK_BIT: u64 = 1 << 56;
+
+    pub fn is_pack(self) -> bool {
+        self.sequence & Self::PACK_BIT != 0
+    }
+
     pub const ENCODED_LENGTH: usize = 18;
 
     /// Big-endian encoding, which sorts like the id.

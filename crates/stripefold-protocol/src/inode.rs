@@ -14,6 +14,8 @@ pub const MAX_LINK_COUNT: u32 = 65_000;
 pub const MAX_SYMLINK_LENGTH: usize = 4095;
 /// The limit of the `inline_limit` setting.
 pub const MAX_INLINE_LENGTH: usize = 64 << 10;
+/// An inode holds up to this many inline bytes permanently. More are staged until they are packed.
+pub const MAX_EMBEDDED_INLINE_BYTES: u64 = 1024;
 /// The limit of the names and values of one inode's extended attributes, in total.
 pub const MAX_XATTR_BYTES: usize = 128 << 10;
 

@@ -77,6 +77,8 @@ pub struct Settings {
     pub garbage_retention: Duration,
     /// The entry count at which a directory splits over all shards.
     pub directory_split_entries: u64,
+    /// The inline bytes per second that a metadata node admits for the shards that it leads.
+    pub staging_rate: ByteSize,
 
     // Storage.
     /// Limits the bytes that a storage node uses. Unset: the size of its file system.
@@ -89,7 +91,7 @@ pub struct Settings {
     pub min_rebuild_rate: ByteSize,
 
     // Client data path.
-    /// Data up to this length is stored in the extent map.
+    /// Data up to this length travels in its commit, and the shard's leader packs it into stripes.
     pub inline_limit: ByteSize,
     /// A short stripe uses a smaller k so that its fragments have at least this length.
     pub min_fragment_size: ByteSize,
@@ -135,13 +137,14 @@ impl Default for Settings {
             session_timeout: Duration::from_secs(30),
             garbage_retention: Duration::from_secs(60),
             directory_split_entries: 8192,
+            staging_rate: ByteSize::mib(64),
 
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
             min_rebuild_rate: ByteSize::mib(10),
 
-            inline_limit: ByteSize::kib(1),
+            inline_limit: ByteSize::kib(64),
             min_fragment_size: ByteSize::kib(16),
             write_buffer_size: ByteSize::mib(128),
             read_ahead_size: ByteSize::mib(64),

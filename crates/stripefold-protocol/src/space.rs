@@ -84,6 +84,13 @@ pub struct RenewSpaceGrant {
 }
 define_request!(181, RenewSpaceGrant => u64, Role::ANY);
 
+/// Returns how many further bytes the session may stage, or 0 if it has to write stripes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestStagingCredit {
+    pub session: SessionHandle,
+}
+define_request!(185, RequestStagingCredit => u64, Role::ANY);
+
 #[cfg(test)]
 mod tests {
     use super::*;

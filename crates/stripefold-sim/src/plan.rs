@@ -77,7 +77,7 @@ impl Plan {
             request_timeout: choose_seconds(&[15, 20]),
             segment_size: ByteSize::mib(2),
             scrub_interval: choose_seconds(&[10, 30]),
-            inline_limit: ByteSize(*world.choose_item(&[0, 64, 1024])),
+            inline_limit: ByteSize(*world.choose_item(&[0, 1024, 64 << 10, 64 << 10])),
             min_fragment_size: ByteSize(*world.choose_item(&[64, 2048, 32 << 10])),
             write_buffer_size: ByteSize::mib(*world.choose_item(&[1, 128])),
             written_cache_size: ByteSize::kib(16),

@@ -7,7 +7,9 @@ use std::time::Duration;
 use stripefold_protocol::{InodeId, NodeKind};
 use stripefold_sim_platform::{Simulation, World};
 
-use crate::checks::{audit_fragments, check_namespace, check_reclamation, remove_tree};
+use crate::checks::{
+    audit_fragments, check_namespace, check_packs, check_reclamation, remove_tree,
+};
 use crate::clients::{ClientMachine, Load};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
 use crate::plan::Plan;
@@ -70,6 +72,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     // Requests whose outcome is unknown can still be in flight.
     world.sleep(Duration::from_secs(1)).await;
     drop(monitor);
+    cluster.wait_until_ok("packing", REPAIR_TIMEOUT, || check_packs(&cluster)).await;
     let mount = verify_without_two_storage_nodes(&load, &injector).await;
     for client in &clients {
         let warm_mount = client.mount.lock().take();

@@ -189,6 +189,15 @@ impl File {
 
     fn apply_effects(&self, state: &mut FileState, commit: &Commit, effects: Effects) {
         let previous_extent_count = state.inode.extent_count;
+        let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
+        // Before a deferred create the version is 0.
+        if state.inode.size == 0
+            && [0, state.inode.data_version].contains(&effects.previous_data_version)
+            && let (Some(inode), [part @ Part { stored: None, .. }]) =
+                (committed, &commit.parts[..])
+        {
+            self.keep_staged_content(inode, &part.changes, &part.data);
+        }
         for inode in effects.inodes.into_iter().filter(|inode| inode.id == self.id) {
             state.adopt_inode(&Arc::new(inode));
         }

@@ -118,7 +118,11 @@ impl File {
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let data = batch.seal();
-        if data.len() as u64 <= self.context.get_settings().inline_limit.as_u64() {
+        if self.context.space.try_reserve_inline(
+            self.id.get_shard(),
+            data.len(),
+            &mut batch.reservation,
+        ) {
             return self.batch_ready.notify_one();
         }
         let (file, fence, length) = (self.clone(), batch.fence.clone(), data.len());

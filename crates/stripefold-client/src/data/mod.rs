@@ -14,10 +14,12 @@ mod hedge;
 mod nodes;
 mod outage;
 mod overlay;
+mod pack_store;
 mod placement;
 mod read;
 mod readahead;
 mod sibling_files;
+mod staged_files;
 mod stripe_reader;
 mod stripe_writer;
 mod written_stripes;
@@ -29,7 +31,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Instant, Runtime};
 use stripefold_protocol::{ClusterId, Error, Inode, InodeId, Result, Settings};
-use tokio::sync::Semaphore;
 
 use self::budget::WriteBudget;
 use self::buffer_pool::BufferPool;
@@ -38,15 +39,14 @@ use self::disk_cache::DiskCache;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
 use self::nodes::StorageNodes;
+pub use self::pack_store::{PackStore, StoredPack};
 use self::readahead::Prefetches;
 use self::sibling_files::SiblingFiles;
+use self::stripe_writer::StripeWriter;
 use self::written_stripes::WrittenStripes;
 use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::striped::Striped;
-
-/// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
-const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
 
 /// The regular files that are open or have uncommitted changes.
 #[derive(Clone)]
@@ -61,8 +61,7 @@ struct Context {
     write_budget: WriteBudget,
     space: Space,
     batch_buffers: Arc<BufferPool>,
-    parity_buffers: Arc<BufferPool>,
-    upload_permits: Semaphore,
+    writer: StripeWriter,
     prefetches: Prefetches,
     sibling_files: SiblingFiles,
     written_stripes: WrittenStripes,
@@ -79,16 +78,16 @@ impl Files {
         let written_cache_size = cluster.get_settings().written_cache_size.as_u64() as usize;
         let write_budget = WriteBudget::new(write_buffer_size);
         let batch_capacity = write_budget.batch_capacity;
+        let nodes = StorageNodes::new(cluster);
         Self(Arc::new(Context {
-            runtime: cluster.get_runtime().clone(),
+            runtime: nodes.runtime.clone(),
             space: Space::new(metadata.clone()),
             metadata,
-            nodes: StorageNodes::new(cluster),
+            writer: StripeWriter::new(nodes.clone(), batch_capacity),
+            nodes,
             files: Striped::default(),
             write_budget,
             batch_buffers: BufferPool::new(batch_capacity, write_buffer_size / batch_capacity),
-            parity_buffers: BufferPool::new(batch_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
-            upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
             prefetches: Prefetches::default(),
             sibling_files: SiblingFiles::default(),
             written_stripes: WrittenStripes::new(written_cache_size),

@@ -12,10 +12,13 @@ use metrics::counter;
 use stripefold_erasure::EncodedStripe;
 use stripefold_platform::Instant;
 use stripefold_protocol::storage::WriteFragment;
-use stripefold_protocol::{Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe};
+use stripefold_protocol::{
+    Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe, StripeId,
+};
+use tokio::sync::Semaphore;
 
 use super::Context;
-use super::buffer_pool::PooledBuffer;
+use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::hedge::RequestClass;
 use super::nodes::{Call, StorageNodes};
 use super::placement::{Placement, SpaceClass, choose_placement};
@@ -23,17 +26,36 @@ use crate::metadata::{Backoff, Session, StripeReservation};
 
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
-/// Shorter uploads do not queue behind streams for `Context::upload_permits`.
+/// Shorter uploads do not queue behind streams for `upload_permits`.
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
+/// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
+const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
 
-/// Durable and uncommitted stripes that hold consecutive bytes.
-pub(super) struct StoredData {
-    stripes: Vec<Stripe>,
-    pub reservations: Vec<StripeReservation>,
-    placement: Placement,
+pub(super) struct StripeWriter {
+    pub nodes: Arc<StorageNodes>,
+    parity_buffers: Arc<BufferPool>,
+    upload_permits: Semaphore,
 }
 
-impl StoredData {
+impl StripeWriter {
+    /// `data_capacity` is the usual length of a long upload.
+    pub fn new(nodes: Arc<StorageNodes>, data_capacity: usize) -> Self {
+        Self {
+            nodes,
+            parity_buffers: BufferPool::new(data_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
+            upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
+        }
+    }
+}
+
+/// Durable and uncommitted stripes that hold consecutive bytes.
+pub(super) struct StoredData<R = StripeReservation> {
+    stripes: Vec<Stripe>,
+    pub reservations: Vec<R>,
+    pub placement: Placement,
+}
+
+impl<R> StoredData<R> {
     /// The extents of the bytes `start..end`.
     pub fn slice(&self, start: usize, end: usize) -> impl Iterator<Item = ExtentData> {
         let mut stripe_end = 0;
@@ -48,7 +70,9 @@ impl StoredData {
             })
         })
     }
+}
 
+impl StoredData {
     /// False if the bytes have to be stored again before `session` commits them.
     pub fn is_committable(&self, nodes: &Arc<StorageNodes>, session: &Arc<Session>) -> bool {
         self.reservations.first().is_some_and(|first| Arc::ptr_eq(first.get_session(), session))
@@ -61,19 +85,46 @@ struct Attempt {
     late_nodes: Vec<NodeId>,
 }
 
-/// Writes `data` again under new stripe ids whenever a fragment write fails or is late, and returns
-/// the first attempt that completes. The other attempts become orphans.
+/// Stores `data` under stripe ids of `session`.
 pub(super) async fn store_data(
     context: &Context,
     session: &Arc<Session>,
     data: &Bytes,
     deadline: Instant,
-    mut class: SpaceClass,
+    class: SpaceClass,
 ) -> Result<StoredData> {
-    let nodes = &context.nodes;
+    let reserve_stripe = || {
+        let reservation = session.reserve_stripe();
+        (reservation.get_id(), reservation)
+    };
+    let stored = store_stripes(&context.writer, reserve_stripe, data, deadline, class).await?;
+    if let Some(cache) = context.disk_cache.get() {
+        let chunks = data.chunks(stored.stripes[0].length as usize);
+        stored
+            .stripes
+            .iter()
+            .zip(chunks)
+            .for_each(|(stripe, chunk)| cache.insert_stripe(*stripe, chunk));
+    }
+    if let [stripe] = stored.stripes[..] {
+        context.written_stripes.insert(stripe.id, data);
+    }
+    Ok(stored)
+}
+
+/// Writes `data` again under new stripe ids whenever a fragment write fails or is late, and returns
+/// the first attempt that completes. The other attempts become orphans.
+pub(super) async fn store_stripes<R>(
+    writer: &StripeWriter,
+    reserve_stripe: impl Fn() -> (StripeId, R) + Copy,
+    data: &Bytes,
+    deadline: Instant,
+    mut class: SpaceClass,
+) -> Result<StoredData<R>> {
+    let nodes = &writer.nodes;
     let _permit = match data.len() {
         ..MIN_THROTTLED_LENGTH => None,
-        _ => context.upload_permits.acquire().await.ok(),
+        _ => writer.upload_permits.acquire().await.ok(),
     };
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut attempts: Vec<Attempt> = Vec::new();
@@ -105,8 +156,14 @@ pub(super) async fn store_data(
                     next_id += 1;
                     attempts.push(Attempt { id, late_nodes: Vec::new() });
                     let report_late = move |node| drop(late_sender.unbounded_send((id, node)));
-                    let result =
-                        write_stripes(context, session, data, placement, deadline, report_late);
+                    let result = write_stripes(
+                        writer,
+                        reserve_stripe,
+                        data,
+                        placement,
+                        deadline,
+                        report_late,
+                    );
                     results.push(result.map(move |result| (id, result)));
                 }
                 Err(error @ Error::Posix(Errno::NoSpace)) if excluded_nodes.is_empty() => {
@@ -160,23 +217,23 @@ pub(super) async fn store_data(
 }
 
 /// One attempt. It needs several stripes if k is too small for fragments of a valid length.
-async fn write_stripes(
-    context: &Context,
-    session: &Arc<Session>,
+async fn write_stripes<R>(
+    writer: &StripeWriter,
+    reserve_stripe: impl Fn() -> (StripeId, R),
     data: &Bytes,
     placement: Placement,
     deadline: Instant,
     report_late: impl Fn(NodeId) + Copy,
-) -> Result<StoredData, (NodeId, Error)> {
-    let nodes = &context.nodes;
+) -> Result<StoredData<R>, (NodeId, Error)> {
+    let nodes = &writer.nodes;
     let max_length = usize::from(placement.get_data_count()) * MAX_FRAGMENT_LENGTH as usize;
     let (mut stripes, mut reservations, mut writes) = (Vec::new(), Vec::new(), Vec::new());
     for chunk in data.chunks(max_length) {
-        let reservation = session.reserve_stripe();
-        let stripe = placement.describe_stripe(reservation.get_id(), chunk.len() as u32);
+        let (id, reservation) = reserve_stripe();
+        let stripe = placement.describe_stripe(id, chunk.len() as u32);
         let fragment_length = stripe.get_fragment_length() as usize;
         let mut parity = PooledBuffer::default();
-        context
+        writer
             .parity_buffers
             .prepare(&mut parity, fragment_length * usize::from(stripe.parity_count));
         let encoded = EncodedStripe::encode_with_buffer(&stripe, data.slice_ref(chunk), parity)
@@ -206,12 +263,5 @@ async fn write_stripes(
         reservations.push(reservation);
     }
     try_join_all(writes).await?;
-    if let Some(cache) = context.disk_cache.get() {
-        let chunks = stripes.iter().zip(data.chunks(max_length));
-        chunks.for_each(|(stripe, chunk)| cache.insert_stripe(*stripe, chunk));
-    }
-    if let [stripe] = stripes[..] {
-        context.written_stripes.insert(stripe.id, data);
-    }
     Ok(StoredData { stripes, reservations, placement })
 }

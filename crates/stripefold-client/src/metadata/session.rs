@@ -14,7 +14,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{Error, Result, ShardId, StripeId};
 
 use super::Metadata;
-use crate::space::Grant;
+use crate::space::{Grant, StagingCredit};
 
 /// The share of the lease term that the client uses. The rest covers clock drift and the delay
 /// with which the kernel starts a timeout.
@@ -37,6 +37,7 @@ impl SessionSlot {
 pub(crate) struct Session {
     terms: SessionTerms,
     pub grant: Grant,
+    pub staging_credit: StagingCredit,
     /// The shard's latest `pin_request`, and the latest one that is fulfilled.
     pub pin_request: AtomicU64,
     pub fulfilled_pin_request: AtomicU64,
@@ -228,6 +229,7 @@ impl Metadata {
         let session = Arc::new(Session {
             terms,
             grant: Grant::new(terms.granted_bytes),
+            staging_credit: StagingCredit::new(terms.staging_credit_bytes),
             pin_request: 0.into(),
             fulfilled_pin_request: 0.into(),
             is_expired: false.into(),

@@ -5,15 +5,17 @@
 //! See docs/design/space.md.
 
 mod grant;
+mod staging;
 mod storage;
 mod window;
 
 use std::sync::Arc;
 
-use stripefold_protocol::{Result, Settings, ShardId};
+use stripefold_protocol::{MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
 pub(crate) use self::grant::Grant;
 use self::grant::GrantShare;
+pub(crate) use self::staging::StagingCredit;
 pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
@@ -36,7 +38,7 @@ impl Demand {
     /// `length` bytes that are committed together, as `change_count` ranges.
     pub fn for_data(length: usize, change_count: usize, settings: &Settings) -> Self {
         let length = length as u64;
-        let inline_bytes = if length <= settings.inline_limit.as_u64() { length } else { 0 };
+        let inline_bytes = if is_always_inline(length, settings) { length } else { 0 };
         Self {
             stripe_bytes: length + FRAGMENT_OVERHEAD_BYTES,
             metadata_bytes: RECORD_BYTES + change_count as u64 * EXTENT_BYTES + inline_bytes,
@@ -44,11 +46,17 @@ impl Demand {
     }
 }
 
+/// True if `length` bytes travel in their commit even without staging credit.
+fn is_always_inline(length: u64, settings: &Settings) -> bool {
+    length <= settings.inline_limit.as_u64().min(MAX_EMBEDDED_INLINE_BYTES)
+}
+
 /// Space for changes that are not committed yet. Drop it after their commit.
 #[derive(Default)]
 pub(crate) struct Reservation {
     window: Option<WindowShare>,
     grant: Option<GrantShare>,
+    staged_grant: Option<GrantShare>,
 }
 
 impl Reservation {
@@ -90,7 +98,28 @@ impl Space {
     ) -> Result<Reservation> {
         let grant = grant::take_share(&self.metadata, shard, demand.metadata_bytes, start_commits);
         let grant = Some(grant.await?);
-        Ok(Reservation { window: self.window.take_share(demand.stripe_bytes).await, grant })
+        let window = self.window.take_share(demand.stripe_bytes).await;
+        Ok(Reservation { window, grant, staged_grant: None })
+    }
+
+    /// Returns true if the `length` bytes of `reservation` may travel in their commit.
+    pub fn try_reserve_inline(
+        &self,
+        shard: ShardId,
+        length: usize,
+        reservation: &mut Reservation,
+    ) -> bool {
+        let (length, settings) = (length as u64, self.metadata.get_cluster().get_settings());
+        if is_always_inline(length, settings) {
+            return true;
+        }
+        if length <= settings.inline_limit.as_u64()
+            && let Some(session) = self.metadata.find_shard_session(shard)
+            && staging::try_take_credit(&self.metadata, &session, length)
+        {
+            reservation.staged_grant = grant::try_take_share(&self.metadata, session, length);
+        }
+        reservation.staged_grant.is_some()
     }
 
     /// Call it when the storage nodes have refused a stripe, before their reserve is used.

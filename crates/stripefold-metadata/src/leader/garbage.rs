@@ -24,9 +24,9 @@ const ENTRY_ITEM_COUNT: usize = 256;
 const BATCH_LENGTH: usize = 8192;
 
 /// A position in a queue. Scanning from it skips the tombstones of the items before it.
-struct Cursor {
-    queue: GarbageQueue,
-    index: u64,
+pub(super) struct Cursor {
+    pub queue: GarbageQueue,
+    pub index: u64,
 }
 
 struct Collector {
@@ -37,6 +37,7 @@ struct Collector {
     hidden_extents: Cursor,
     retained_stripes: Cursor,
     deletable_stripes: Cursor,
+    sparse_packs: Cursor,
 }
 
 impl Leader {
@@ -49,6 +50,7 @@ impl Leader {
             hidden_extents: Cursor { queue: GarbageQueue::HiddenExtents, index: 0 },
             retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
+            sparse_packs: Cursor { queue: GarbageQueue::SparsePacks, index: 0 },
         };
         loop {
             collector.retention_clock.set_age(self.get_garbage_retention());
@@ -59,7 +61,7 @@ impl Leader {
         }
     }
 
-    async fn read_queue<T>(
+    pub(super) async fn read_queue<T>(
         self: &Arc<Self>,
         cursor: &mut Cursor,
         last_index: u64,
@@ -138,6 +140,7 @@ impl Collector {
         }
         if let Some(index) = request {
             match leader.read_queue::<InodeId>(&mut self.unlinked_inodes, index).await?.first() {
+                None if leader.is_compacting(&mut self.sparse_packs, applied_index).await? => {}
                 None => collection.complete_request(index),
                 Some(item) if item.index <= settled_index => {
                     collection.request_pins(settled_index, applied_index)

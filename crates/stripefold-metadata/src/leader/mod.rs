@@ -11,7 +11,10 @@ mod index_clock;
 mod lock_queues;
 mod lock_recalls;
 mod maintenance;
+mod pack_compaction;
+mod packing;
 mod sessions;
+mod staging_credits;
 mod transactions;
 mod tree_reads;
 
@@ -35,8 +38,11 @@ use self::directory_writers::DirectoryWriters;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
 use self::lock_queues::LockQueues;
+use self::packing::Packing;
 use self::sessions::SessionTimers;
+pub use self::staging_credits::StagingBudget;
 use self::transactions::Drivers;
+use crate::node::Shards;
 use crate::space::DiskSpaces;
 use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
 use crate::stripe_states::confirm_stripe_states;
@@ -69,6 +75,8 @@ pub struct Leader {
     drivers: Mutex<Drivers>,
     early_collection: EarlyCollection,
     early_replies: EarlyReplies,
+    packing: Packing,
+    staging_budget: Arc<StagingBudget>,
     /// The directories whose exclusive lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     /// Also signals the end of a recall.
@@ -77,15 +85,8 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn start(
-        shard: ShardId,
-        term: u64,
-        group: Group<ShardState>,
-        cluster: ClusterClient,
-        clock: Arc<ClusterClock>,
-        cold_read_permits: Arc<Semaphore>,
-        disks: Arc<DiskSpaces>,
-    ) -> Arc<Self> {
+    pub fn start(shard: ShardId, term: u64, group: Group<ShardState>, node: &Shards) -> Arc<Self> {
+        let cluster = node.member.get_cluster().clone();
         let term_ended = Arc::new(SetOnce::new());
         let stop_signal = term_ended.clone();
         let stop_executor = async move { *stop_signal.wait().await };
@@ -97,10 +98,12 @@ impl Leader {
             term_ended,
             group,
             runtime: cluster.get_runtime().clone(),
+            packing: Packing::new(node.pack_store.clone(), cluster.get_runtime().now()),
+            staging_budget: node.staging_budget.clone(),
             cluster,
-            clock,
-            cold_read_permits,
-            disks,
+            clock: node.clock.clone(),
+            cold_read_permits: node.cold_read_permits.clone(),
+            disks: node.disks.clone(),
             timers: Mutex::default(),
             contention: Mutex::default(),
             directory_writers: Mutex::default(),
@@ -116,6 +119,7 @@ impl Leader {
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().collect_garbage());
+        leader.start_packers();
         leader
     }
 

@@ -150,6 +150,7 @@ impl Leader {
             time: self.choose_time_after(Default::default()),
             rank,
             granted_bytes: self.disks.compute_grant(rank),
+            staging_credit_bytes: self.compute_staging_credit(rank),
         })
     }
 

@@ -70,6 +70,9 @@ pub enum Command {
     },
     /// The first command of each term.
     SkipInodeNumbers,
+    /// Fences the packer's uncommitted stripes. Its next ones have this index as their session id.
+    BeginPacking(super::PackSource),
+    CommitPack(super::PackCommit),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

@@ -1,5 +1,7 @@
 //! Extent maps.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Extent, ExtentData, Result, encode};
 
@@ -9,7 +11,6 @@ use super::{Applier, Reader};
 
 /// A short map is part of the inode record, so a small file costs one key and no scan.
 const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;
-const MAX_EMBEDDED_INLINE_BYTES: u64 = 8192;
 
 #[derive(Serialize, Deserialize)]
 pub struct VersionedExtent {
@@ -18,8 +19,12 @@ pub struct VersionedExtent {
     pub version: u64,
 }
 
+pub fn is_inline(data: &ExtentData) -> bool {
+    matches!(data, ExtentData::Inline(_))
+}
+
 pub fn count_inline_bytes<'a>(data: impl Iterator<Item = &'a ExtentData>) -> u64 {
-    data.filter(|data| matches!(data, ExtentData::Inline(_))).map(ExtentData::get_length).sum()
+    data.filter(|data| is_inline(data)).map(ExtentData::get_length).sum()
 }
 
 impl Reader<'_> {
@@ -66,6 +71,18 @@ impl Applier<'_> {
             rows.push(row);
             true
         })?;
+        self.remove_rows(record, rows, start..end, references);
+        Ok(())
+    }
+
+    /// Like `remove_range`. `rows` are the extents that overlap `start..end`.
+    pub(super) fn remove_rows(
+        &mut self,
+        record: &mut InodeRecord,
+        rows: Vec<VersionedExtent>,
+        Range { start, end }: Range<u64>,
+        references: &mut ReferenceChanges,
+    ) {
         for VersionedExtent { extent, version } in rows {
             match &mut record.inode.extents {
                 Some(extents) => extents.retain(|embedded| embedded.offset != extent.offset),
@@ -83,7 +100,6 @@ impl Applier<'_> {
         if record.inode.extent_count == 0 {
             record.inode.extents = Some(Vec::new());
         }
-        Ok(())
     }
 
     /// The extent's range must be a hole.
@@ -104,7 +120,7 @@ impl Applier<'_> {
         extents.insert(position, row.extent);
         if extents.len() > MAX_EMBEDDED_EXTENT_COUNT
             || count_inline_bytes(extents.iter().map(|extent| &extent.data))
-                > MAX_EMBEDDED_INLINE_BYTES
+                > self.state.get_embedded_inline_limit()
         {
             for extent in inode.extents.take().unwrap_or_default() {
                 self.write_extent_key(record, &VersionedExtent { extent, version: self.index });
@@ -112,7 +128,30 @@ impl Applier<'_> {
         }
     }
 
+    /// Moves a short map without staged or hidden extents back into the inode record.
+    pub(super) fn embed_extents(&mut self, record: &mut InodeRecord) -> Result<()> {
+        let extent_count = record.inode.extent_count as usize;
+        if record.inode.extents.is_some() || extent_count > MAX_EMBEDDED_EXTENT_COUNT {
+            return Ok(());
+        }
+        let mut extents = Vec::new();
+        self.get_reader().scan_extents(record, 0, u64::MAX, |row| {
+            extents.extend((!is_inline(&row.extent.data)).then_some(row.extent));
+            true
+        })?;
+        if extents.len() == extent_count {
+            for extent in &extents {
+                self.store.delete(record.build_extent_key(extent.get_end()));
+            }
+            record.inode.extents = Some(extents);
+        }
+        Ok(())
+    }
+
     fn write_extent_key(&mut self, record: &InodeRecord, row: &VersionedExtent) {
+        if is_inline(&row.extent.data) {
+            self.stage_extent(&record.inode, &row.extent);
+        }
         self.store.put_new(record.build_extent_key(row.extent.get_end()), encode(row));
     }
 }

@@ -19,6 +19,8 @@ pub enum GarbageQueue {
     DeletableStripes,
     /// Extent keys of truncated ranges and of purged inodes.
     HiddenExtents,
+    /// Packs of which at most half is referenced.
+    SparsePacks,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ impl GarbageQueue {
             Self::RetainedStripes => Prefix::RetainedStripes,
             Self::DeletableStripes => Prefix::DeletableStripes,
             Self::HiddenExtents => Prefix::HiddenExtents,
+            Self::SparsePacks => Prefix::SparsePacks,
         };
         build_key(prefix, &[index], suffix)
     }

@@ -30,6 +30,10 @@ pub enum Prefix {
     RecentStripes = 42,
     LockGrants = 50,
     MiscountedStripeCount = 60,
+    StagedWindows = 70,
+    Packers = 71,
+    PackMembers = 72,
+    SparsePacks = 73,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

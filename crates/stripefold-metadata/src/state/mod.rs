@@ -12,10 +12,12 @@ mod inodes;
 mod keys;
 mod leases;
 mod mutations;
+mod packs;
 mod prefetch;
 mod queries;
 mod sessions;
 mod splits;
+mod staging;
 mod steps;
 mod store;
 mod stored_inode;
@@ -53,6 +55,7 @@ pub use self::garbage::{GarbageItem, GarbageQueue};
 use self::keys::Prefix;
 use self::leases::Leases;
 pub use self::mutations::needs_space;
+pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 use self::sessions::Session;
@@ -98,6 +101,10 @@ pub struct ShardState {
     dirty_partitions: Table<InodeId, PartitionSummary>,
     /// Files that no lease covers, with the index of their last commit.
     pub volatile_inodes: Table<InodeId, u64>,
+    /// The file and number of each window that can have staged extents, with the file's directory.
+    staged_windows: Table<(InodeId, u64), InodeId>,
+    /// The session id in the stripe ids that each of the leader's packers can still commit.
+    packers: Table<PackSource, SessionId>,
 }
 
 impl ShardState {
@@ -123,6 +130,8 @@ impl ShardState {
             coordinators,
             dirty_partitions,
             volatile_inodes,
+            staged_windows,
+            packers,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
@@ -138,6 +147,8 @@ impl ShardState {
         coordinators.observe_change(key, value)?;
         dirty_partitions.observe_change(key, value)?;
         volatile_inodes.observe_change(key, value)?;
+        staged_windows.observe_change(key, value)?;
+        packers.observe_change(key, value)?;
         Ok(())
     }
 }
@@ -187,6 +198,8 @@ impl StateMachine for ShardState {
             coordinators: Table::load(Prefix::Coordinators, store)?,
             dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,
             volatile_inodes: Table::load(Prefix::VolatileInodes, store)?,
+            staged_windows: Table::load(Prefix::StagedWindows, store)?,
+            packers: Table::load(Prefix::Packers, store)?,
         })
     }
 
@@ -277,6 +290,8 @@ impl Applier<'_> {
                 return self.change_locks(session, inode, change).map(Reply::LockGrant);
             }
             Command::SkipInodeNumbers => self.skip_inode_numbers(),
+            Command::BeginPacking(source) => self.begin_packing(source),
+            Command::CommitPack(pack) => self.commit_pack(pack)?,
         }
         Ok(Reply::Done)
     }

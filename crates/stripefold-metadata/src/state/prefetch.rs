@@ -23,6 +23,9 @@ impl Prefetch {
             Command::GrantLeases { keys, .. } => Self::list_for_grants(keys),
             Command::ChangeLocks { inode, .. } => vec![Self::Inode(*inode)],
             Command::PurgeInodes(items) => Self::list_for_purge(items),
+            Command::CommitPack(pack) => {
+                pack.files.iter().map(|file| Self::Inode(file.inode)).collect()
+            }
             _ => Vec::new(),
         }
     }

@@ -9,6 +9,7 @@ use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId, e
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::keys::build_stripe_key;
+use super::packs::build_members_key;
 use super::{Applier, GarbageQueue, Reader};
 
 /// A stored count has a checksum in its low bits. The leader alone computes the next count, and the
@@ -84,6 +85,7 @@ impl Reader<'_> {
         let session = self.state.sessions.get(&stripe.session);
         // A session id is a log index, so a session beyond this index can still be opened.
         let can_commit = stripe.session.0 > self.index
+            || self.state.packers.values().any(|session| *session == stripe.session)
             || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
         Ok(match self.read_count(stripe)? {
             StoredCount::Bytes(1..) | StoredCount::Damaged => StripeState::Committed,
@@ -122,6 +124,8 @@ impl Applier<'_> {
             let count = count
                 .filter(|count| *count < UNKNOWN_COUNT)
                 .unwrap_or_else(|| self.report_wrong_count(stripe.id, previous, byte_count));
+            let is_sparse = |count| count <= u64::from(stripe.length) / 2;
+            let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
             let key = build_stripe_key(stripe.id);
             let value = encode_count(&key, count);
             if is_new {
@@ -134,6 +138,8 @@ impl Applier<'_> {
             }
             if count == 0 {
                 self.enqueue_stripe(queue, stripe);
+            } else if stripe.id.is_pack() && is_sparse(count) && !was_sparse {
+                self.enqueue_stripe(GarbageQueue::SparsePacks, stripe);
             }
         }
         Ok(())
@@ -156,6 +162,9 @@ impl Applier<'_> {
         if is_deleted {
             self.state.header.stripe_count = self.state.header.stripe_count.saturating_sub(1);
             self.store.delete(build_stripe_key(stripe.id));
+            if stripe.id.is_pack() {
+                self.store.delete(build_members_key(stripe.id));
+            }
         } else if self.get_reader().get_stripe_state(stripe.id)?.is_garbage() {
             self.enqueue_stripe(GarbageQueue::RetainedStripes, stripe);
         }

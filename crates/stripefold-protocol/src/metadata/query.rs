@@ -193,6 +193,8 @@ pub struct ShardStatistics {
     pub stripe_count: u64,
     /// Stripes that are never deleted, because their reference count was wrong.
     pub miscounted_stripe_count: u64,
+    /// The 1 MiB ranges of files whose inline data waits to be packed.
+    pub staged_window_count: u64,
     pub session_count: u64,
     pub lease_count: u64,
     /// Cross-shard operations that this shard coordinates and that have not finished.

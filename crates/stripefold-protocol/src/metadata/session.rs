@@ -46,6 +46,8 @@ pub struct SessionTerms {
     pub rank: u64,
     /// The first result of [`crate::space::RenewSpaceGrant`], or 0.
     pub granted_bytes: u64,
+    /// The first result of [`crate::space::RequestStagingCredit`].
+    pub staging_credit_bytes: u64,
     /// The leader's wall clock.
     pub time: Timestamp,
 }

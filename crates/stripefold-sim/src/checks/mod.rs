@@ -1,13 +1,15 @@
 //! Checks of the whole cluster's state.
 
 mod namespace;
+mod packs;
 mod stripes;
 
-use stripefold_protocol::metadata::ScanInodes;
-use stripefold_protocol::{Inode, Result, ShardId};
+use stripefold_protocol::metadata::{GetExtents, ScanInodes};
+use stripefold_protocol::{Extent, Inode, Result, ShardId};
 
 use crate::SimulatedCluster;
 pub use namespace::{check_namespace, check_reclamation, list_tree, remove_tree};
+pub use packs::{check_packs, check_staging};
 pub use stripes::{FragmentAudit, audit_fragments};
 
 fn list_shards(cluster: &SimulatedCluster) -> impl Iterator<Item = ShardId> + use<> {
@@ -26,4 +28,16 @@ async fn scan_inodes(cluster: &SimulatedCluster) -> Result<Vec<Inode>> {
         }
     }
     Ok(inodes)
+}
+
+async fn list_extents(cluster: &SimulatedCluster, inode: &Inode) -> Result<Vec<Extent>> {
+    let mut start = if inode.extents.is_some() { inode.size } else { 0 };
+    let mut extents = inode.extents.clone().unwrap_or_default();
+    while start < inode.size {
+        let request = GetExtents { inode: inode.id, start, end: inode.size };
+        let page = cluster.call_leader(inode.id.get_shard(), &request).await?.value;
+        extents.extend(page.extents);
+        start = page.covered_end;
+    }
+    Ok(extents)
 }

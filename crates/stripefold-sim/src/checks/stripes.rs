@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefold_erasure::FragmentBlocks;
-use stripefold_protocol::metadata::GetExtents;
 use stripefold_protocol::storage::ReadFragment;
 use stripefold_protocol::*;
 
-use super::scan_inodes;
+use super::{list_extents, scan_inodes};
 use crate::SimulatedCluster;
 
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,15 +23,7 @@ pub struct FragmentAudit {
 async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, Stripe>> {
     let mut stripes = BTreeMap::new();
     for inode in scan_inodes(cluster).await?.into_iter().filter(|inode| inode.link_count > 0) {
-        let mut start = if inode.extents.is_some() { inode.size } else { 0 };
-        let mut extents = inode.extents.unwrap_or_default();
-        while start < inode.size {
-            let request = GetExtents { inode: inode.id, start, end: inode.size };
-            let page = cluster.call_leader(inode.id.get_shard(), &request).await?.value;
-            extents.extend(page.extents);
-            start = page.covered_end;
-        }
-        for extent in extents {
+        for extent in list_extents(cluster, &inode).await? {
             if let ExtentData::Stripe { stripe, .. } = extent.data {
                 let previous = stripes.insert(stripe.id, stripe).unwrap_or(stripe);
                 assert!(previous == stripe, "[unique ids] {previous:?} and {stripe:?} share an id");

@@ -5,6 +5,7 @@ mod contention;
 mod exclusive;
 mod files;
 mod namespace;
+mod packs;
 mod records;
 mod regions;
 mod replacement;
@@ -40,6 +41,8 @@ pub enum WorkloadKind {
     Exclusive,
     /// Walks that read listings and files ahead, while other mounts change the tree.
     Trees,
+    /// Small files that share packs, and are overwritten or deleted while those are written.
+    Packs,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -64,6 +67,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
+        WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
     })
 }
 

@@ -4,6 +4,7 @@ mod disk_cache;
 mod failures;
 mod fixture;
 mod latency;
+mod packs;
 mod placement;
 mod prefetch;
 mod requests;

@@ -1,0 +1,105 @@
+//! Copies what is left of sparse packs into new ones, so that their space returns.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe};
+
+use super::Leader;
+use super::garbage::Cursor;
+use super::index_clock::IndexClock;
+use super::packing::{PACKING_INTERVAL, PackContent, Packer};
+use crate::state::{FileRanges, GarbageItem, GarbageQueue, Reader};
+
+/// Lets the deletion of a tree reach the other files of a pack first.
+const MIN_SPARSE_AGE: Duration = Duration::from_secs(2);
+const SPARSE_PACKS_PER_ROUND: usize = 64;
+
+impl Leader {
+    /// True if the compaction of a pack that was queued up to `index` will still return space.
+    pub(super) async fn is_compacting(
+        self: &Arc<Self>,
+        cursor: &mut Cursor,
+        index: u64,
+    ) -> Result<bool> {
+        Ok(!self.packing.has_compaction_failed.load(Ordering::Relaxed)
+            && !self.read_queue::<Stripe>(cursor, index).await?.is_empty())
+    }
+
+    /// Returns the ranges that refer to `pack`, with their bytes inline.
+    async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<Vec<FileRanges>> {
+        let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
+        let files = self.read_with_disk(Arc::new(list_extents), true).await;
+        let mut files = self.stop_on_disk_error(files)?.value;
+        let get_range = |extent: &Extent| match extent.data {
+            ExtentData::Stripe { offset, length, .. } => offset..offset + length,
+            ExtentData::Inline(_) => unreachable!("the extents refer to the pack"),
+        };
+        let ranges = files.iter().flat_map(|file| &file.extents).map(get_range);
+        let span =
+            ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        let Some(span) = span else { return Ok(files) };
+        let data = self.packing.store.read_range(pack, span.start, span.end - span.start).await?;
+        for extent in files.iter_mut().flat_map(|file| &mut file.extents) {
+            let range = get_range(extent);
+            let bytes = &data[(range.start - span.start) as usize..][..range.len()];
+            // A slice would keep the whole span in memory.
+            extent.data = ExtentData::Inline(bytes.to_vec().into());
+        }
+        Ok(files)
+    }
+}
+
+impl Packer {
+    pub(super) async fn run_compaction(mut self) {
+        let leader = self.leader.clone();
+        let mut clock = IndexClock::new(MIN_SPARSE_AGE);
+        let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
+        loop {
+            let (index, has_garbage) = leader.read(|reader| (reader.index, reader.has_garbage()));
+            let old_index = clock.advance(leader.runtime.now(), index);
+            let is_urgent = leader.early_collection.find_request().is_some();
+            let result = match has_garbage {
+                true => {
+                    self.compact_batch(&mut cursor, if is_urgent { index } else { old_index }).await
+                }
+                false => Ok(0),
+            };
+            if let Err(error) = &result {
+                tracing::debug!(shard = %leader.shard, %error, "cannot compact a pack");
+                metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
+            }
+            leader.packing.has_compaction_failed.store(result.is_err(), Ordering::Relaxed);
+            self = self.fence_stripes().await;
+            if result != Ok(SPARSE_PACKS_PER_ROUND) {
+                leader.runtime.sleep(PACKING_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Compacts the first packs that were queued up to `last_index`, and returns their number.
+    async fn compact_batch(&self, cursor: &mut Cursor, last_index: u64) -> Result<usize> {
+        let mut items: Vec<GarbageItem<Stripe>> =
+            self.leader.read_queue(cursor, last_index).await?;
+        items.truncate(SPARSE_PACKS_PER_ROUND);
+        let (mut open_pack, mut unreadable_packs) =
+            (PackContent::default(), PackContent::default());
+        unreadable_packs.commit.is_incomplete = true;
+        let mut read_error: Option<Error> = None;
+        for item in &items {
+            match self.leader.read_sparse_pack(item.value).await {
+                Ok(files) => {
+                    self.commit_packs(Vec::from_iter(open_pack.add_files(files))).await?;
+                    open_pack.commit.sparse_packs.push(*item);
+                }
+                Err(error) => {
+                    unreadable_packs.commit.sparse_packs.push(*item);
+                    read_error = Some(error);
+                }
+            }
+        }
+        self.commit_packs(vec![open_pack, unreadable_packs]).await?;
+        read_error.map_or(Ok(items.len()), Err)
+    }
+}

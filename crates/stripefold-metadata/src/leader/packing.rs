@@ -1,0 +1,218 @@
+//! Moves staged data into packs. See docs/design/small-files.md.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use metrics::counter;
+use parking_lot::Mutex;
+use stripefold_client::PackStore;
+use stripefold_platform::Instant;
+use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
+
+use super::{Leader, RETRY_DELAY};
+use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};
+
+/// Half the interval of checkpoints, so that most staged bytes never reach the store.
+pub(super) const PACKING_INTERVAL: Duration = Duration::from_millis(500);
+/// No credit is granted while staged data can be older than this.
+const MAX_PACKING_LAG: Duration = Duration::from_secs(2);
+/// These two limit the time for which one entry occupies the state machine.
+const MAX_PACK_FILE_COUNT: usize = 512;
+const MAX_PACK_EXTENT_COUNT: usize = 4096;
+const MAX_CONCURRENT_PACKS: usize = 4;
+/// Limits the time for which a read holds the shard's lock.
+const WINDOWS_PER_READ: usize = 32;
+
+pub(super) struct Packing {
+    pub store: Arc<PackStore>,
+    /// Staging credits are granted until then.
+    pub credit_end: Mutex<Instant>,
+    pub has_compaction_failed: AtomicBool,
+}
+
+impl Packing {
+    pub fn new(store: Arc<PackStore>, now: Instant) -> Self {
+        let credit_end = Mutex::new(now + MAX_PACKING_LAG);
+        Self { store, credit_end, has_compaction_failed: AtomicBool::new(false) }
+    }
+}
+
+/// The files of one pack, whose extents are still inline.
+#[derive(Default)]
+pub(super) struct PackContent {
+    pub commit: PackCommit,
+    length: usize,
+    extent_count: usize,
+}
+
+impl PackContent {
+    /// Returns the present content if `files` do not fit beside it, and starts a new pack.
+    pub fn add_files(&mut self, files: Vec<FileRanges>) -> Option<Self> {
+        let extents = files.iter().flat_map(|file| &file.extents);
+        let length = extents.clone().map(|extent| extent.data.get_length() as usize).sum::<usize>();
+        let extent_count = extents.count();
+        let is_full = self.length + length > PackStore::MAX_PACK_LENGTH
+            || self.extent_count + extent_count > MAX_PACK_EXTENT_COUNT
+            || self.commit.files.len() + files.len() > MAX_PACK_FILE_COUNT;
+        let full_pack = is_full.then(|| std::mem::take(self));
+        self.length += length;
+        self.extent_count += extent_count;
+        self.commit.files.extend(files);
+        full_pack
+    }
+}
+
+/// Owns the stripe ids of one source.
+pub(super) struct Packer {
+    pub leader: Arc<Leader>,
+    source: PackSource,
+    session: SessionId,
+    first_sequence: u64,
+    stripe_count: AtomicU64,
+}
+
+impl Leader {
+    /// Call before any client's command, which stages its extents only if the shard has a packer.
+    pub(super) fn start_packers(self: &Arc<Self>) {
+        for source in [PackSource::StagedExtents, PackSource::SparsePacks] {
+            let (leader, proposal) = (self.clone(), self.propose(Command::BeginPacking(source)));
+            self.spawn(async move {
+                let packer = Packer::create(leader, source, proposal.await).await;
+                match source {
+                    PackSource::StagedExtents => packer.run_packing().await,
+                    PackSource::SparsePacks => packer.run_compaction().await,
+                }
+            });
+        }
+    }
+}
+
+impl Packer {
+    /// `output` is that of a first attempt to log `BeginPacking`.
+    async fn create(leader: Arc<Leader>, source: PackSource, mut output: Result<Output>) -> Self {
+        let session = loop {
+            if let Ok(output) = output {
+                break SessionId(output.index);
+            }
+            leader.runtime.sleep(RETRY_DELAY).await;
+            output = leader.propose(Command::BeginPacking(source)).await;
+        };
+        // A shard that was restored from a copy can assign a session id again (I1).
+        let random_bits = leader.runtime.generate_u64() % (StripeId::PACK_BIT / 2);
+        let first_sequence = StripeId::PACK_BIT + random_bits;
+        Self { leader, source, session, first_sequence, stripe_count: AtomicU64::new(0) }
+    }
+
+    /// Lets the storage nodes sweep the stripes of failed attempts (I5).
+    pub async fn fence_stripes(self) -> Self {
+        if self.stripe_count.load(Ordering::Relaxed) == 0 {
+            return self;
+        }
+        let output = self.leader.propose(Command::BeginPacking(self.source)).await;
+        Self::create(self.leader, self.source, output).await
+    }
+
+    async fn run_packing(mut self) {
+        let leader = self.leader.clone();
+        loop {
+            let start_time = leader.runtime.now();
+            let result = self.pack_staged_windows().await;
+            if let Err(error) = &result {
+                tracing::debug!(shard = %leader.shard, %error, "cannot pack staged data");
+                counter!("stripefold_metadata_pack_failures_total").increment(1);
+            }
+            *leader.packing.credit_end.lock() =
+                if result.is_ok() { start_time + MAX_PACKING_LAG } else { start_time };
+            self = self.fence_stripes().await;
+            leader.runtime.sleep_until(start_time + PACKING_INTERVAL).await;
+        }
+    }
+
+    async fn pack_staged_windows(&self) -> Result<()> {
+        let leader = &self.leader;
+        let mut windows = leader.read(|reader| reader.state.list_staged_windows());
+        // Inode numbers ascend in the order of creation.
+        windows.sort_unstable();
+        // Unlinked files get packs of their own, which need no compaction.
+        let mut open_packs: [PackContent; 2] = Default::default();
+        let mut full_packs = Vec::new();
+        for chunk in windows.chunks(WINDOWS_PER_READ) {
+            let chunk = chunk.to_vec();
+            let read_windows = move |reader: Reader<'_>| {
+                let files = chunk.iter();
+                collect_reads(files.map(|(_, id, window)| reader.read_staged_window(*id, *window)))
+            };
+            let files = leader.read_with_disk(Arc::new(read_windows), true).await;
+            for file in leader.stop_on_disk_error(files)?.value {
+                full_packs.extend(open_packs[usize::from(file.is_unlinked)].add_files(vec![file]));
+            }
+            if full_packs.len() >= MAX_CONCURRENT_PACKS {
+                self.commit_packs(std::mem::take(&mut full_packs)).await?;
+            }
+        }
+        full_packs.extend(open_packs);
+        self.commit_packs(full_packs).await
+    }
+
+    pub async fn commit_packs(&self, packs: Vec<PackContent>) -> Result<()> {
+        join_all(packs.into_iter().map(|pack| self.commit_pack(pack))).await.into_iter().collect()
+    }
+
+    async fn commit_pack(&self, PackContent { mut commit, length, .. }: PackContent) -> Result<()> {
+        if commit.files.is_empty() && commit.sparse_packs.is_empty() {
+            return Ok(());
+        }
+        if length > 0 {
+            self.store_files(&mut commit.files, length).await?;
+        }
+        let leader = &self.leader;
+        let output = leader.propose(Command::CommitPack(commit)).await?;
+        match self.source {
+            PackSource::StagedExtents => counter!("stripefold_metadata_packed_bytes_total"),
+            PackSource::SparsePacks => {
+                // The emptied packs belong to the garbage that a request waits for.
+                if leader.early_collection.find_request().is_some() {
+                    leader.early_collection.add_request(output.index);
+                }
+                counter!("stripefold_metadata_repacked_bytes_total")
+            }
+        }
+        .increment(length as u64);
+        Ok(())
+    }
+
+    /// Writes the `length` inline bytes of `files`, and makes their extents refer to the stripes.
+    async fn store_files(&self, files: &mut [FileRanges], length: usize) -> Result<()> {
+        let mut data = Vec::with_capacity(length);
+        for extent in files.iter().flat_map(|file| &file.extents) {
+            if let ExtentData::Inline(bytes) = &extent.data {
+                data.extend_from_slice(bytes);
+            }
+        }
+        let allocate_id = || StripeId {
+            shard: self.leader.shard,
+            session: self.session,
+            sequence: self.first_sequence + self.stripe_count.fetch_add(1, Ordering::Relaxed),
+        };
+        // A compaction frees at least twice what it writes. Staged data can wait for space.
+        let may_use_reserve = self.source == PackSource::SparsePacks;
+        let store = &self.leader.packing.store;
+        let stored = store.write_pack(&data.into(), allocate_id, may_use_reserve).await?;
+        let mut position = 0;
+        for file in files {
+            let sources = std::mem::take(&mut file.extents);
+            for run in sources.chunk_by(|left, right| left.get_end() == right.offset) {
+                let (mut offset, start) = (run[0].offset, position);
+                position += (run[run.len() - 1].get_end() - offset) as usize;
+                for data in stored.slice(start, position) {
+                    let extent = Extent { offset, data };
+                    offset = extent.get_end();
+                    file.extents.push(extent);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Packs: stripes that hold ranges of many files. See docs/design/small-files.md.
+//!
+//! A pack gets all its references in the entry that commits it, so its count only falls.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{
+    Error, Extent, ExtentData, InodeId, Result, SessionId, Stripe, StripeId, encode,
+};
+
+use super::extents::VersionedExtent;
+use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_key};
+use super::stripes::ReferenceChanges;
+use super::{Applier, GarbageItem, GarbageQueue, Reader};
+
+/// The reverse index of a pack: the file ranges that referred to it when it was committed.
+type Members = Vec<(InodeId, Range<u64>)>;
+
+/// Each source has its own packer on the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PackSource {
+    StagedExtents,
+    SparsePacks,
+}
+
+/// Ranges of one file, with the bytes that they had at `index`.
+#[derive(Debug, Deserialize)]
+pub struct FileRanges {
+    pub inode: InodeId,
+    pub index: u64,
+    pub is_unlinked: bool,
+    /// The staged window that contains the ranges.
+    pub window: Option<u64>,
+    pub extents: Vec<Extent>,
+}
+
+impl FileRanges {
+    pub(super) fn new(inode: InodeId, index: u64) -> Self {
+        Self { inode, index, is_unlinked: false, window: None, extents: Vec::new() }
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+pub struct PackCommit {
+    /// Their extents refer to the new stripes.
+    pub files: Vec<FileRanges>,
+    /// The packs that `files` were copied from.
+    pub sparse_packs: Vec<GarbageItem<Stripe>>,
+    /// `files` lacks ranges of `sparse_packs`, which therefore move to the end of their queue.
+    pub is_incomplete: bool,
+}
+
+pub(super) fn build_members_key(pack: StripeId) -> Vec<u8> {
+    build_key(Prefix::PackMembers, &[], &pack.to_bytes())
+}
+
+fn find_stripe(extent: &Extent) -> Option<Stripe> {
+    match extent.data {
+        ExtentData::Stripe { stripe, .. } => Some(stripe),
+        ExtentData::Inline(_) => None,
+    }
+}
+
+impl Reader<'_> {
+    /// The extents that still refer to `pack`, except those of unlinked files.
+    pub fn list_pack_extents(&self, pack: StripeId) -> Result<Vec<FileRanges>> {
+        let members: Members = self.store.get_record(&build_members_key(pack))?.unwrap_or_default();
+        let read_file = |members: &[(InodeId, Range<u64>)]| {
+            let mut file = FileRanges::new(members[0].0, self.index);
+            let record = self.find_inode(file.inode)?;
+            let Some(record) = record.filter(|record| record.inode.link_count > 0) else {
+                return Ok(file);
+            };
+            for (_, range) in members {
+                self.scan_extents(&record, range.start, range.end, |row| {
+                    if find_stripe(&row.extent).is_some_and(|stripe| stripe.id == pack) {
+                        file.extents.push(row.extent);
+                    }
+                    true
+                })?;
+            }
+            Ok(file)
+        };
+        let files = members.chunk_by(|left, right| left.0 == right.0).map(read_file);
+        let mut files = super::collect_reads(files)?;
+        files.retain(|file| !file.extents.is_empty());
+        Ok(files)
+    }
+}
+
+/// What the files of one entry add to its stripes.
+#[derive(Default)]
+struct PackChanges {
+    references: ReferenceChanges,
+    members: BTreeMap<StripeId, Members>,
+    has_conflict: bool,
+}
+
+impl Applier<'_> {
+    pub(super) fn begin_packing(&mut self, source: PackSource) {
+        if let Some(&id) = self.state.packers.get(&source) {
+            self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
+        }
+        self.state.packers.insert(self.store, source, SessionId(self.index));
+    }
+
+    pub(super) fn commit_pack(&mut self, pack: PackCommit) -> Result<()> {
+        let mut changes = PackChanges::default();
+        for stripe in pack.files.iter().flat_map(|file| &file.extents).filter_map(find_stripe) {
+            let StripeId { session, sequence, .. } = stripe.id;
+            if !self.state.packers.values().any(|id| *id == session)
+                || self.state.recent_stripes.contains_key(&(session, sequence))
+            {
+                return Err(Error::Invalid(format!("pack {} is fenced or committed", stripe.id)));
+            }
+            changes.references.declare_stripe(stripe);
+        }
+        for file in pack.files {
+            self.switch_file(file, &mut changes)?;
+        }
+        for (stripe, members) in changes.members {
+            self.store.put_new(build_members_key(stripe), encode(&members));
+        }
+        for item in pack.sparse_packs {
+            let is_queued = self.dequeue(&item, &item.value.id.to_bytes())?;
+            if is_queued && (pack.is_incomplete || changes.has_conflict) {
+                self.enqueue_stripe(GarbageQueue::SparsePacks, item.value);
+            }
+        }
+        self.apply_references(changes.references, GarbageQueue::RetainedStripes)
+    }
+
+    fn switch_file(&mut self, file: FileRanges, changes: &mut PackChanges) -> Result<()> {
+        let mut record = self.get_reader().find_inode(file.inode)?;
+        if let Some(record) = &mut record {
+            for extent in &file.extents {
+                self.switch_extent(record, extent, file.index, changes)?;
+            }
+            self.embed_extents(record)?;
+        }
+        if let Some(window) = file.window {
+            self.release_window(file.inode, record.as_ref(), window)?;
+        }
+        if let Some(record) = record {
+            // Cached inline bytes stay correct, whereas a sparse pack will be deleted.
+            if file.window.is_none() {
+                self.revoke_inode_lease(&record.inode);
+            }
+            self.write_inode(record);
+        }
+        Ok(())
+    }
+
+    /// Replaces the parts of the range of `packed` whose bytes have not changed after `index`.
+    fn switch_extent(
+        &mut self,
+        record: &mut InodeRecord,
+        packed: &Extent,
+        index: u64,
+        changes: &mut PackChanges,
+    ) -> Result<()> {
+        let mut runs = Vec::<Vec<VersionedExtent>>::new();
+        self.get_reader().scan_extents(record, packed.offset, packed.get_end(), |row| {
+            let is_adjacent = |last: &VersionedExtent| last.extent.get_end() == row.extent.offset;
+            match runs.last_mut() {
+                _ if row.version > index => changes.has_conflict = true,
+                Some(run) if run.last().is_some_and(is_adjacent) => run.push(row),
+                _ => runs.push(vec![row]),
+            }
+            true
+        })?;
+        for rows in runs {
+            let (start, end) = (rows[0].extent.offset, rows[rows.len() - 1].extent.get_end());
+            let Some(extent) = packed.intersect(start, end) else { continue };
+            let version = rows.iter().map(|row| row.version).max().unwrap_or(index);
+            let range = extent.offset..extent.get_end();
+            if let Some(stripe) = find_stripe(&extent) {
+                let members = changes.members.entry(stripe.id).or_default();
+                members.push((record.inode.id, range.clone()));
+            }
+            self.remove_rows(record, rows, range, &mut changes.references);
+            self.insert_extent(
+                record,
+                VersionedExtent { extent, version },
+                &mut changes.references,
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! Finds staged data: the inline extents that have keys of their own.
+//!
+//! A row per window of a file, instead of one per file, keeps the search short in a long extent map.
+
+use stripefold_protocol::{Extent, Inode, InodeId, MAX_EMBEDDED_INLINE_BYTES, Result};
+
+use super::extents::is_inline;
+use super::inodes::InodeRecord;
+use super::{Applier, FileRanges, Reader, ShardState};
+
+const WINDOW_LENGTH: u64 = 1 << 20;
+/// The other extents of a window wait for the next pack.
+const MAX_WINDOW_EXTENT_COUNT: usize = 1024;
+/// Short appends need no credit, so a storage outage could add any number of rows (I9). Beyond this
+/// count their extents stay inline.
+const MAX_WINDOW_COUNT: usize = 1 << 18;
+const FORMAT_1_EMBEDDED_INLINE_BYTES: u64 = 8192;
+
+impl ShardState {
+    /// False while the replicas execute the commands of format 1, which must stage nothing.
+    fn has_packer(&self) -> bool {
+        !self.packers.is_empty()
+    }
+
+    pub(super) fn get_embedded_inline_limit(&self) -> u64 {
+        if self.has_packer() { MAX_EMBEDDED_INLINE_BYTES } else { FORMAT_1_EMBEDDED_INLINE_BYTES }
+    }
+
+    /// The directory, file and number of each window.
+    pub fn list_staged_windows(&self) -> Vec<(InodeId, InodeId, u64)> {
+        let rows = self.staged_windows.iter();
+        rows.map(|((inode, window), directory)| (*directory, *inode, *window)).collect()
+    }
+}
+
+impl Reader<'_> {
+    pub fn read_staged_window(&self, inode: InodeId, window: u64) -> Result<FileRanges> {
+        let mut file = FileRanges { window: Some(window), ..FileRanges::new(inode, self.index) };
+        if let Some(record) = self.find_inode(inode)? {
+            file.is_unlinked = record.inode.link_count == 0;
+            file.extents = self.list_staged_extents(&record, window, MAX_WINDOW_EXTENT_COUNT)?;
+        }
+        Ok(file)
+    }
+
+    fn list_staged_extents(
+        &self,
+        record: &InodeRecord,
+        window: u64,
+        max_count: usize,
+    ) -> Result<Vec<Extent>> {
+        let (start, end) = (window * WINDOW_LENGTH, (window + 1) * WINDOW_LENGTH);
+        let mut extents = Vec::new();
+        if record.inode.extents.is_none() {
+            self.scan_extents(record, start, end, |row| {
+                extents
+                    .extend(row.extent.intersect(start, end).filter(|part| is_inline(&part.data)));
+                extents.len() < max_count
+            })?;
+        }
+        Ok(extents)
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn stage_extent(&mut self, inode: &Inode, extent: &Extent) {
+        if !self.state.has_packer() || self.state.staged_windows.len() >= MAX_WINDOW_COUNT {
+            return;
+        }
+        for window in extent.offset / WINDOW_LENGTH..extent.get_end().div_ceil(WINDOW_LENGTH) {
+            if !self.state.staged_windows.contains_key(&(inode.id, window)) {
+                self.state.staged_windows.insert(self.store, (inode.id, window), inode.parent);
+            }
+        }
+    }
+
+    /// Removes the window's row unless it still has a staged extent. `record` is `None` for an
+    /// inode that is purged.
+    pub(super) fn release_window(
+        &mut self,
+        inode: InodeId,
+        record: Option<&InodeRecord>,
+        window: u64,
+    ) -> Result<()> {
+        let extents = record.map(|record| self.get_reader().list_staged_extents(record, window, 1));
+        if extents.transpose()?.is_none_or(|extents| extents.is_empty()) {
+            self.state.staged_windows.remove(self.store, (inode, window));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! Small files travel in their commit, and the shard's leader packs them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use stripefold_protocol::{InodeId, ShardId};
+use stripefold_sim::checks::{check_packs, check_staging};
+use stripefold_sim::{SimulatedMount, create_location};
+
+use crate::fixture::*;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const FILE_LENGTH: usize = 16 * KIB;
+
+type Files = Vec<(InodeId, Vec<u8>)>;
+
+fn shorten_retention(settings: &mut stripefold_protocol::Settings) {
+    settings.garbage_retention = Duration::from_secs(2);
+}
+
+impl Fixture {
+    /// Their names in the root directory are their indexes.
+    async fn write_small_files(&self, mount: &SimulatedMount, count: usize) -> Files {
+        let mut files = Vec::new();
+        for index in 0..count {
+            let location = create_location(InodeId::ROOT, index.to_string());
+            let data = self.generate_data(FILE_LENGTH);
+            files.push((mount.write_file(&location, &data).await.unwrap(), data));
+        }
+        files
+    }
+
+    async fn assert_contents(&self, files: &[(InodeId, Vec<u8>)]) {
+        for (inode, data) in files {
+            self.assert_content(*inode, data).await;
+        }
+    }
+
+    pub async fn wait_until_packed(&self) {
+        self.cluster.wait_until_ok("packing", TIMEOUT, || check_staging(&self.cluster)).await;
+    }
+
+    async fn wait_for_stored_bytes(&self, expected: std::ops::RangeInclusive<usize>) {
+        let check_bytes = async || {
+            let status = self.cluster.get_status().await?;
+            let bytes: u64 = status.nodes.iter().map(|node| node.usage.stored_bytes).sum();
+            anyhow::ensure!(expected.contains(&(bytes as usize)), "{bytes} is not in {expected:?}");
+            Ok(())
+        };
+        self.cluster.wait_until_ok("stored bytes", TIMEOUT, check_bytes).await;
+    }
+
+    /// Returns true if a close of `FILE_LENGTH` bytes stages them.
+    async fn is_write_staged(&self) -> bool {
+        let (inode, data) = self.write_file(FILE_LENGTH).await;
+        let is_staged = self.get_stripes(inode).await.iter().all(|stripe| stripe.id.is_pack());
+        self.assert_content(inode, &data).await;
+        is_staged
+    }
+}
+
+#[test]
+fn files_of_a_killed_mount_are_packed_in_order_and_survive_two_failures() {
+    run_test(3, shorten_retention, async |fixture| {
+        let mount = fixture.cluster.add_mount("killed").await;
+        let files = fixture.write_small_files(&mount, 100).await;
+        mount.machine.kill();
+        fixture.sleep_milliseconds(1000).await;
+        check_staging(&fixture.cluster).await.unwrap();
+        let mut packs = Vec::new();
+        for (inode, _) in &files {
+            assert!(fixture.get_committed_inode(*inode).await.extents.is_some());
+            packs.extend(fixture.get_stripes(*inode).await.iter().map(|stripe| stripe.id));
+        }
+        assert!(packs.len() == files.len() && packs.is_sorted(), "{packs:?}");
+        let pack_count = BTreeSet::from_iter(packs).len() as u64;
+        assert!(pack_count <= 3, "{pack_count}");
+        assert!(fixture.take_count("WriteFragment") <= 6 * pack_count);
+
+        let holders = fixture.get_holders(&fixture.get_stripes(files[50].0).await[0]);
+        holders[..2].iter().for_each(|node| node.machine.kill());
+        fixture.assert_contents(&files).await;
+    });
+}
+
+#[test]
+fn space_returns_when_most_of_a_pack_is_deleted() {
+    run_test(3, shorten_retention, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let files = fixture.write_small_files(&mount, 200).await;
+        let get_range = |count| count * FILE_LENGTH * 3 / 2..=count * FILE_LENGTH * 8 / 5;
+        fixture.wait_for_stored_bytes(get_range(200)).await;
+        // The reader now caches extents that refer to the old packs.
+        fixture.assert_contents(&files).await;
+        let unlink = async |index: usize| {
+            mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap()
+        };
+        for index in (0..200).filter(|index| index % 5 != 0) {
+            unlink(index).await;
+        }
+        fixture.wait_for_stored_bytes(get_range(40)).await;
+        check_packs(&fixture.cluster).await.unwrap();
+        let remaining_files: Files = files.into_iter().step_by(5).collect();
+        fixture.storage_nodes[..2].iter().for_each(|node| node.machine.kill());
+        fixture.assert_contents(&remaining_files).await;
+        fixture.storage_nodes[..2].iter().for_each(|node| node.start());
+        for index in (0..200).step_by(5) {
+            unlink(index).await;
+        }
+        fixture.wait_for_stored_bytes(0..=0).await;
+    });
+}
+
+#[test]
+fn packing_revokes_no_lease_and_the_writer_reads_without_requests() {
+    run_test(
+        3,
+        |settings| settings.written_cache_size = ByteSize::mib(1),
+        async |fixture| {
+            let (inode, data) = fixture.write_file(FILE_LENGTH).await;
+            // The reply has no bytes.
+            assert_eq!(fixture.writer.get_attributes(inode).await.unwrap().inode.extents, None);
+            fixture.take_count("GetExtents");
+            assert!(read_file(&fixture.writer, inode).await.unwrap() == data);
+            assert_eq!(fixture.take_count("GetExtents"), 0);
+
+            fixture.take_count("AcknowledgeRevocations");
+            fixture.wait_until_packed().await;
+            assert!(read_file(&fixture.writer, inode).await.unwrap() == data);
+            for method in ["AcknowledgeRevocations", "GetExtents", "ReadFragment"] {
+                assert_eq!(fixture.take_count(method), 0, "{method}");
+            }
+        },
+    );
+}
+
+#[test]
+fn overwrite_during_the_write_of_a_pack_is_kept() {
+    run_test(3, shorten_retention, async |fixture| {
+        let sync_latency = Duration::from_millis(300);
+        for node in &fixture.storage_nodes {
+            node.machine.get_disk().set_sync_latency(sync_latency..=sync_latency);
+        }
+        let (inode, mut data) = fixture.write_file(FILE_LENGTH).await;
+        let handle = open_file(&fixture.writer, inode).await;
+        while fixture.take_count("WriteFragment") == 0 {
+            fixture.sleep_milliseconds(10).await;
+        }
+        let new_data = fixture.generate_data(2 * KIB);
+        data[KIB..3 * KIB].copy_from_slice(&new_data);
+        fixture.writer.write(handle, KIB as u64, &new_data).await.unwrap();
+        close_file(&fixture.writer, handle).await.unwrap();
+        assert_eq!(fixture.get_stripes(inode).await, []);
+        fixture.wait_until_packed().await;
+        let stripes = fixture.get_stripes(inode).await;
+        assert!(stripes.len() == 3 && stripes[0] == stripes[2], "{stripes:?}");
+        fixture.assert_content(inode, &data).await;
+    });
+}
+
+#[test]
+fn new_leader_packs_and_the_stripes_of_the_old_one_are_swept() {
+    run_test(3, shorten_retention, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let files = fixture.write_small_files(&mount, 20).await;
+        fixture.take_count("WriteFragment");
+        let leader = fixture.cluster.find_leader(ShardId(0)).unwrap();
+        while fixture.take_count("WriteFragment") == 0 {
+            fixture.world.sleep(Duration::from_micros(500)).await;
+        }
+        leader.machine.cut_power();
+        fixture.wait_until_packed().await;
+        leader.start();
+        fixture.assert_contents(&files).await;
+        fixture.wait_for_stored_bytes(20 * FILE_LENGTH * 3 / 2..=20 * FILE_LENGTH * 2).await;
+    });
+}
+
+#[test]
+fn staging_stops_while_nothing_can_be_packed() {
+    run_test(1, shorten_retention, async |fixture| {
+        let mut files = vec![fixture.write_file(FILE_LENGTH).await];
+        fixture.storage_nodes.iter().for_each(|node| node.machine.kill());
+        fixture.sleep_milliseconds(3000).await;
+        let error = loop {
+            let (inode, handle) = fixture.create_file().await;
+            let data = fixture.generate_data(64 * KIB);
+            fixture.writer.write(handle, 0, &data).await.unwrap();
+            match close_file(&fixture.writer, handle).await {
+                Ok(()) => files.push((inode, data)),
+                Err(error) => break error,
+            }
+            assert!(files.len() <= 64, "more than the first credit of 4 MiB is staged");
+        };
+        assert_eq!(error.to_errno(), stripefold_protocol::Errno::Io);
+        fixture.assert_contents(&files).await;
+        fixture.storage_nodes.iter().for_each(|node| node.start());
+        fixture.wait_until_packed().await;
+        fixture.assert_contents(&files).await;
+        fixture.sleep_milliseconds(2000).await;
+        // The first write requests the credit.
+        assert!(fixture.is_write_staged().await || fixture.is_write_staged().await);
+    });
+}
+
+#[test]
+fn writes_beyond_the_staging_rate_become_stripes() {
+    run_test(
+        1,
+        |settings| settings.staging_rate = ByteSize::kib(64),
+        async |fixture| {
+            let mut staged_count = 0;
+            for _ in 0..600 {
+                staged_count += usize::from(fixture.is_write_staged().await);
+            }
+            // The free credit, and one that spends the rate for a minute.
+            assert_eq!(staged_count, 8 * MIB / FILE_LENGTH);
+        },
+    );
+}
+
+#[test]
+fn shard_with_one_replica_stages_nothing() {
+    run_test(
+        1,
+        |settings| settings.metadata_replica_count = Some(1),
+        async |fixture| {
+            for _ in 0..3 {
+                assert!(!fixture.is_write_staged().await);
+            }
+        },
+    );
+}

@@ -20,6 +20,9 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
     match role {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
+            "stripefold_metadata_pack_failures_total",
+            "stripefold_metadata_packed_bytes_total",
+            "stripefold_metadata_repacked_bytes_total",
             "stripefold_metadata_revocation_timeouts_total",
             "stripefold_metadata_unconfirmed_deletions_total",
             "stripefold_raft_campaigns_total",
@@ -41,6 +44,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_lock_requests_total",
             "stripefold_client_reserve_writes_total",
             "stripefold_client_revoked_leases_total",
+            "stripefold_client_staging_refusals_total",
             "stripefold_client_unbuffered_writes_total",
             "stripefold_client_write_failures_total",
             "stripefold_fuse_delayed_walks_total",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe};
+use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, Stripe};
 
 use super::Leader;
 use super::garbage::Cursor;
@@ -14,7 +14,7 @@ use crate::state::{FileRanges, GarbageItem, GarbageQueue, Reader};
 
 /// Lets the deletion of a tree reach the other files of a pack first.
 const MIN_SPARSE_AGE: Duration = Duration::from_secs(2);
-const SPARSE_PACKS_PER_ROUND: usize = 64;
+const MAX_BATCH_PACK_COUNT: usize = 64;
 
 impl Leader {
     /// True if the compaction of a pack that was queued up to `index` will still return space.
@@ -56,33 +56,44 @@ impl Packer {
         let leader = self.leader.clone();
         let mut clock = IndexClock::new(MIN_SPARSE_AGE);
         let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
+        let mut max_count = MAX_BATCH_PACK_COUNT;
         loop {
             let (index, has_garbage) = leader.read(|reader| (reader.index, reader.has_garbage()));
             let old_index = clock.advance(leader.runtime.now(), index);
-            let is_urgent = leader.early_collection.find_request().is_some();
+            let last_index = leader.early_collection.find_request().map_or(old_index, |_| index);
             let result = match has_garbage {
-                true => {
-                    self.compact_batch(&mut cursor, if is_urgent { index } else { old_index }).await
-                }
+                true => self.compact_batch(&mut cursor, last_index, max_count).await,
                 false => Ok(0),
             };
-            if let Err(error) = &result {
-                tracing::debug!(shard = %leader.shard, %error, "cannot compact a pack");
-                metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
+            self = self.fence_stripes().await;
+            // Nearly full nodes can have room for a shorter pack, which then frees more.
+            if result == Err(Errno::NoSpace.into()) && max_count > 1 {
+                max_count /= 2;
+                continue;
             }
             leader.packing.has_compaction_failed.store(result.is_err(), Ordering::Relaxed);
-            self = self.fence_stripes().await;
-            if result != Ok(SPARSE_PACKS_PER_ROUND) {
-                leader.runtime.sleep(PACKING_INTERVAL).await;
+            match result {
+                Ok(count) if count == max_count => continue,
+                Ok(_) => max_count = MAX_BATCH_PACK_COUNT,
+                Err(error) => {
+                    tracing::debug!(shard = %leader.shard, %error, "cannot compact a pack");
+                    metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
+                }
             }
+            leader.runtime.sleep(PACKING_INTERVAL).await;
         }
     }
 
     /// Compacts the first packs that were queued up to `last_index`, and returns their number.
-    async fn compact_batch(&self, cursor: &mut Cursor, last_index: u64) -> Result<usize> {
+    async fn compact_batch(
+        &self,
+        cursor: &mut Cursor,
+        last_index: u64,
+        max_count: usize,
+    ) -> Result<usize> {
         let mut items: Vec<GarbageItem<Stripe>> =
             self.leader.read_queue(cursor, last_index).await?;
-        items.truncate(SPARSE_PACKS_PER_ROUND);
+        items.truncate(max_count);
         let (mut open_pack, mut unreadable_packs) =
             (PackContent::default(), PackContent::default());
         unreadable_packs.commit.is_incomplete = true;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use stripefold_protocol::{InodeId, ShardId};
+use stripefold_protocol::{Errno, InodeId, Settings, ShardId};
 use stripefold_sim::checks::{check_packs, check_staging};
 use stripefold_sim::{SimulatedMount, create_location};
 
@@ -15,8 +15,13 @@ const FILE_LENGTH: usize = 16 * KIB;
 
 type Files = Vec<(InodeId, Vec<u8>)>;
 
-fn shorten_retention(settings: &mut stripefold_protocol::Settings) {
-    settings.garbage_retention = Duration::from_secs(2);
+fn run_staging_test(seed_count: u64, configure: fn(&mut Settings), test: impl AsyncFn(&Fixture)) {
+    let configure = |settings: &mut Settings| {
+        settings.inline_limit = Settings::default().inline_limit;
+        settings.garbage_retention = Duration::from_secs(2);
+        configure(settings);
+    };
+    run_test(seed_count, configure, test);
 }
 
 impl Fixture {
@@ -62,59 +67,67 @@ impl Fixture {
 
 #[test]
 fn files_of_a_killed_mount_are_packed_in_order_and_survive_two_failures() {
-    run_test(3, shorten_retention, async |fixture| {
-        let mount = fixture.cluster.add_mount("killed").await;
-        let files = fixture.write_small_files(&mount, 100).await;
-        mount.machine.kill();
-        fixture.sleep_milliseconds(1000).await;
-        check_staging(&fixture.cluster).await.unwrap();
-        let mut packs = Vec::new();
-        for (inode, _) in &files {
-            assert!(fixture.get_committed_inode(*inode).await.extents.is_some());
-            packs.extend(fixture.get_stripes(*inode).await.iter().map(|stripe| stripe.id));
-        }
-        assert!(packs.len() == files.len() && packs.is_sorted(), "{packs:?}");
-        let pack_count = BTreeSet::from_iter(packs).len() as u64;
-        assert!(pack_count <= 3, "{pack_count}");
-        assert!(fixture.take_count("WriteFragment") <= 6 * pack_count);
+    run_staging_test(
+        3,
+        |_| {},
+        async |fixture| {
+            let mount = fixture.cluster.add_mount("killed").await;
+            let files = fixture.write_small_files(&mount, 100).await;
+            mount.machine.kill();
+            fixture.sleep_milliseconds(1000).await;
+            check_staging(&fixture.cluster).await.unwrap();
+            let mut packs = Vec::new();
+            for (inode, _) in &files {
+                assert!(fixture.get_committed_inode(*inode).await.extents.is_some());
+                packs.extend(fixture.get_stripes(*inode).await.iter().map(|stripe| stripe.id));
+            }
+            assert!(packs.len() == files.len() && packs.is_sorted(), "{packs:?}");
+            let pack_count = BTreeSet::from_iter(packs).len() as u64;
+            assert!(pack_count <= 3, "{pack_count}");
+            assert!(fixture.take_count("WriteFragment") <= 6 * pack_count);
 
-        let holders = fixture.get_holders(&fixture.get_stripes(files[50].0).await[0]);
-        holders[..2].iter().for_each(|node| node.machine.kill());
-        fixture.assert_contents(&files).await;
-    });
+            let holders = fixture.get_holders(&fixture.get_stripes(files[50].0).await[0]);
+            holders[..2].iter().for_each(|node| node.machine.kill());
+            fixture.assert_contents(&files).await;
+        },
+    );
 }
 
 #[test]
 fn space_returns_when_most_of_a_pack_is_deleted() {
-    run_test(3, shorten_retention, async |fixture| {
-        let mount = fixture.cluster.add_mount("mount").await;
-        let files = fixture.write_small_files(&mount, 200).await;
-        let get_range = |count| count * FILE_LENGTH * 3 / 2..=count * FILE_LENGTH * 8 / 5;
-        fixture.wait_for_stored_bytes(get_range(200)).await;
-        // The reader now caches extents that refer to the old packs.
-        fixture.assert_contents(&files).await;
-        let unlink = async |index: usize| {
-            mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap()
-        };
-        for index in (0..200).filter(|index| index % 5 != 0) {
-            unlink(index).await;
-        }
-        fixture.wait_for_stored_bytes(get_range(40)).await;
-        check_packs(&fixture.cluster).await.unwrap();
-        let remaining_files: Files = files.into_iter().step_by(5).collect();
-        fixture.storage_nodes[..2].iter().for_each(|node| node.machine.kill());
-        fixture.assert_contents(&remaining_files).await;
-        fixture.storage_nodes[..2].iter().for_each(|node| node.start());
-        for index in (0..200).step_by(5) {
-            unlink(index).await;
-        }
-        fixture.wait_for_stored_bytes(0..=0).await;
-    });
+    run_staging_test(
+        3,
+        |_| {},
+        async |fixture| {
+            let mount = fixture.cluster.add_mount("mount").await;
+            let files = fixture.write_small_files(&mount, 200).await;
+            let get_range = |count| count * FILE_LENGTH * 3 / 2..=count * FILE_LENGTH * 8 / 5;
+            fixture.wait_for_stored_bytes(get_range(200)).await;
+            // The reader now caches extents that refer to the old packs.
+            fixture.assert_contents(&files).await;
+            let unlink = async |index: usize| {
+                mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap()
+            };
+            for index in (0..200).filter(|index| index % 5 != 0) {
+                unlink(index).await;
+            }
+            fixture.wait_for_stored_bytes(get_range(40)).await;
+            check_packs(&fixture.cluster).await.unwrap();
+            let remaining_files: Files = files.into_iter().step_by(5).collect();
+            fixture.storage_nodes[..2].iter().for_each(|node| node.machine.kill());
+            fixture.assert_contents(&remaining_files).await;
+            fixture.storage_nodes[..2].iter().for_each(|node| node.start());
+            for index in (0..200).step_by(5) {
+                unlink(index).await;
+            }
+            fixture.wait_for_stored_bytes(0..=0).await;
+        },
+    );
 }
 
 #[test]
 fn packing_revokes_no_lease_and_the_writer_reads_without_requests() {
-    run_test(
+    run_staging_test(
         3,
         |settings| settings.written_cache_size = ByteSize::mib(1),
         async |fixture| {
@@ -137,76 +150,88 @@ fn packing_revokes_no_lease_and_the_writer_reads_without_requests() {
 
 #[test]
 fn overwrite_during_the_write_of_a_pack_is_kept() {
-    run_test(3, shorten_retention, async |fixture| {
-        let sync_latency = Duration::from_millis(300);
-        for node in &fixture.storage_nodes {
-            node.machine.get_disk().set_sync_latency(sync_latency..=sync_latency);
-        }
-        let (inode, mut data) = fixture.write_file(FILE_LENGTH).await;
-        let handle = open_file(&fixture.writer, inode).await;
-        while fixture.take_count("WriteFragment") == 0 {
-            fixture.sleep_milliseconds(10).await;
-        }
-        let new_data = fixture.generate_data(2 * KIB);
-        data[KIB..3 * KIB].copy_from_slice(&new_data);
-        fixture.writer.write(handle, KIB as u64, &new_data).await.unwrap();
-        close_file(&fixture.writer, handle).await.unwrap();
-        assert_eq!(fixture.get_stripes(inode).await, []);
-        fixture.wait_until_packed().await;
-        let stripes = fixture.get_stripes(inode).await;
-        assert!(stripes.len() == 3 && stripes[0] == stripes[2], "{stripes:?}");
-        fixture.assert_content(inode, &data).await;
-    });
+    run_staging_test(
+        3,
+        |_| {},
+        async |fixture| {
+            let sync_latency = Duration::from_millis(300);
+            for node in &fixture.storage_nodes {
+                node.machine.get_disk().set_sync_latency(sync_latency..=sync_latency);
+            }
+            let (inode, mut data) = fixture.write_file(FILE_LENGTH).await;
+            let handle = open_file(&fixture.writer, inode).await;
+            while fixture.take_count("WriteFragment") == 0 {
+                fixture.sleep_milliseconds(10).await;
+            }
+            let new_data = fixture.generate_data(2 * KIB);
+            data[KIB..3 * KIB].copy_from_slice(&new_data);
+            fixture.writer.write(handle, KIB as u64, &new_data).await.unwrap();
+            close_file(&fixture.writer, handle).await.unwrap();
+            assert_eq!(fixture.get_stripes(inode).await, []);
+            fixture.wait_until_packed().await;
+            let stripes = fixture.get_stripes(inode).await;
+            assert!(stripes.len() == 3 && stripes[0] == stripes[2], "{stripes:?}");
+            fixture.assert_content(inode, &data).await;
+        },
+    );
 }
 
 #[test]
 fn new_leader_packs_and_the_stripes_of_the_old_one_are_swept() {
-    run_test(3, shorten_retention, async |fixture| {
-        let mount = fixture.cluster.add_mount("mount").await;
-        let files = fixture.write_small_files(&mount, 20).await;
-        fixture.take_count("WriteFragment");
-        let leader = fixture.cluster.find_leader(ShardId(0)).unwrap();
-        while fixture.take_count("WriteFragment") == 0 {
-            fixture.world.sleep(Duration::from_micros(500)).await;
-        }
-        leader.machine.cut_power();
-        fixture.wait_until_packed().await;
-        leader.start();
-        fixture.assert_contents(&files).await;
-        fixture.wait_for_stored_bytes(20 * FILE_LENGTH * 3 / 2..=20 * FILE_LENGTH * 2).await;
-    });
+    run_staging_test(
+        3,
+        |_| {},
+        async |fixture| {
+            let mount = fixture.cluster.add_mount("mount").await;
+            let files = fixture.write_small_files(&mount, 20).await;
+            fixture.take_count("WriteFragment");
+            let leader = fixture.cluster.find_leader(ShardId(0)).unwrap();
+            while fixture.take_count("WriteFragment") == 0 {
+                fixture.world.sleep(Duration::from_micros(500)).await;
+            }
+            leader.machine.cut_power();
+            fixture.wait_until_packed().await;
+            leader.start();
+            fixture.assert_contents(&files).await;
+            fixture.wait_for_stored_bytes(20 * FILE_LENGTH * 3 / 2..=20 * FILE_LENGTH * 2).await;
+        },
+    );
 }
 
 #[test]
 fn staging_stops_while_nothing_can_be_packed() {
-    run_test(1, shorten_retention, async |fixture| {
-        let mut files = vec![fixture.write_file(FILE_LENGTH).await];
-        fixture.storage_nodes.iter().for_each(|node| node.machine.kill());
-        fixture.sleep_milliseconds(3000).await;
-        let error = loop {
-            let (inode, handle) = fixture.create_file().await;
-            let data = fixture.generate_data(64 * KIB);
-            fixture.writer.write(handle, 0, &data).await.unwrap();
-            match close_file(&fixture.writer, handle).await {
-                Ok(()) => files.push((inode, data)),
-                Err(error) => break error,
-            }
-            assert!(files.len() <= 64, "more than the first credit of 4 MiB is staged");
-        };
-        assert_eq!(error.to_errno(), stripefold_protocol::Errno::Io);
-        fixture.assert_contents(&files).await;
-        fixture.storage_nodes.iter().for_each(|node| node.start());
-        fixture.wait_until_packed().await;
-        fixture.assert_contents(&files).await;
-        fixture.sleep_milliseconds(2000).await;
-        // The first write requests the credit.
-        assert!(fixture.is_write_staged().await || fixture.is_write_staged().await);
-    });
+    run_staging_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let mut files = vec![fixture.write_file(FILE_LENGTH).await];
+            fixture.storage_nodes.iter().for_each(|node| node.machine.kill());
+            fixture.sleep_milliseconds(3000).await;
+            let error = loop {
+                let (inode, handle) = fixture.create_file().await;
+                let data = fixture.generate_data(64 * KIB);
+                fixture.writer.write(handle, 0, &data).await.unwrap();
+                match close_file(&fixture.writer, handle).await {
+                    Ok(()) => files.push((inode, data)),
+                    Err(error) => break error,
+                }
+                assert!(files.len() <= 64, "more than the first credit of 4 MiB is staged");
+            };
+            assert_eq!(error.to_errno(), Errno::Io);
+            fixture.assert_contents(&files).await;
+            fixture.storage_nodes.iter().for_each(|node| node.start());
+            fixture.wait_until_packed().await;
+            fixture.assert_contents(&files).await;
+            fixture.sleep_milliseconds(2000).await;
+            // The first write requests the credit.
+            assert!(fixture.is_write_staged().await || fixture.is_write_staged().await);
+        },
+    );
 }
 
 #[test]
 fn writes_beyond_the_staging_rate_become_stripes() {
-    run_test(
+    run_staging_test(
         1,
         |settings| settings.staging_rate = ByteSize::kib(64),
         async |fixture| {
@@ -222,7 +247,7 @@ fn writes_beyond_the_staging_rate_become_stripes() {
 
 #[test]
 fn shard_with_one_replica_stages_nothing() {
-    run_test(
+    run_staging_test(
         1,
         |settings| settings.metadata_replica_count = Some(1),
         async |fixture| {
@@ -231,4 +256,39 @@ fn shard_with_one_replica_stages_nothing() {
             }
         },
     );
+}
+
+#[test]
+fn deleting_most_small_files_of_a_full_cluster_makes_room_at_once() {
+    let configure = |settings: &mut Settings| {
+        settings.storage_capacity = Some(ByteSize::mib(8));
+        settings.garbage_retention = Duration::from_secs(600);
+    };
+    run_staging_test(2, configure, async |fixture| {
+        let (mount, mut files) = (fixture.cluster.add_mount("mount").await, Vec::new());
+        let locate_file = |index: usize| create_location(InodeId::ROOT, index.to_string());
+        let error = loop {
+            let file = mount.create_file(&locate_file(files.len())).await.unwrap();
+            let (inode, data) = (file.inode, fixture.generate_data(FILE_LENGTH));
+            let result = mount.client.write(file.handle, 0, &data).await;
+            file.close().await.unwrap();
+            match result {
+                Ok(()) => files.push((inode, data)),
+                Err(error) => break error,
+            }
+            // Nearly all files are packed before the cluster is full.
+            fixture.sleep_milliseconds(10).await;
+        };
+        assert_eq!(error, Errno::NoSpace.into());
+        for index in (0..files.len()).filter(|index| index % 4 != 0) {
+            mount.unlink(&locate_file(index)).await.unwrap();
+        }
+        let new_file_count = files.len() * FILE_LENGTH / 3 / (256 * KIB);
+        let mut remaining_files: Files = files.into_iter().step_by(4).collect();
+        for _ in 0..new_file_count {
+            remaining_files.push(fixture.write_file(256 * KIB).await);
+        }
+        fixture.wait_until_packed().await;
+        fixture.assert_contents(&remaining_files).await;
+    });
 }

@@ -15,7 +15,7 @@ const WRITER_COUNT: usize = 8;
 /// One stripe of code 4+2.
 const FILE_LENGTH: usize = 1 << 20;
 
-/// Covers inline data, narrow and full stripes, and files of several stripes.
+/// Covers inline data, packs, short and full stripes, and files of several stripes.
 fn generate_contents(writer: usize, index: usize) -> Vec<u8> {
     let length = [300, 5000, 70_000, 16_384, 300_000][index % 5];
     let length = if index % 40 == 7 { 5 << 20 } else { length };

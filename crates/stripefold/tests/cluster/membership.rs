@@ -15,7 +15,7 @@ use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
 
-/// Inline, replicated, a short stripe, and the full width.
+/// Inline, packed, a short stripe, and the full width.
 const FILE_LENGTHS: [usize; 4] = [300, 9_000, 70_000, 400_000];
 const DIRECTORY_COUNT: u64 = 8;
 const INITIAL_FILE_COUNT: u64 = 64;

@@ -47,6 +47,7 @@ this machine. In one, right after the load, our checkpoints waited up to 17 s fo
 | A failed flush or compaction leaves its tables on the full disk | Remove the files that no view uses, after checking which manifest is current |
 | A strategy cannot be implemented outside the crate, because its argument types are private. `major_compact` needs free space for all live data and blocks level 0 | `Leveled` with a threshold of 0 takes every table down, in bounded steps |
 | It compacts a table only into tables that span its whole key range | A least and a greatest key stay in the last level |
+| It merges a table with at most 50 of the next level. Above 3.2 GB one table of tombstones spans more, so their space never returned | Move the upper levels to level 1, and merge level 0 into it with a small table size. Only that merge has no limit |
 | Tombstone counts say nothing about bytes: 3,000 tombstones can hide 180 MB | Sample blocks by offset, and look their keys up |
 | `drop_range` keeps the dropped tables until the next flush | Release the old version explicitly |
 

@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lsm_tree::compaction::CompactionStrategy;
 use lsm_tree::{AbstractTree, AnyTree, SequenceNumberCounter};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use stripefold_platform::{DiskSpace, WriteBatch};
@@ -20,7 +21,7 @@ use crate::system_disk::measure_space;
 use crate::{LogPosition, Segments};
 
 /// `lsm-tree` merges at most 50 tables of the output level at once.
-const MAX_COMPACTION_TABLE_COUNT: u64 = 64;
+pub const MAX_COMPACTION_TABLE_COUNT: u64 = 64;
 /// Writes wait at this backlog of background work. Bulk writes wait earlier.
 const WRITE_LIMIT: Backlog = Backlog { memtable_count: 3, run_count: 30 };
 const BULK_WRITE_LIMIT: Backlog = Backlog { memtable_count: 2, run_count: 16 };
@@ -199,6 +200,24 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Adds a run to level 0 whose key range spans every table.
+    pub fn flush_all_keys(&self) -> io::Result<()> {
+        let mut journal = self.journal.lock();
+        let change = (Bytes::from_static(tree::END_KEY), Some(Bytes::new()));
+        tree::insert_changes(&self.get_view().get_memtable(), self.counter.next(), [change]);
+        self.rotate_memtable(&mut journal)?;
+        drop(journal);
+        self.flush_memtables()
+    }
+
+    /// Returns false if `strategy` found nothing to do.
+    pub fn compact_tables(&self, strategy: impl CompactionStrategy + 'static) -> io::Result<bool> {
+        let (tree, version_id) = (&self.tree, self.tree.current_version().id());
+        let compact = || tree.compact(Arc::new(strategy), GARBAGE_WATERMARK).map_err(convert_error);
+        self.change_tables(compact)?;
+        Ok(tree.current_version().id() != version_id)
     }
 
     /// Runs `change` and publishes its result. Any error but `StorageFull` ends the store's use.

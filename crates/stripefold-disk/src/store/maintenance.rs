@@ -1,15 +1,13 @@
 //! The background threads: flushes, compactions, the return of deleted space, and the scrub.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use lsm_tree::SeqNo;
 use lsm_tree::compaction::Leveled;
-use lsm_tree::{AbstractTree, SeqNo};
 
 use super::engine::{Engine, Job};
-use super::tree::{GARBAGE_WATERMARK, convert_error};
 
 /// The fractions of garbage in the tables at which a reclamation starts, and at which it ends.
 const START_GARBAGE_FRACTION: f64 = 0.25;
@@ -28,6 +26,7 @@ pub fn run_jobs(engine: &Engine, job: Job) {
     let mut compactor = Compactor {
         engine,
         is_reclaiming: false,
+        divided_bytes: u64::MAX,
         estimated_state: None,
         next_estimate: now,
         next_scrub: now,
@@ -56,6 +55,8 @@ fn is_disk_full(error: &io::Error) -> bool {
 struct Compactor<'a> {
     engine: &'a Engine,
     is_reclaiming: bool,
+    /// The size of the wide tables at their last division since the estimate.
+    divided_bytes: u64,
     /// The sequence number, and whether space was low, at the last estimate.
     estimated_state: Option<(SeqNo, bool)>,
     next_estimate: Instant,
@@ -70,14 +71,14 @@ impl Compactor<'_> {
         let draining = normal.clone().with_l0_threshold(0);
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
-            self.is_reclaiming = self.compact_tables(draining)?;
+            self.is_reclaiming = self.engine.compact_tables(draining)? || self.divide_tables()?;
             return Ok(());
         }
-        match self.compact_tables(normal) {
+        match self.engine.compact_tables(normal) {
             Ok(true) => Ok(()),
             Ok(false) => self.scrub_table(),
             // Its steps are smaller.
-            Err(error) if is_disk_full(&error) => match self.compact_tables(draining)? {
+            Err(error) if is_disk_full(&error) => match self.engine.compact_tables(draining)? {
                 true => Ok(()),
                 false => Err(error),
             },
@@ -85,13 +86,11 @@ impl Compactor<'_> {
         }
     }
 
-    /// Returns false if `strategy` found nothing to do.
-    fn compact_tables(&self, strategy: Leveled) -> io::Result<bool> {
-        let tree = &self.engine.tree;
-        let version_id = tree.current_version().id();
-        let compact = || tree.compact(Arc::new(strategy), GARBAGE_WATERMARK).map_err(convert_error);
-        self.engine.change_tables(compact)?;
-        Ok(tree.current_version().id() != version_id)
+    /// Returns false once a division no longer helps.
+    fn divide_tables(&mut self) -> io::Result<bool> {
+        let wide_bytes = self.engine.measure_wide_tables();
+        let previous_bytes = std::mem::replace(&mut self.divided_bytes, wide_bytes);
+        Ok((1..previous_bytes).contains(&wide_bytes) && self.engine.divide_wide_tables()?)
     }
 
     /// A deletion frees space only when its tombstone meets the value. Leveled compaction alone
@@ -121,6 +120,7 @@ impl Compactor<'_> {
             }
         };
         if self.is_reclaiming {
+            self.divided_bytes = u64::MAX;
             // The tombstones can still be in memory. If they cannot be flushed yet, the next
             // estimate tries again.
             if view.get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT {

@@ -12,6 +12,7 @@ mod tests;
 mod tree;
 mod version1;
 mod view;
+mod wide_tables;
 
 use std::io;
 use std::path::Path;

@@ -60,6 +60,29 @@ fn deletions_return_their_space_without_further_writes() {
 }
 
 #[test]
+fn few_tombstones_return_the_space_of_hundreds_of_tables() {
+    const KEY_COUNT: u32 = 16_000;
+    const VALUE_LENGTH: usize = 1000;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, random) = (directory.path().join("store"), &mut StdRng::seed_from_u64(7));
+    let (store, mut expected) = (open_store(&path).unwrap(), Pairs::new());
+    let mut write_batch = |batch: WriteBatch| {
+        apply_batch(&mut expected, &batch);
+        store.write(batch).unwrap();
+    };
+    for start in (0..KEY_COUNT).step_by(200) {
+        let keys = (start..start + 200).map(format_key);
+        write_batch(keys.map(|key| (key, generate_value(random, VALUE_LENGTH))).collect());
+    }
+    let deleted_numbers = (0..KEY_COUNT).filter(|number| number % 4 > 0);
+    write_batch(deleted_numbers.map(|number| (format_key(number), None)).collect());
+    wait_until(|| store.get_disk_bytes() < u64::from(KEY_COUNT) * VALUE_LENGTH as u64 / 3);
+    assert_content(&store, &expected, KEY_COUNT);
+    drop(store);
+    assert_content(&open_store(&path).unwrap(), &expected, KEY_COUNT);
+}
+
+#[test]
 fn full_disk_loses_nothing_and_leaves_the_store_usable() {
     const KEY_COUNT: u32 = 20_000;
     let Some(disk) = SmallDisk::mount() else { return };

@@ -145,7 +145,11 @@ fn three_starts_on_empty_directories_lose_nothing() {
     for (storage_count, empty_duration) in [(6, 4 * SECOND), (6, 100 * SECOND), (12, 100 * SECOND)]
     {
         run_scenario(3, storage_count, async |cluster| {
-            let nodes = &cluster.storage[..3];
+            // Among 12 nodes, three arbitrary ones can lack a common placement group.
+            let slots = cluster.fetch_map().await.placement_groups[0].slots.clone();
+            let is_holder =
+                |node: &&StorageNode| slots.iter().any(|slot| slot.holder == node.get_id());
+            let nodes: &Vec<_> = &cluster.storage.iter().filter(is_holder).take(3).collect();
             let states: Vec<_> = nodes.iter().map(|node| node.state.lock().clone()).collect();
             // The stand-ins would report any rebuild as complete.
             cluster.storage.iter().for_each(|node| node.state.lock().is_rebuild_stalled = true);

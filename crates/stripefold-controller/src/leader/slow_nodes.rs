@@ -69,10 +69,11 @@ impl SlowNodes {
         tracing::debug!(node = %id, ?history.sample, ?peer_sample, "compared a commit latency");
         // A slow node loses elections and has no samples until it regains its shards.
         let Some((own, peers)) = history.sample.zip(peer_sample) else { return };
-        let is_slow = own.latency
-            >= MIN_SLOW_LATENCY.max(peers.latency.saturating_mul(SLOW_LATENCY_FACTOR))
-            && own.rate <= peers.rate * MAX_RATE_FACTOR;
+        let is_slow =
+            own.latency >= MIN_SLOW_LATENCY.max(peers.latency.saturating_mul(SLOW_LATENCY_FACTOR));
         history.slow_sample_count = match is_slow {
+            // Rates also differ by chance, so this sample is no evidence either way.
+            true if own.rate > peers.rate * MAX_RATE_FACTOR => history.slow_sample_count,
             true => SLOW_SAMPLE_COUNT.min(history.slow_sample_count + 1),
             false => history.slow_sample_count.saturating_sub(1),
         };
@@ -160,6 +161,12 @@ mod tests {
         }
         let get_loads = |second| vec![NORMAL, NORMAL, if second % 4 < 2 { NORMAL } else { SLOW }];
         assert_eq!(count_exclusions(20, get_loads), [0; 20]);
+    }
+
+    #[test]
+    fn a_slow_node_with_a_varying_rate_is_excluded() {
+        let get_loads = |second| vec![NORMAL, NORMAL, (800 + 600 * (second as u32 % 2), 400)];
+        assert_eq!(count_exclusions(8, get_loads).last(), Some(&1));
     }
 
     #[test]

@@ -119,6 +119,7 @@ impl Leader {
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().collect_garbage());
+        leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         leader
     }

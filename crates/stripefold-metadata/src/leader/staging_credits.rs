@@ -1,5 +1,6 @@
 //! Limits the bytes that clients send in commits. See docs/design/small-files.md.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ const MIN_AVAILABLE_BYTES: u64 = 128 << 20;
 const MIN_REPLICA_COUNT: usize = 3;
 /// How far credits can run ahead of `staging_rate`.
 const MAX_BURST: Duration = Duration::from_millis(500);
+const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Shared by the leaders of one node: the time until which its `staging_rate` is spent.
 #[derive(Default)]
@@ -32,6 +34,22 @@ impl Leader {
             && self.disks.get_available_bytes() >= MIN_AVAILABLE_BYTES
             && self.cluster.get_map().get_replicas(self.shard.into()).len() >= MIN_REPLICA_COUNT;
         if is_admitted { compute_share(TOTAL_CREDIT_BYTES, rank).max(MIN_CREDIT_BYTES) } else { 0 }
+    }
+
+    /// Pauses the credits of this node while a follower is behind. The groups share one log, and
+    /// staged bytes would push the entries that the follower needs out of it.
+    pub(super) async fn monitor_followers(self: Arc<Self>) {
+        let mut was_behind = false;
+        loop {
+            self.runtime.sleep(FOLLOWER_CHECK_INTERVAL).await;
+            let is_behind =
+                self.group.get_status().followers.values().any(|follower| !follower.is_caught_up);
+            if std::mem::replace(&mut was_behind, is_behind) && is_behind {
+                let pause_end = self.runtime.now() + 2 * FOLLOWER_CHECK_INTERVAL;
+                let mut spent_until = self.staging_budget.0.lock();
+                *spent_until = (*spent_until).max(pause_end + MAX_BURST);
+            }
+        }
     }
 
     /// A session's first credit is free, since most sessions only read. It asks for more once it has

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use stripefold_protocol::{Errno, InodeId, Settings, ShardId};
+use stripefold_protocol::{Errno, InodeId, NodeKind, Settings, ShardId};
 use stripefold_sim::checks::{check_packs, check_staging};
-use stripefold_sim::{SimulatedMount, create_location};
+use stripefold_sim::{SimulatedMount, SimulatedNode, create_location};
 
 use crate::fixture::*;
 
@@ -56,12 +56,16 @@ impl Fixture {
         self.cluster.wait_until_ok("stored bytes", TIMEOUT, check_bytes).await;
     }
 
-    /// Returns true if a close of `FILE_LENGTH` bytes stages them.
-    async fn is_write_staged(&self) -> bool {
-        let (inode, data) = self.write_file(FILE_LENGTH).await;
-        let is_staged = self.get_stripes(inode).await.iter().all(|stripe| stripe.id.is_pack());
-        self.assert_content(inode, &data).await;
-        is_staged
+    /// Writes `file_count` files, and returns how many of them got no stripe of their own.
+    async fn count_staged_writes(&self, file_count: usize) -> usize {
+        let mut staged_count = 0;
+        for _ in 0..file_count {
+            let (inode, data) = self.write_file(FILE_LENGTH).await;
+            let stripes = self.get_stripes(inode).await;
+            staged_count += usize::from(stripes.iter().all(|stripe| stripe.id.is_pack()));
+            self.assert_content(inode, &data).await;
+        }
+        staged_count
     }
 }
 
@@ -224,7 +228,7 @@ fn staging_stops_while_nothing_can_be_packed() {
             fixture.assert_contents(&files).await;
             fixture.sleep_milliseconds(2000).await;
             // The first write requests the credit.
-            assert!(fixture.is_write_staged().await || fixture.is_write_staged().await);
+            assert!(fixture.count_staged_writes(2).await >= 1);
         },
     );
 }
@@ -235,12 +239,30 @@ fn writes_beyond_the_staging_rate_become_stripes() {
         1,
         |settings| settings.staging_rate = ByteSize::kib(64),
         async |fixture| {
-            let mut staged_count = 0;
-            for _ in 0..600 {
-                staged_count += usize::from(fixture.is_write_staged().await);
-            }
             // The free credit, and one that spends the rate for a minute.
-            assert_eq!(staged_count, 8 * MIB / FILE_LENGTH);
+            assert_eq!(fixture.count_staged_writes(600).await, 8 * MIB / FILE_LENGTH);
+        },
+    );
+}
+
+#[test]
+fn staging_pauses_until_a_follower_has_caught_up() {
+    run_staging_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let leader = fixture.cluster.find_leader(ShardId(0)).unwrap();
+            let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+            let is_follower =
+                |node: &&SimulatedNode| node.machine.get_name() != leader.machine.get_name();
+            let follower = nodes.iter().find(is_follower).unwrap();
+            follower.machine.kill();
+            fixture.sleep_milliseconds(2000).await;
+            assert_eq!(fixture.count_staged_writes(10).await, 0);
+            follower.start();
+            fixture.cluster.wait_until_healthy(TIMEOUT).await;
+            fixture.sleep_milliseconds(2000).await;
+            assert!(fixture.count_staged_writes(10).await >= 9);
         },
     );
 }
@@ -251,9 +273,7 @@ fn shard_with_one_replica_stages_nothing() {
         1,
         |settings| settings.metadata_replica_count = Some(1),
         async |fixture| {
-            for _ in 0..3 {
-                assert!(!fixture.is_write_staged().await);
-            }
+            assert_eq!(fixture.count_staged_writes(3).await, 0);
         },
     );
 }

@@ -11,7 +11,7 @@ one mount could create only one file per log write in each directory.
 |---|---|---|
 | Wait for the create | 2 | Kept for shared directories, and as `exclusive_leases = false` |
 | Answer at once and send the create in the background | 2 | Not built. `O_EXCL` needs the same lease and recall, the shard's load stays, and an inline file has no upload to overlap with. |
-| Answer at once and send the create with the first commit | 1 | Built; see [the design](../docs/design/exclusive-leases.md) |
+| Answer at once and send the create with the first commit | 1 | Built; see [the design](../docs/design/write-leases.md) |
 | Also defer the commit past `close` | under 1 | Breaks promise 1 |
 
 **Measurements.** Simulated, one thread, with a round trip and a sync of 0.5 ms each
@@ -43,7 +43,7 @@ A recall costs two log writes and the holder's creates, 2 to 3 ms here, and the 
 exclusive lease for 4 s. Shared directories neither gain nor lose. Write-then-rename saves one of four
 durable writes, which the noise hides.
 
-**Decision.** On by default. The price is in [the semantics](../docs/semantics.md#new-files): a mount that
+**Decision.** On by default. The price is in [the semantics](../docs/semantics.md#write-back): a mount that
 fails within 100 ms of a create without `O_EXCL` can lose it, and a dead holder can delay reads as well as changes.
 
 **Wrong guesses.**

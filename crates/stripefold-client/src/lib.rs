@@ -13,6 +13,7 @@ mod space;
 mod striped;
 mod types;
 
+pub use cache::create_loss_error;
 pub use client::{Client, DirectChange, Permissions, get_permissions};
 pub use data::{PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};

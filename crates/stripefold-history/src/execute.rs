@@ -66,8 +66,13 @@ fn accept_error(
     }
 }
 
+/// An unlink is durable only after an `fsync` of its directory.
 fn remove_file(path: &Path) -> Result<Outcome> {
-    accept_error(fs::remove_file(path), io::ErrorKind::NotFound, Outcome::Absent).context("unlink")
+    let outcome = accept_error(fs::remove_file(path), io::ErrorKind::NotFound, Outcome::Absent)
+        .context("unlink")?;
+    let directory = fs::File::open(path.parent().unwrap_or(path));
+    directory.and_then(|directory| directory.sync_all()).context("fsync of the directory")?;
+    Ok(outcome)
 }
 
 fn close_file(file: File) -> Result<()> {

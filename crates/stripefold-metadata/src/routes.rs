@@ -220,10 +220,10 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |leader, _, Lookup { directory, name, cache, .. }| async move {
             let query_leader = leader.clone();
             let entry = leader.query(move |reader| {
+                query_leader.check_no_logged_changes(reader, directory, cache)?;
                 let entry = reader.look_up(directory, name.clone())?;
-                if entry.value.is_none() {
-                    query_leader.check_no_deferred_creates(reader, directory, cache)?;
-                }
+                let inode = entry.value.iter().flat_map(|found| &found.inode);
+                query_leader.check_no_logged_attributes(reader, inode, cache)?;
                 Ok(entry)
             });
             let mark_hidden = |found: &mut Option<FoundEntry>| {
@@ -243,11 +243,17 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GetInodes| request.shard,
         |leader, _, request| async move {
             check_length("inodes", request.inodes.len(), MAX_PAGE_LENGTH)?;
-            leader
-                .query(move |reader| {
-                    collect_reads(request.inodes.iter().map(|id| reader.read_inode(*id)))
-                })
-                .await
+            let query_leader = leader.clone();
+            let inodes = leader.query(move |reader| {
+                let inodes = collect_reads(request.inodes.iter().map(|id| reader.read_inode(*id)))?;
+                query_leader.check_no_logged_attributes(
+                    reader,
+                    inodes.iter().flatten(),
+                    request.cache,
+                )?;
+                Ok(inodes)
+            });
+            inodes.await
         },
     );
     routes.add(
@@ -273,7 +279,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move {
             let (directory, pool_leader) = (request.directory, leader.clone());
             let page = leader.query_in_pool(move |reader| {
-                pool_leader.check_no_deferred_creates(reader, directory, request.cache)?;
+                pool_leader.check_no_logged_changes(reader, directory, request.cache)?;
                 reader.read_directory(&request)
             });
             let mark_hidden = |page: &mut DirectoryPage| {
@@ -327,13 +333,22 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Mutate| request.session.shard,
         |leader, peer, request| async move {
-            // The refusal is logged, because an earlier attempt can have succeeded.
-            let is_disk_full = match leader.disks.admit_operation(&request.operation).await {
-                Err(Error::Posix(Errno::NoSpace)) => true,
-                result => result.map(|()| false)?,
-            };
+            let is_disk_full = check_disk_space(&leader, &request).await?;
             leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
             leader.mutate(peer.certificate_id, is_disk_full, request).await
+        },
+    );
+    routes.add(
+        |request: &ApplyLog| request.session.shard,
+        |leader, peer, request| async move {
+            check_length("operations", request.operations.len(), MAX_LOG_LENGTH)?;
+            leader.disks.record_logged_operations(&request);
+            let is_disk_full = match &request.mutation {
+                Some(mutation) => check_disk_space(&leader, mutation).await?,
+                None => false,
+            };
+            leader.prefetch(|| Prefetch::list_for_log(&request)).await;
+            leader.apply_log(peer.certificate_id, is_disk_full, request).await
         },
     );
     routes.add(
@@ -349,6 +364,15 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
             leader.propose(Command::MergeSummaries(request.summaries)).await.map(drop)
         },
     );
+}
+
+/// Returns true if the disks are too full for `request`. That refusal is logged, because an earlier
+/// attempt can have succeeded.
+async fn check_disk_space(leader: &Leader, request: &Mutate) -> Result<bool> {
+    match leader.disks.admit_operation(&request.operation).await {
+        Err(Error::Posix(Errno::NoSpace)) => Ok(true),
+        result => result.map(|()| false),
+    }
 }
 
 fn add_lock_routes(routes: &mut Routes<'_>) {

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{FileChange, Operation};
+use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
 use stripefold_protocol::space::compute_share;
 use stripefold_protocol::{Errno, Error, ExtentData, NodeKind, Result, ShardId};
 use tokio::sync::Notify;
@@ -126,6 +126,22 @@ impl DiskSpaces {
         }
         self.budget_bytes.fetch_sub((RECORD_BYTES + length) as i64, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Their calls have returned, and the session's grant covers the creates among them.
+    pub fn record_logged_operations(&self, request: &ApplyLog) {
+        let repeated_count = request.report_start.saturating_sub(request.start) as usize;
+        for operation in request.operations.iter().skip(repeated_count) {
+            match operation.change {
+                LoggedChange::Create { .. } => {
+                    self.budget_bytes.fetch_sub(RECORD_BYTES as i64, Ordering::Relaxed);
+                }
+                LoggedChange::Remove { .. } => {
+                    *self.last_deletion_time.lock() = Some(self.runtime.now());
+                }
+                LoggedChange::SetAttributes(_) => {}
+            }
+        }
     }
 
     async fn wait_for_budget(&self) -> Result<()> {

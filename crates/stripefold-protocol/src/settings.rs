@@ -111,9 +111,9 @@ pub struct Settings {
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
     pub metadata_cache_size: ByteSize,
-    /// In a directory that one client uses alone, a create without `O_EXCL` is saved together with
-    /// the file's first commit. Turn it off if every file must be durable when `open` returns
-    /// (journal/exclusive-leases.md).
+    /// In a directory that one client uses alone, creates without `O_EXCL`, removals and attribute
+    /// changes return before their commit. Turn it off if each must be durable when it returns
+    /// (journal/operation-log.md).
     pub exclusive_leases: bool,
     /// How long a file system call retries before it fails with `EIO`.
     #[serde(with = "humantime_serde")]

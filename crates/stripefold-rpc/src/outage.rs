@@ -111,7 +111,7 @@ impl ClusterClient {
     async fn search_for_leader(self, shard: ShardId) {
         let (runtime, outages) = (self.get_runtime(), &self.state.outages);
         let request_timeout = self.get_settings().request_timeout;
-        let request = GetInodes { shard, inodes: Vec::new() };
+        let request = GetInodes { shard, inodes: Vec::new(), cache: Default::default() };
         let mut timeout = CONFIRMATION_TIMEOUT;
         let has_answered = loop {
             let result =

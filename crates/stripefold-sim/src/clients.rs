@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use stripefold_client::create_loss_error;
 use stripefold_protocol::{Errno, Error};
 use stripefold_sim_platform::Machine;
 
@@ -102,6 +103,8 @@ impl ClientMachine {
             is_unavailability(error) || error.to_errno() == Errno::Stale,
             "[wrong error] a step of {step} from {start:?} failed: {error}"
         );
+        // Any later call in a directory can be the first to report that an outage has lost its changes.
+        let start = if *error == create_loss_error() { Duration::ZERO } else { start };
         assert!(
             self.outages.has_outage_since(start) || load.cluster_outages.has_outage_since(start),
             "[availability] a step of {step} from {start:?} failed within the limits: {error}"

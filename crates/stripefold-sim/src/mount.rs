@@ -134,14 +134,25 @@ impl SimulatedMount {
         self.client.link(inode, location.0, &location.1).await.map(drop)
     }
 
-    pub async fn unlink(&self, location: &Location) -> Result<()> {
+    /// The removal can be lost with its write lease.
+    pub async fn remove_without_sync(&self, location: &Location, kind: FileKind) -> Result<()> {
         let _change = self.begin_entry_change(location);
-        self.client.unlink(location.0, &location.1).await
+        match kind {
+            FileKind::Directory => self.client.remove_directory(location.0, &location.1).await,
+            _ => self.client.unlink(location.0, &location.1).await,
+        }
     }
 
+    /// Durable on return.
+    pub async fn unlink(&self, location: &Location) -> Result<()> {
+        self.remove_without_sync(location, FileKind::Regular).await?;
+        self.client.sync_directory(location.0).await
+    }
+
+    /// Durable on return.
     pub async fn remove_directory(&self, location: &Location) -> Result<()> {
-        let _change = self.begin_entry_change(location);
-        self.client.remove_directory(location.0, &location.1).await
+        self.remove_without_sync(location, FileKind::Directory).await?;
+        self.client.sync_directory(location.0).await
     }
 
     pub async fn rename(

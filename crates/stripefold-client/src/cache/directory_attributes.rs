@@ -30,10 +30,10 @@ pub(super) struct DirectoryState {
 }
 
 impl ShardCache {
-    /// Adds the deferred creates to the committed state of a directory that is not split.
+    /// Adds the logged changes of entries to the state of a directory that is not split.
     pub fn overlay_directory(&self, mut inode: Arc<Inode>) -> Arc<Inode> {
         if let Some(time) =
-            self.find_deferred_time(inode.id).filter(|_| inode.partitions.is_empty())
+            self.log.overlay.find_entry_time(inode.id).filter(|_| inode.partitions.is_empty())
         {
             Arc::make_mut(&mut inode).record_entry_change(time);
         }
@@ -89,7 +89,7 @@ impl ShardCache {
     ) -> PartitionAttributes {
         let unit = self.units.get(&LeaseKey::Contents(id));
         let own_times =
-            [unit.map(|unit| unit.directory.own_change_time), self.find_deferred_time(id)];
+            [unit.map(|unit| unit.directory.own_change_time), self.log.overlay.find_entry_time(id)];
         attributes.change_time =
             own_times.into_iter().flatten().fold(attributes.change_time, Ord::max);
         attributes

@@ -70,8 +70,8 @@ impl ShardCache {
     }
 
     pub fn find_inode(&mut self, id: InodeId) -> Option<Arc<Inode>> {
-        if let Some(create) = self.find_deferred_by_inode(id) {
-            return self.find_deferred_entry(&create).map(|_| create.inode.clone());
+        if let Some(inode) = self.log.overlay.find_inode(id).cloned() {
+            return self.is_overlay_valid(get_unit_key(&inode).get_directory()).then_some(inode);
         }
         self.find_coverage(id)?;
         Some(self.inodes.get(&id)?.inode.clone())
@@ -89,6 +89,11 @@ impl ShardCache {
         let mut ids: Vec<_> = ids.copied().take(max_count).collect();
         ids.retain(|id| self.find_kind(*id) == Some(FileKind::Regular));
         ids
+    }
+
+    /// The last known parent of `id`.
+    pub(super) fn find_parent(&self, id: InodeId) -> Option<InodeId> {
+        Some(self.inodes.get(&id)?.inode.parent)
     }
 
     /// Requests the leases that cover `inode`, and returns their keys.
@@ -153,10 +158,11 @@ impl ShardCache {
     /// Lets the kernel cache the attributes of `inode`, if they are the valid cached ones. It must
     /// not be a directory.
     pub fn allow_kernel_inode(&mut self, inode: &Inode) -> Validity {
-        let id = inode.id;
-        let is_cached =
-            self.inodes.get(&id).is_some_and(|cached| cached.inode.version == inode.version);
-        let key = self.find_coverage(id).filter(|_| is_cached);
+        // A logged change keeps the version.
+        let is_current = self.find_inode(inode.id).is_some_and(|current| {
+            (current.version, current.ctime) == (inode.version, inode.ctime)
+        });
+        let key = inode.get_lease_key().filter(|_| is_current && inode.link_count > 0);
         key.map(|key| self.create_validity(key)).unwrap_or_default()
     }
 
@@ -176,7 +182,7 @@ impl ShardCache {
 
     /// A valid page that is complete from `offset`.
     pub fn find_extent_page(&mut self, id: InodeId, offset: u64) -> Option<Arc<ExtentPage>> {
-        self.find_coverage(id)?;
+        self.find_coverage(id).filter(|_| self.log.overlay.find_inode(id).is_none())?;
         let cached = self.inodes.get(&id)?;
         if let Some(extents) = cached.inode.extents.clone() {
             let inode = Inode::clone(&cached.inode);

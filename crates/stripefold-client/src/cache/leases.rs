@@ -1,10 +1,10 @@
 //! The life cycle of leases: request, grant, renewal, revocation and release.
 
 use stripefold_platform::Instant;
-use stripefold_protocol::SessionId;
 use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
+use stripefold_protocol::{Error, SessionId};
 
 use super::{CacheRequest, ShardCache};
 
@@ -112,9 +112,9 @@ impl ShardCache {
             // The revocation has overtaken the grant.
             Some(grant) if grant.index < unit.revoked_index => {}
             Some(grant) if is_current => {
-                unit.grant = Some(grant);
                 unit.abandoned_grant_index = None;
-                self.grant_count += 1;
+                let is_new = unit.grant.replace(grant).is_none();
+                self.grant_count += usize::from(is_new);
                 self.consider_listing_fetch(key);
             }
             Some(grant) => unit.abandoned_grant_index = Some(grant.index),
@@ -123,6 +123,7 @@ impl ShardCache {
 
     /// Starts the term of a new session, or ends all leases if `session` is `None`.
     pub fn set_session(&mut self, session: Option<SessionId>, term_end: Instant) {
+        self.discard_log(&Error::SessionExpired);
         self.abandon_all_leases();
         self.units.values_mut().for_each(|unit| unit.abandoned_grant_index = None);
         self.leases_to_release.clear();
@@ -154,6 +155,8 @@ impl ShardCache {
                 continue;
             }
             let Revocation { index, key } = revocation;
+            self.last_revocation_index = self.last_revocation_index.max(index);
+            self.write_leases.is_recalled |= matches!(key, LeaseKey::Exclusive(_));
             if let Some(unit) = self.units.get_mut(&key) {
                 unit.revoked_index = unit.revoked_index.max(index);
                 if unit.grant.is_some_and(|grant| grant.index < index) {

@@ -3,16 +3,20 @@
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
-mod deferred;
 mod directory_attributes;
 mod inodes;
 mod kernel;
 mod leases;
+mod log;
+mod losses;
 mod names;
+mod overlay;
 mod refusals;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod write_back;
+mod write_leases;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -20,19 +24,22 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
+use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
-use self::deferred::DeferredCreates;
-pub(crate) use self::deferred::{DEFERRAL_PERIOD, DeferredCreate};
 use self::directory_attributes::DirectoryState;
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
+use self::log::OperationLog;
+pub(crate) use self::log::{DEFERRAL_PERIOD, DeferredCreate, LogMark, RequestMarks};
+use self::losses::Losses;
+pub use self::losses::create_loss_error;
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
 pub(crate) use self::sweep::EvictionCandidate;
+use self::write_leases::WriteLeases;
 use crate::KernelCache;
 use crate::kernel::KernelLease;
 
@@ -41,6 +48,7 @@ pub(crate) struct CacheContext {
     runtime: Runtime,
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
+    pub losses: Losses,
     byte_count: Arc<AtomicUsize>,
     kernel_lease_count: AtomicU64,
 }
@@ -51,6 +59,7 @@ impl CacheContext {
             runtime,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
+            losses: Losses::default(),
             byte_count: Arc::default(),
             kernel_lease_count: AtomicU64::new(0),
         }
@@ -63,19 +72,22 @@ impl CacheContext {
 }
 
 /// Background work that the cache needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub(crate) enum CacheRequest {
     /// Send batches until [`ShardCache::take_lease_batch`] returns `None`.
     SendLeaseBatches,
     FetchListing(Partition),
     RefreshDirectory(InodeId),
-    /// Call [`ShardCache::maintain_exclusive_leases`] periodically until it returns `None`.
-    MaintainExclusiveLeases,
+    /// Call [`ShardCache::maintain_write_leases`] periodically until it returns false.
+    MaintainWriteLeases,
+    /// Call [`ShardCache::end_batch`] at the reply.
+    SendLog(Box<ApplyLog>),
     ReserveInodeNumbers,
 }
 
 pub(crate) struct ShardCache {
     context: Arc<CacheContext>,
+    shard: ShardId,
     /// The time of the current access.
     now: Instant,
     session: Option<SessionId>,
@@ -87,7 +99,11 @@ pub(crate) struct ShardCache {
     /// Counts the own mutations in flight per name. Other clients can already build on their
     /// result, and no revocation tells this cache, so it does not answer for these names.
     changing_names: FxHashMap<(InodeId, Name), u32>,
-    deferred: DeferredCreates,
+    /// Counts the own mutations in flight per inode, whose next state is therefore unknown.
+    changing_inodes: FxHashMap<InodeId, u32>,
+    log: OperationLog,
+    write_leases: WriteLeases,
+    last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their unit at once,
     /// and a redirected request would then never reach the right shard.
     recent_splits: FxHashMap<InodeId, Arc<[ShardId]>>,
@@ -149,9 +165,10 @@ impl Drop for Charge {
 }
 
 impl ShardCache {
-    pub fn new(context: Arc<CacheContext>) -> Self {
+    pub fn new(context: Arc<CacheContext>, shard: ShardId) -> Self {
         Self {
             context,
+            shard,
             now: Instant::default(),
             session: None,
             term_end: Instant::default(),
@@ -159,7 +176,10 @@ impl ShardCache {
             units: FxHashMap::default(),
             inodes: FxHashMap::default(),
             changing_names: FxHashMap::default(),
-            deferred: DeferredCreates::default(),
+            changing_inodes: FxHashMap::default(),
+            log: OperationLog::default(),
+            write_leases: WriteLeases::default(),
+            last_revocation_index: 0,
             recent_splits: FxHashMap::default(),
             own_index: 0,
             min_index: 0,

@@ -1,9 +1,11 @@
 //! Cached names, absent names and complete listings.
 
 use std::collections::{BTreeMap, hash_map};
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::{Entry, InodeId, Name, ShardId};
@@ -55,8 +57,9 @@ pub(super) struct Names {
     is_fetching: bool,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
-    /// The time of the last own create of a file that was not deferred.
-    pub create_time: Option<Instant>,
+    /// The times of the last own change that was not logged, and of the last own listing.
+    pub change_time: Option<Instant>,
+    pub listing_time: Option<Instant>,
 }
 
 fn get_name_bytes(name: &Name) -> usize {
@@ -65,6 +68,15 @@ fn get_name_bytes(name: &Name) -> usize {
 
 fn create_item_key(directory: InodeId, name: &Name) -> (u64, Name) {
     (name.compute_hash(directory), name.clone())
+}
+
+fn update_count<K: Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: K, is_added: bool) {
+    match counts.entry(key) {
+        entry if is_added => *entry.or_default() += 1,
+        hash_map::Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+        hash_map::Entry::Occupied(count) => drop(count.remove()),
+        hash_map::Entry::Vacant(_) => {}
+    }
 }
 
 impl Names {
@@ -123,11 +135,11 @@ impl ShardCache {
 
     /// The valid state of `name`, which is `Some(None)` if the name is absent.
     pub fn find_name(&mut self, partition: Partition, name: &Name) -> Option<Option<Entry>> {
-        if let Some(create) = self.find_deferred_by_name(partition.directory, name) {
-            return self.find_deferred_entry(&create).map(Some);
-        }
         if self.changing_names.contains_key(&(partition.directory, name.clone())) {
             return None;
+        }
+        if let Some(entry) = self.log.overlay.find_name(partition.directory, name) {
+            return self.is_overlay_valid(partition.directory).then_some(entry);
         }
         let key = LeaseKey::Contents(partition.directory);
         let (unit, unchanged_since) = self.find_leased_unit(key)?;
@@ -139,8 +151,8 @@ impl ShardCache {
 
     /// The last known target of `name`, whether or not it is valid.
     pub fn guess_entry(&self, directory: InodeId, name: &Name) -> Option<Entry> {
-        if let Some(create) = self.find_deferred_by_name(directory, name) {
-            return Some(Entry { inode: create.file.id, kind: create.inode.kind });
+        if let Some(entry) = self.log.overlay.find_name(directory, name) {
+            return entry;
         }
         let unit = self.units.get(&LeaseKey::Contents(directory))?;
         unit.names.items.get(&create_item_key(directory, name))?.entry
@@ -153,10 +165,30 @@ impl ShardCache {
         let names = &unit.names;
         let is_usable = names.is_complete(partition, unchanged_since)
             && names.items.len() as u64 <= 4 * MAX_LISTING_LENGTH;
-        is_usable.then(|| {
-            let items = names.items.iter();
-            items.filter_map(|((_, name), item)| Some((name.clone(), item.entry?))).collect()
-        })
+        let directory = partition.directory;
+        if !is_usable || !self.is_overlay_valid(directory) {
+            return None;
+        }
+        let overlay = &self.log.overlay;
+        let committed = self.units.get(&key)?.names.items.iter().filter_map(|((_, name), item)| {
+            let entry = item.entry.filter(|_| overlay.find_name(directory, name).is_none())?;
+            Some((name.clone(), entry))
+        });
+        let mut entries: Vec<_> = committed.collect();
+        let committed_count = entries.len();
+        entries.extend(
+            overlay.list_names(directory).filter_map(|(name, entry)| Some((name.clone(), entry?))),
+        );
+        if entries.len() > committed_count {
+            entries.sort_by_cached_key(|(name, _)| create_item_key(directory, name));
+        }
+        Some(entries)
+    }
+
+    /// The last known entries of `directory`, whether or not they are valid.
+    pub(super) fn list_cached_entries(&self, directory: InodeId) -> impl Iterator<Item = Entry> {
+        let unit = self.units.get(&LeaseKey::Contents(directory));
+        unit.into_iter().flat_map(|unit| unit.names.items.values()).filter_map(|item| item.entry)
     }
 
     /// Call it on the cache of the directory's home shard.
@@ -233,19 +265,15 @@ impl ShardCache {
         unit.names.insert(create_item_key(directory, name), item, &mut unit.charge);
     }
 
-    pub fn begin_name_change(&mut self, directory: InodeId, name: &Name) {
-        *self.changing_names.entry((directory, name.clone())).or_default() += 1;
-    }
-
-    pub fn end_name_change(&mut self, directory: InodeId, name: &Name) {
-        if let hash_map::Entry::Occupied(mut count) =
-            self.changing_names.entry((directory, name.clone()))
-        {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+    /// Counts an own mutation of the inode `id`, or of its entry `name`, while `is_in_flight`.
+    pub fn record_mutation(&mut self, id: InodeId, name: Option<&Name>, is_in_flight: bool) {
+        update_count(&mut self.changing_inodes, id, is_in_flight);
+        if let Some(name) = name {
+            update_count(&mut self.changing_names, (id, name.clone()), is_in_flight);
+            // The write lease counts as used.
+            self.find_leased_unit(LeaseKey::Exclusive(id));
         }
+        self.record_own_change();
     }
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {

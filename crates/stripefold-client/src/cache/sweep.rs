@@ -34,8 +34,7 @@ impl ShardCache {
     pub fn evict_unit(&mut self, key: LeaseKey) {
         self.drop_items(key);
         self.revoke_kernel_lease(key);
-        let is_in_use =
-            matches!(key, LeaseKey::Exclusive(directory) if self.has_deferred_creates(directory));
+        let is_in_use = matches!(key, LeaseKey::Exclusive(directory) if self.log.overlay.has_directory(directory));
         let Some(unit) = self.units.get_mut(&key) else { return };
         if unit.is_requested || is_in_use {
             unit.last_used = Instant::default();

@@ -22,7 +22,10 @@ fn at_second(second: u64) -> Instant {
 /// Runs `test` at second 1 of a term that ends at second 5, with a request for `KEY` in flight.
 fn run_test(test: impl FnOnce(&mut ShardCache, &Name)) {
     Simulation::new(0).run(|world| async move {
-        let mut cache = ShardCache::new(Arc::new(CacheContext::new(world.get_runtime().clone())));
+        let mut cache = ShardCache::new(
+            Arc::new(CacheContext::new(world.get_runtime().clone())),
+            InodeId::ROOT.get_shard(),
+        );
         cache.now = at_second(1);
         cache.set_session(Some(SESSION), at_second(5));
         cache.request_lease(KEY);

@@ -56,6 +56,12 @@ impl Client {
         if size > Some(MAX_FILE_SIZE) {
             return Err(Errno::FileTooLarge.into());
         }
+        if size.is_none()
+            && !self.0.files.is_dirty(inode)
+            && let Some(inode) = self.0.metadata.log_attributes(inode, changes).await
+        {
+            return Ok(self.create_attribute_reply(inode));
+        }
         if let Some(file) = self.0.files.reopen(inode) {
             file.set_attributes(size, changes).await?;
             if let Some((size, open)) = size.zip(self.0.open_inodes.find(inode)) {

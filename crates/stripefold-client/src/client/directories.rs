@@ -88,9 +88,9 @@ impl Client {
         Ok(stream.entries[index..].iter().take(max_count).cloned().collect())
     }
 
-    /// `fsync`. Only creates under an exclusive lease are not durable yet.
+    /// `fsync`. Saves all changes that this client has made under write leases.
     pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
-        self.0.metadata.flush_directory_creates(Some(directory)).await
+        self.0.metadata.sync_logs(&self.0.metadata.list_end_marks(), &[directory]).await
     }
 
     pub fn release_directory(&self, handle: DirectoryHandle) {
@@ -121,6 +121,7 @@ impl Client {
             .await?;
         metadata.end_listing(directory, is_walk, &page.entries).await;
         if page.is_leased {
+            metadata.access_cache(partition.shard, |cache| cache.record_listing(directory));
             if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {
                 let key = LeaseKey::Contents(directory);
                 metadata.access_cache(shard, |cache| cache.request_urgent_lease(key));

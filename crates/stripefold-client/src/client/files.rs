@@ -33,6 +33,7 @@ pub(super) struct OpenHandle {
 /// What the handles of one inode share.
 pub(super) struct OpenInode {
     pub id: InodeId,
+    parent: InodeId,
     pub pin: Pin,
     pub has_xattrs: AtomicBool,
     pub padding: Padding,
@@ -67,7 +68,17 @@ impl OpenInodes {
             let has_xattrs = AtomicBool::default();
             let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
             let pin = Pin::new(metadata, inode.id);
-            (0, Arc::new(OpenInode { id: inode.id, pin, has_xattrs, padding, mappings }))
+            (
+                0,
+                Arc::new(OpenInode {
+                    id: inode.id,
+                    parent: inode.parent,
+                    pin,
+                    has_xattrs,
+                    padding,
+                    mappings,
+                }),
+            )
         });
         *handle_count += 1;
         open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
@@ -182,14 +193,33 @@ impl Client {
     }
 
     pub async fn fsync(&self, handle: FileHandle) -> Result<()> {
-        self.get_handle(handle)?.file.sync().await
+        let handle = self.get_handle(handle)?;
+        self.save_after_logs(&handle, handle.file.sync()).await
+    }
+
+    /// Runs `save`, and succeeds only if the logged changes that precede it are saved too.
+    async fn save_after_logs(
+        &self,
+        handle: &OpenHandle,
+        save: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (metadata, inode) = (&self.0.metadata, &handle.inode);
+        let marks = metadata.list_end_marks();
+        // The commit carries the log of its own shard.
+        let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());
+        other_marks.for_each(|mark| metadata.start_sending(*mark));
+        let result = save.await;
+        result.and(metadata.sync_logs(&marks, &[inode.id, inode.parent]).await)
     }
 
     /// The `close` of one descriptor: releases the POSIX locks of `lock_owner`, and commits.
     pub async fn flush(&self, id: FileHandle, lock_owner: u64) -> Result<()> {
         let handle = self.get_handle(id)?;
         self.flush_locks(handle.inode.id, id, lock_owner);
-        handle.flush_writes().await
+        match handle.is_writable {
+            true => self.save_after_logs(&handle, handle.file.flush()).await,
+            false => Ok(()),
+        }
     }
 
     /// Releases the remaining locks that were taken through the handle, commits, and frees it.
@@ -202,7 +232,7 @@ impl Client {
         }
         let client = self.clone();
         let release = async move {
-            let result = handle.flush_writes().await;
+            let result = handle.file.flush().await;
             client.free_handle(&handle);
             result
         };
@@ -220,11 +250,5 @@ impl Client {
             inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst);
         }
         self.0.open_inodes.remove_handle(handle.inode.id);
-    }
-}
-
-impl OpenHandle {
-    async fn flush_writes(&self) -> Result<()> {
-        if self.is_writable { self.file.flush().await } else { Ok(()) }
     }
 }

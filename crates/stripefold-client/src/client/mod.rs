@@ -114,7 +114,8 @@ impl Client {
     /// `syncfs`: commits all changes so far. Reports once that earlier ones were lost.
     pub async fn sync_all(&self) -> Result<()> {
         let result = self.0.files.flush_all().await;
-        let result = result.and(self.0.metadata.flush_directory_creates(None).await);
+        let metadata = &self.0.metadata;
+        let result = result.and(metadata.sync_logs(&metadata.list_end_marks(), &[]).await);
         self.0.files.take_failure().map_or(result, Err)
     }
 
@@ -122,6 +123,7 @@ impl Client {
     pub async fn shut_down(&self) -> Result<()> {
         // The loss of earlier changes has been logged.
         self.0.files.take_failure();
+        drop(self.0.metadata.sync_logs(&[], &[]).await);
         let result = self.sync_all().await;
         self.0.metadata.close_sessions().await;
         self.0.files.flush_disk_cache().await;

@@ -131,7 +131,7 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<EntryReply> {
-        let (_, inode) = self.apply_inheritance(directory, inode).await?;
+        let inode = self.apply_inheritance(directory, inode).await?;
         let inode = self.create_inode(directory, name, inode).await?;
         if inode.kind == FileKind::Directory {
             let (id, shard) = (inode.id, inode.id.get_shard());
@@ -150,7 +150,7 @@ impl Client {
     /// Creates and opens a regular file. Fails with `Exists` if the name is present. The
     /// caller then looks the name up again, checks permissions and opens it.
     ///
-    /// Under an exclusive lease the file is durable only after `flush` or `fsync`, which report a
+    /// Under a write lease the file is durable only after `flush` or `fsync`, which report a
     /// failure of the create.
     pub async fn create(
         &self,
@@ -183,30 +183,26 @@ impl Client {
             return Err(Errno::InvalidArgument.into());
         }
         let metadata = &self.0.metadata;
-        let (parent, inode) = self.apply_inheritance(directory, inode).await?;
-        let deferred = can_defer.then(|| metadata.defer_create(&parent, name, &inode)).flatten();
+        let inode = self.apply_inheritance(directory, inode).await?;
+        let deferred = can_defer.then(|| metadata.log_create(directory, name, &inode)).flatten();
         let inode = match &deferred {
-            Some(create) => create.inode.clone(),
+            Some((inode, _)) => inode.clone(),
             None => self.create_inode(directory, name, inode).await?,
         };
         let partition = metadata.locate_name(directory, name);
         let entry = self.create_entry_reply(partition, name, inode.clone());
         let file = self.0.files.open(inode);
         match deferred {
-            Some(create) => file.set_deferred_create(create),
-            None if can_defer => metadata.request_exclusive_lease(partition),
+            Some((_, create)) => file.set_deferred_create(create),
+            None if can_defer => metadata.record_unlogged_change(partition.shard, directory),
             None => {}
         }
         let options = OpenOptions { is_writable: true, should_truncate: false };
         Ok((entry, self.add_handle(file, options)))
     }
 
-    /// Returns `directory`, and `inode` with what it inherits from a setgid directory.
-    async fn apply_inheritance(
-        &self,
-        directory: InodeId,
-        mut inode: NewInode,
-    ) -> Result<(Arc<Inode>, NewInode)> {
+    /// Returns `inode` with what it inherits from a setgid directory.
+    async fn apply_inheritance(&self, directory: InodeId, mut inode: NewInode) -> Result<NewInode> {
         let parent = match self.0.metadata.get_inode(directory).await {
             Err(Error::Posix(Errno::Stale)) => return Err(Errno::NotFound.into()),
             result => result?,
@@ -217,7 +213,7 @@ impl Client {
                 inode.mode |= SETGID_BIT;
             }
         }
-        Ok((parent, inode))
+        Ok(inode)
     }
 
     async fn create_inode(
@@ -226,8 +222,13 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<Arc<Inode>> {
-        let create_operation =
-            || Operation::Create { directory, name: name.clone(), inode: inode.clone() };
+        let is_write_lease_requested = self.0.metadata.is_write_back_enabled();
+        let create_operation = || match (name.clone(), inode.clone()) {
+            (name, inode) if inode.kind == FileKind::Directory => {
+                Operation::MakeDirectory { directory, name, inode, is_write_lease_requested }
+            }
+            (name, inode) => Operation::Create { directory, name, inode },
+        };
         let effects = self.mutate_name(directory, name, create_operation).await?;
         let entry = find_entry_change(&effects, directory, name).and_then(|change| change.entry);
         let entry = entry.ok_or_else(|| {
@@ -250,12 +251,19 @@ impl Client {
         Ok(self.create_entry_reply(partition, name, take_changed_inode(effects, inode)?))
     }
 
+    /// Under a write lease, this and [`Self::remove_directory`] return before their commit.
     pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
+        if self.0.metadata.log_removal(directory, name, false).await.is_some() {
+            return Ok(());
+        }
         let create_operation = || Operation::Unlink { directory, name: name.clone() };
         self.mutate_name(directory, name, create_operation).await.map(drop)
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
+        if self.0.metadata.log_removal(directory, name, true).await.is_some() {
+            return Ok(());
+        }
         let create_operation = || Operation::RemoveDirectory { directory, name: name.clone() };
         self.mutate_name(directory, name, create_operation).await.map(drop)
     }

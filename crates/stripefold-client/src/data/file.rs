@@ -46,7 +46,8 @@ pub(super) struct FileState {
 
 impl FileState {
     pub fn adopt_inode(&mut self, inode: &Arc<Inode>) {
-        if inode.version > self.inode.version {
+        // A logged change raises only the ctime, and packing only the version.
+        if inode.version >= self.inode.version || inode.ctime > self.inode.ctime {
             self.inode = inode.clone();
         }
     }

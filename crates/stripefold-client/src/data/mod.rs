@@ -138,6 +138,10 @@ impl Files {
         file.get_overlaid_inode()
     }
 
+    pub fn is_dirty(&self, inode: InodeId) -> bool {
+        self.find_file(inode).is_some_and(|file| !file.state.lock().batches.is_empty())
+    }
+
     /// Commits the changes of `inode`, if it has any.
     pub async fn commit(&self, inode: InodeId) -> Result<()> {
         match self.find_file(inode) {

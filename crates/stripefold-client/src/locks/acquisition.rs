@@ -204,7 +204,7 @@ impl InodeLocks {
                 // Reads under the lock must not see buffered writes that a lost session will refuse.
                 locks.files.commit(inode).await?;
             }
-            locks.metadata.flush_file_creates(inode.get_shard(), &[inode]).await;
+            locks.metadata.drain_inode_log(inode.get_shard(), &[inode]).await?;
             let new_session = locks.metadata.get_session(inode.get_shard()).await?;
             let session = this.update(|state| state.join_session(new_session));
             locks.start_polling(session.get_handle());

@@ -158,6 +158,7 @@ impl Metadata {
     }
 
     async fn fetch_report(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> Result<Report> {
+        self.drain_inode_log(shard, &[directory]).await?;
         let request = GetPartitionReport { shard, directory, cache: self.get_cache_id() };
         let reply = self.query_shard(shard, &request).await?;
         let (index, report) = (reply.index, reply.value);

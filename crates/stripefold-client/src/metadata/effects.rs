@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, ReservedFile};
+use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
 
 impl Metadata {
-    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects) {
+    pub(super) fn cache_effects(self: &Arc<Self>, effects: &Effects) {
         for inode in &effects.inodes {
             self.clock.observe_time(inode.ctime);
             self.observe_index(inode.id.get_shard(), inode.version);
@@ -30,14 +30,14 @@ impl Metadata {
                     cache.apply_partition_change(change, has_subdirectory_changes(effects));
                 });
             }
-            if !matches!(operation, Operation::CreateAndCommit { .. }) {
-                self.refresh_directory_times(change.directory);
-            }
         }
+    }
+
+    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects) {
+        self.cache_effects(effects);
+        effects.entries.iter().for_each(|change| self.refresh_directory_times(change.directory));
         // The kernel puts an append at its cached file size, which can be stale.
-        if let Operation::Commit { inode, changes, .. }
-        | Operation::CreateAndCommit { file: ReservedFile { id: inode, .. }, changes, .. } =
-            operation
+        if let Operation::Commit { inode, changes, .. } = operation
             && self.get_kernel_cache().is_some()
             && !changes.iter().any(|change| matches!(change, FileChange::Append { .. }))
             && let Some(inode) = effects.inodes.iter().rfind(|changed| changed.id == *inode)
@@ -95,9 +95,9 @@ pub(super) fn list_changed_names(
     operation: &Operation,
 ) -> [Option<(ShardId, InodeId, &Name)>; 2] {
     match operation {
-        Operation::Create { directory, name, .. } | Operation::Link { directory, name, .. } => {
-            [None, Some((shard, *directory, name))]
-        }
+        Operation::Create { directory, name, .. }
+        | Operation::MakeDirectory { directory, name, .. }
+        | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
         Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
             [Some((shard, *directory, name)), None]
         }
@@ -106,6 +106,17 @@ pub(super) fn list_changed_names(
             Some((rename.target_shard, rename.target_directory, &rename.target_name)),
         ],
         _ => [None, None],
+    }
+}
+
+/// The inode that `operation` changes, other than the directories and targets of its names.
+pub(super) fn find_changed_inode(operation: &Operation) -> Option<InodeId> {
+    match operation {
+        Operation::Link { target, .. } => Some(target.inode),
+        Operation::Commit { inode, .. }
+        | Operation::Compact { inode, .. }
+        | Operation::SetXattr { inode, .. } => Some(*inode),
+        _ => None,
     }
 }
 

@@ -115,7 +115,8 @@ impl Metadata {
             let metadata = self.clone();
             async move {
                 if let LeaseKey::Exclusive(directory) = revocation.key {
-                    metadata.flush_inode_creates(session.shard, &[directory]).await;
+                    // Each failure is that of a request, which is repeated after a delay.
+                    while metadata.drain_inode_log(session.shard, &[directory]).await.is_err() {}
                 }
                 revocation
             }

@@ -1,11 +1,11 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
-mod deferred;
 mod directory_attributes;
 mod effects;
 mod exposure;
 mod history;
 mod leases;
+mod log;
 mod maintenance;
 mod mutation;
 mod reads;
@@ -13,9 +13,10 @@ mod renewal;
 mod session;
 mod walk_window;
 mod walks;
+mod write_back;
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub(crate) struct Metadata {
 struct Shard {
     id: ShardId,
     cache: Mutex<ShardCache>,
+    /// Mirrors the cache, so that a call need not lock the caches of all shards.
+    has_logged_operations: AtomicBool,
     /// Signals that a batch of lease requests has been answered.
     leases_answered: Notify,
     session: SessionSlot,
@@ -170,7 +173,8 @@ impl Metadata {
         let [high, low] = id.0.to_be_bytes();
         self.shards.get_or_create(high, LazyTable::new).get_or_create(low, || Shard {
             id,
-            cache: Mutex::new(ShardCache::new(self.cache_context.clone())),
+            cache: Mutex::new(ShardCache::new(self.cache_context.clone(), id)),
+            has_logged_operations: AtomicBool::new(false),
             leases_answered: Notify::new(),
             session: SessionSlot::default(),
             seen_index: AtomicU64::new(0),
@@ -188,7 +192,12 @@ impl Metadata {
         action: impl FnOnce(&mut ShardCache) -> T,
     ) -> T {
         let previous_bytes = self.get_cache_bytes();
-        let (result, requests) = self.get_shard(shard).cache.lock().access(action);
+        let Shard { cache, has_logged_operations, .. } = self.get_shard(shard);
+        let (result, requests) = cache.lock().access(|cache| {
+            let result = action(cache);
+            has_logged_operations.store(cache.has_logged_operations(), Ordering::Release);
+            result
+        });
         for request in requests {
             let metadata = self.clone();
             self.spawn_background(async move {
@@ -198,9 +207,10 @@ impl Metadata {
                         metadata.fetch_listing(partition).await
                     }
                     CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_directory(id).await),
-                    CacheRequest::MaintainExclusiveLeases => {
-                        metadata.maintain_exclusive_leases(shard).await
+                    CacheRequest::MaintainWriteLeases => {
+                        metadata.maintain_write_leases(shard).await
                     }
+                    CacheRequest::SendLog(request) => metadata.send_batch(*request).await,
                     CacheRequest::ReserveInodeNumbers => {
                         metadata.reserve_inode_numbers(shard).await
                     }

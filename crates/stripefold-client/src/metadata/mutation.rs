@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering;
 use rustc_hash::FxHashSet;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
-use stripefold_protocol::{Error, ExtentData, Result, ShardId};
+use stripefold_protocol::{Error, ExtentData, InodeId, Result, ShardId};
 
-use super::effects::list_changed_names;
+use super::effects::{find_changed_inode, list_changed_names};
 use super::{Backoff, Metadata, Session, StripeReservation};
 use crate::continuation::Continuation;
 
@@ -83,27 +83,63 @@ impl Metadata {
         operation: &Operation,
         deadline: Instant,
     ) -> Result<Effects> {
-        if let Some((create, operation)) = self.merge_create(operation) {
-            let result = self.retry_mutation(session, &operation, deadline).await;
-            return self.finish_create(&create, result);
-        }
-        // No create of these names is deferred from here on.
         let shard = session.get_handle().shard;
-        let changed_names = list_changed_names(shard, operation);
-        for (shard, directory, name) in changed_names.into_iter().flatten() {
-            self.access_cache(shard, |cache| cache.begin_name_change(directory, name));
-        }
-        let result = match self.flush_preceding_creates(shard, operation).await {
-            Ok(()) => {
-                self.hide_previous_names(shard, operation);
-                self.retry_mutation(session, operation, deadline).await
+        let names = list_changed_names(shard, operation);
+        let record_mutation = |is_in_flight| {
+            let names = names.iter().flatten().map(|&(shard, id, name)| (shard, id, Some(name)));
+            let inode = find_changed_inode(operation).map(|id| (id.get_shard(), id, None));
+            for (shard, id, name) in names.chain(inode) {
+                self.access_cache(shard, |cache| cache.record_mutation(id, name, is_in_flight));
             }
-            Err(error) => Err(error),
         };
-        for (shard, directory, name) in changed_names.into_iter().flatten() {
-            self.access_cache(shard, |cache| cache.end_name_change(directory, name));
+        // No change of these names and inodes is logged from here on.
+        record_mutation(true);
+        let mut result = self.drain_other_logs(shard, operation).await.map(|()| Effects::default());
+        if result.is_ok() {
+            self.hide_previous_names(shard, operation);
+            result = self.retry_mutation(session, operation, deadline).await;
         }
-        result
+        record_mutation(false);
+        match result {
+            Err(error @ Error::Unavailable(_)) => {
+                self.report_loss(shard, operation).and(Err(error))
+            }
+            result => result,
+        }
+    }
+
+    /// Waits for the logged operations in other shards that have to precede `operation`.
+    async fn drain_other_logs(
+        self: &Arc<Self>,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> Result<()> {
+        let (other_shard, id) = match operation {
+            Operation::AdvanceWatermarks
+            | Operation::SetPinned { .. }
+            | Operation::Compact { .. } => {
+                return Ok(());
+            }
+            Operation::Link { target, .. } => (target.inode.get_shard(), target.inode),
+            Operation::Rename(rename) => (rename.target_shard, rename.target_directory),
+            _ => (shard, InodeId::ROOT),
+        };
+        let mut marks = self.list_preceding_marks(shard);
+        if other_shard != shard {
+            marks.extend(self.access_cache(other_shard, |cache| cache.find_inode_mark(&[id])));
+        }
+        self.wait_for_marks(&marks).await
+    }
+
+    /// Fails if `operation` adds a name, which can announce the completion of lost changes.
+    fn report_loss(&self, shard: ShardId, operation: &Operation) -> Result<()> {
+        match list_changed_names(shard, operation) {
+            [source, Some((_, directory, _))] => {
+                let source_directory = source.map_or(directory, |(_, directory, _)| directory);
+                self.cache_context.losses.report_loss(&[source_directory, directory])
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn retry_mutation(
@@ -115,6 +151,7 @@ impl Metadata {
         let mut backoff = Backoff::new();
         loop {
             self.verify_session(session, deadline).await?;
+            self.report_loss(session.get_handle().shard, operation)?;
             match self.send_mutation(session, operation, deadline).await {
                 Err(Error::Conflict)
                     if !matches!(operation, Operation::Compact { .. })
@@ -137,6 +174,8 @@ impl Metadata {
         let (handle, request_time) = (session.get_handle(), self.get_runtime().now());
         // A full window is retried like a conflict.
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
+        // A new cache id is stored before the generation is raised, so it is read afterwards.
+        let generation = self.access_cache(handle.shard, |cache| cache.get_generation(handle.id));
         let build_request = |ticket| Mutate {
             session: handle,
             cache: self.get_cache_id(),
@@ -147,12 +186,17 @@ impl Metadata {
             operation: operation.clone(),
             ticket,
         };
-        let result = self.cluster.call_quorum(handle.shard, build_request, deadline).await;
+        let result = self.send_after_log(handle, build_request, deadline).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
         match result {
             Ok(effects) => {
                 self.apply_effects(operation, &effects);
+                if !effects.grants.is_empty() {
+                    self.access_cache(handle.shard, |cache| {
+                        cache.install_directory_grants(&effects.grants, generation);
+                    });
+                }
                 Ok(effects)
             }
             Err(error) if is_unknown(&error) => {

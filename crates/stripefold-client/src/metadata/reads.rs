@@ -95,7 +95,13 @@ impl Metadata {
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
         self.access_cache(shard, |cache| cache.record_miss(partition));
-        self.flush_name_create(shard, directory, name).await?;
+        self.drain_log(shard, |cache| {
+            cache.find_end_mark().filter(|_| cache.has_logged_name(directory, name))
+        })
+        .await?;
+        // The inode in the reply can lack a logged change.
+        let is_inode_current =
+            self.access_cache(shard, |cache| cache.find_ordered_mark().is_none());
         let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
         let Versioned { index, value } = self.query_shard(shard, &request).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {
@@ -108,7 +114,7 @@ impl Metadata {
                 cache.request_inode_leases(&inode);
                 self.insert_inode(cache, inode, index)
             });
-            Some((found.entry, inode))
+            Some((found.entry, inode.filter(|_| is_inode_current)))
         }))
     }
 
@@ -137,8 +143,10 @@ impl Metadata {
         shard: ShardId,
         inodes: Vec<InodeId>,
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
-        self.flush_file_creates(shard, &inodes).await;
-        let reply = self.query_shard(shard, &GetInodes { shard, inodes }).await?;
+        self.drain_inode_log(shard, &inodes).await?;
+        let reply = self
+            .query_shard(shard, &GetInodes { shard, inodes, cache: self.get_cache_id() })
+            .await?;
         let mut keys = Vec::new();
         let inodes = self.access_cache(shard, |cache| {
             let inodes = reply.value.into_iter().flatten().map(|inode| {
@@ -186,7 +194,7 @@ impl Metadata {
         {
             return Ok(page);
         }
-        self.flush_file_creates(shard, &[inode]).await;
+        self.drain_inode_log(shard, &[inode]).await?;
         let reply = self.query_shard(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
         self.access_cache(shard, |cache| {
@@ -264,7 +272,6 @@ impl Metadata {
         is_partition_start: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
-        self.flush_inode_creates(shard, &[partition.directory]).await;
         let may_be_refused = self.access_cache(shard, |cache| {
             cache.request_urgent_lease(key);
             cache.is_backing_off(key)
@@ -285,6 +292,7 @@ impl Metadata {
             entries.drain(..skipped_count);
             return Ok(PartitionPage { entries, is_last: true, is_leased: true });
         }
+        self.drain_inode_log(shard, &[partition.directory]).await?;
         let Versioned { index, value: page } =
             self.fetch_page(partition, start, may_be_leased).await?;
         let entries: Vec<_> =

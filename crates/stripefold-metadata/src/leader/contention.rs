@@ -58,12 +58,12 @@ impl ContentionTracker {
     }
 
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
-        if let LeaseKey::Exclusive(directory) = key {
-            // A recall costs much more than a revocation, so the period is the longest one.
-            return [key, LeaseKey::Contents(directory)]
-                .iter()
-                .filter_map(|key| self.0.get(key)?.find_other_change(cache))
-                .any(|change| now - change < RETENTION);
+        // A recall costs much more than a revocation, so another writer has to be long gone.
+        if let LeaseKey::Exclusive(directory) = key
+            && let Some(history) = self.0.get(&LeaseKey::Contents(directory))
+            && history.find_other_change(cache).is_some_and(|change| now - change < RETENTION)
+        {
+            return true;
         }
         let Some(history) = self.0.get(&key) else { return false };
         let change = history.find_other_change(cache);

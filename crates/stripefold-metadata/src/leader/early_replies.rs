@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::Ticket;
+use stripefold_protocol::metadata::{Effects, LogReply};
 use stripefold_protocol::{Result, Timestamp, encode};
 use stripefold_raft::{Preview, TicketRequest};
 
@@ -70,13 +71,25 @@ impl Leader {
     }
 }
 
-/// The response to a mutation that waits for no other shard and no revocation.
-pub(super) fn preview_mutation(state: &ShardState, output: &Output) -> Option<Bytes> {
-    let Reply::Progress(Progress::Finished(Outcome { result: Ok(step), lease_keys })) =
-        &output.reply
-    else {
+/// The effects of a mutation that waits for no other shard and no revocation.
+fn find_final_effects<'a>(state: &ShardState, progress: &'a Progress) -> Option<&'a Effects> {
+    let Progress::Finished(Outcome { result: Ok(step), lease_keys }) = progress else {
         return None;
     };
     let has_revocations = lease_keys.iter().any(|key| state.leases.has_revocations(*key));
-    (!has_revocations).then(|| encode(&step.effects).into())
+    (!has_revocations).then_some(&step.effects)
+}
+
+pub(super) fn preview_mutation(state: &ShardState, output: &Output) -> Option<Bytes> {
+    let Reply::Progress(progress) = &output.reply else { return None };
+    Some(encode(find_final_effects(state, progress)?).into())
+}
+
+pub(super) fn preview_log(state: &ShardState, output: &Output) -> Option<Bytes> {
+    let Reply::Log(report, progress) = &output.reply else { return None };
+    let mutation_result = match progress {
+        Some(progress) => Some(Ok(find_final_effects(state, progress.as_ref().ok()?)?.clone())),
+        None => None,
+    };
+    Some(encode(&LogReply { report: report.clone(), mutation_result }).into())
 }

@@ -1,17 +1,59 @@
-//! Recalls exclusive leases.
+//! Completes the grants of write leases, and recalls them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use stripefold_protocol::metadata::LeaseKey;
-use stripefold_protocol::{CacheId, Error, InodeId, Result};
+use stripefold_protocol::metadata::{Grant, LeaseKey};
+use stripefold_protocol::{CacheId, Error, Inode, InodeId, Result};
 
 use super::Leader;
-use crate::state::{Command, Contention, Reader};
+use crate::state::{Command, Contention, Reader, find_covering_directory};
+
+/// How long the grant of a write lease waits for the readers that it has revoked.
+const READER_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Leader {
+    /// Waits until no other cache uses the read leases that `grants` exclude. Takes a write lease
+    /// back if a reader is slow, since the client's other requests for leases wait meanwhile.
+    pub(super) async fn complete_write_grants(
+        self: &Arc<Self>,
+        keys: &[LeaseKey],
+        grants: &mut [Option<Grant>],
+        cache: CacheId,
+    ) -> Result<()> {
+        let deadline = self.runtime.now() + READER_TIMEOUT;
+        for (key, grant) in keys.iter().zip(grants).filter(|(_, grant)| grant.is_some()) {
+            let LeaseKey::Exclusive(directory) = *key else { continue };
+            let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
+            let revocations = self.wait_for_revocations(&read_keys, cache);
+            match self.runtime.run_until(deadline, revocations).await {
+                Ok(result) => result?,
+                Err(_) => {
+                    *grant = None;
+                    self.start_recall(directory);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_no_logged_changes`], for each of `inodes`.
+    pub fn check_no_logged_attributes<'a>(
+        self: &Arc<Self>,
+        reader: Reader<'_>,
+        inodes: impl Iterator<Item = &'a Inode>,
+        cache: CacheId,
+    ) -> Result<()> {
+        let mut result = Ok(());
+        for directory in inodes.filter_map(find_covering_directory) {
+            result = result.and(self.check_no_logged_changes(reader, directory, cache));
+        }
+        result
+    }
+
     /// Fails with `Conflict`, on which a query waits, and starts a recall if a read of `cache` can
-    /// miss a deferred create in `directory`.
-    pub fn check_no_deferred_creates(
+    /// miss a logged operation in `directory`.
+    pub fn check_no_logged_changes(
         self: &Arc<Self>,
         reader: Reader<'_>,
         directory: InodeId,
@@ -20,16 +62,18 @@ impl Leader {
         if !reader.has_other_exclusive_holder(directory, cache) {
             return Ok(());
         }
-        let change = Contention { key: LeaseKey::Exclusive(directory), cache, has_revoked: true };
-        self.contention.lock().record(self.runtime.now(), &[change]);
-        self.start_recall(directory);
+        if self.start_recall(directory) {
+            let change =
+                Contention { key: LeaseKey::Exclusive(directory), cache, has_revoked: true };
+            self.contention.lock().record(self.runtime.now(), &[change]);
+        }
         Err(Error::Conflict)
     }
 
-    /// After a failure or a failover, the next attempt of a blocked request starts it again.
-    pub(super) fn start_recall(self: &Arc<Self>, directory: InodeId) {
+    /// Returns false if it is running. After a failure or a failover, the next attempt of a blocked request starts it again.
+    pub(super) fn start_recall(self: &Arc<Self>, directory: InodeId) -> bool {
         if !self.recalls.lock().insert(directory) {
-            return;
+            return false;
         }
         metrics::counter!("stripefold_metadata_exclusive_recalls_total").increment(1);
         let leader = self.clone();
@@ -40,6 +84,7 @@ impl Leader {
                 leader.entry_unlocked.notify_waiters();
             }
         });
+        true
     }
 
     async fn end_exclusive_lease(self: &Arc<Self>, directory: InodeId) -> Result<()> {

@@ -10,6 +10,7 @@ mod garbage;
 mod index_clock;
 mod lock_queues;
 mod lock_recalls;
+mod log;
 mod maintenance;
 mod pack_compaction;
 mod packing;
@@ -77,7 +78,7 @@ pub struct Leader {
     early_replies: EarlyReplies,
     packing: Packing,
     staging_budget: Arc<StagingBudget>,
-    /// The directories whose exclusive lease is being recalled.
+    /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     /// Also signals the end of a recall.
     entry_unlocked: Notify,

@@ -238,10 +238,12 @@ impl Leader {
         {
             grants = granted.into_iter();
         }
-        Ok(is_eligible
+        let mut grants: Vec<_> = is_eligible
             .into_iter()
             .map(|is_eligible| if is_eligible { grants.next()? } else { None })
-            .collect())
+            .collect();
+        self.complete_write_grants(&requested_keys, &mut grants, cache).await?;
+        Ok(grants)
     }
 
     /// Returns once no cache other than `cache` can answer from a revoked lease of `keys`.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, Shared, join, join_all};
 use stripefold_protocol::metadata::{Effects, Mutate};
-use stripefold_protocol::{CacheId, Error, Result, ShardId};
+use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
 use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
@@ -34,17 +34,27 @@ impl Leader {
         is_disk_full: bool,
         request: Mutate,
     ) -> Result<Effects> {
-        if self.drivers.lock().0.len() >= MAX_TRANSACTION_COUNT {
-            return Err(Error::Busy);
-        }
-        let (session, sequence, cache) = (request.session.id, request.sequence, request.cache);
+        self.check_transaction_count()?;
+        let origin = (request.session.id, request.sequence, request.cache);
         let (observed_time, ticket) = (request.observed_time, request.ticket);
         let command = Command::Mutate { owner, is_disk_full, request };
         let output = self.propose_with_ticket(observed_time, command, ticket, preview_mutation);
-        let mut reply = output.await?.reply;
+        self.finish_mutation(output.await?.reply, origin).await?
+    }
+
+    pub(super) fn check_transaction_count(&self) -> Result<()> {
+        if self.drivers.lock().0.len() < MAX_TRANSACTION_COUNT { Ok(()) } else { Err(Error::Busy) }
+    }
+
+    /// The inner result is the mutation's outcome.
+    pub(super) async fn finish_mutation(
+        self: &Arc<Self>,
+        mut reply: Reply,
+        (session, sequence, cache): (SessionId, u64, CacheId),
+    ) -> Result<Result<Effects>> {
         if let Reply::Progress(Progress::Running(number)) = reply {
             if let Ok(effects) = self.drive_transaction(number).await {
-                return Ok(effects);
+                return Ok(Ok(effects));
             }
             if !self.is_current() {
                 return Err(self.create_not_leader_error());
@@ -53,7 +63,7 @@ impl Leader {
                 .stop_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
             reply = progress.map_or(Reply::Done, Reply::Progress);
         }
-        Ok(self.finish_reply(reply, cache).await??.effects)
+        Ok(self.finish_reply(reply, cache).await?.map(|output| output.effects))
     }
 
     pub async fn execute_step(

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{Effects, Grant, LeaseKey, LockGrant, Mutate, Revocation};
+use stripefold_protocol::metadata::{
+    ApplyLog, Effects, Grant, LeaseKey, LockGrant, Mutate, Revocation,
+};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
 use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, StepValue};
@@ -73,6 +75,11 @@ pub enum Command {
     /// Fences the packer's uncommitted stripes. Its next ones have this index as their session id.
     BeginPacking(super::PackSource),
     CommitPack(super::PackCommit),
+    ApplyLog {
+        owner: u64,
+        is_disk_full: bool,
+        request: ApplyLog,
+    },
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -115,6 +122,8 @@ pub enum Reply {
     Progress(Progress),
     InodeNumbers(Range<u64>),
     LockGrant(LockGrant),
+    /// The report of the operations, and the state of the mutation that follows them.
+    Log(Effects, Option<Result<Progress>>),
 }
 
 #[derive(Debug)]

@@ -9,6 +9,7 @@ use stripefold_protocol::{
 
 use super::inodes::validate_new_inode;
 use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
+use super::placement::{PRIVATE_TREE_INODE_COUNT, PrivateTree};
 use super::splits::Activity;
 use super::{Applier, Configuration, Contention, Reader};
 
@@ -26,6 +27,8 @@ pub struct Partition {
     /// See [`PartitionAttributes::change_time`].
     #[serde(default)]
     pub change_time: Timestamp,
+    #[serde(default)]
+    pub private_tree: Option<PrivateTree>,
 }
 
 /// Only an open partition accepts new changes. Reads work in every status.
@@ -56,6 +59,12 @@ pub struct NameState {
     name: Name,
     partition: Partition,
     pub record: EntryRecord,
+}
+
+impl NameState {
+    pub fn is_in_split_directory(&self) -> bool {
+        !self.partition.shards.is_empty()
+    }
 }
 
 impl Partition {
@@ -127,14 +136,17 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     pub(super) fn create_partition(&mut self, directory: InodeId) {
-        self.store.put_new(build_partition_key(directory), encode(&Partition::default()));
+        let inode_limit = self.state.header.inode_count + PRIVATE_TREE_INODE_COUNT;
+        let private_tree = Some(PrivateTree { creator: self.cache, inode_limit });
+        let partition = Partition { private_tree, ..Partition::default() };
+        self.store.put_new(build_partition_key(directory), encode(&partition));
     }
 
     pub(super) fn write_partition(&mut self, directory: InodeId, partition: &Partition) {
         self.store.put(build_partition_key(directory), encode(partition));
     }
 
-    /// Fails with `Conflict` if a transaction or another cache's exclusive lease covers the name.
+    /// Fails with `Conflict` if a transaction or another cache's write lease covers the name.
     pub(super) fn read_changeable_name(
         &mut self,
         directory: InodeId,
@@ -145,19 +157,19 @@ impl Applier<'_> {
     }
 
     /// Creates an inode in the shard of its entry.
-    pub(super) fn create_file(
+    pub(super) fn create_local_inode(
         &mut self,
         directory: InodeId,
         name: Name,
         new_inode: NewInode,
-    ) -> Result<()> {
+    ) -> Result<InodeId> {
         validate_new_inode(&new_inode)?;
         let state = self.read_changeable_name(directory, name)?;
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
         }
         let entry = self.create_inode(directory, new_inode);
-        self.write_name(state, Some(entry), false)
+        self.write_name(state, Some(entry), false).map(|()| entry.inode)
     }
 
     /// Stores a name and everything that follows from it: counts, times, revocations and splits.
@@ -197,6 +209,7 @@ impl Applier<'_> {
                 + u32::from(is_directory(record.entry)))
             .saturating_sub(is_directory(previous.entry).into());
             partition.change_count += 1;
+            partition.private_tree.take_if(|tree| tree.creator != self.cache);
             self.update_directory_attributes(directory, &mut partition)?;
             self.events.entry_changes.push((directory, self.cache));
             let (shard, time) = (self.state.id, self.entry_time);
@@ -231,6 +244,10 @@ impl Applier<'_> {
     /// Keeps an empty partition empty. Returns the shards of a split directory.
     pub(super) fn seal_partition(&mut self, directory: InodeId) -> Result<Vec<ShardId>> {
         let mut partition = self.get_reader().get_partition(directory)?;
+        if !self.is_format_1 {
+            // Another client can have removed the entries.
+            self.check_no_exclusive_lease(directory, Some(self.cache))?;
+        }
         // A locked entry can be one that has moved away already.
         if partition.entry_count > u64::from(partition.locked_entry_count) {
             return Err(Errno::NotEmpty.into());

@@ -1,18 +1,25 @@
-//! Exclusive leases, under which a client creates files before the shard knows of them.
+//! Write leases, under which a client changes a directory before the shard knows of it.
 //!
 //! Unlike the other leases, this one stays in force after its revocation, until an entry removes
-//! that revocation. So the log alone decides whether a deferred create is accepted.
+//! that revocation. So the shard's log alone decides whether a logged operation is accepted.
 
 use std::ops::Range;
 
 use stripefold_protocol::metadata::{AttributeChanges, FileChange, LeaseKey, ReservedFile};
-use stripefold_protocol::{CacheId, Errno, Error, FileKind, InodeId, Result, SessionId};
+use stripefold_protocol::{CacheId, Errno, Error, FileKind, Inode, InodeId, Result, SessionId};
 
-use super::directories::PartitionStatus;
+use super::directories::{NameState, PartitionStatus};
 use super::inodes::validate_new_inode;
 use super::{Applier, Contention, Reader};
 
 const RESERVED_INODE_NUMBER_COUNT: u64 = 4096;
+/// A client also requests leases that it may not use, so a directory with more readers keeps them.
+const MAX_REVOKED_READER_COUNT: usize = 8;
+
+/// The directory whose write lease covers `inode`.
+pub fn find_covering_directory(inode: &Inode) -> Option<InodeId> {
+    inode.get_lease_key().filter(|_| inode.partitions.is_empty()).map(LeaseKey::get_directory)
+}
 
 impl Reader<'_> {
     pub(super) fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
@@ -20,37 +27,64 @@ impl Reader<'_> {
         leases.list_holders(key).next().or_else(|| leases.list_revoked_holders(key).next())
     }
 
-    /// True if another cache than `cache` can have deferred creates in `directory`.
+    /// True if another cache than `cache` can have logged operations in `directory`.
     pub fn has_other_exclusive_holder(&self, directory: InodeId, cache: CacheId) -> bool {
         self.find_exclusive_holder(directory).is_some_and(|(_, holder)| holder != cache)
     }
 
-    /// False if after the grant one cache could deny a name that another one has created.
+    /// The read leases that the write lease of `directory` excludes.
+    fn list_excluded_keys(&self, directory: InodeId) -> Result<Vec<LeaseKey>> {
+        let is_split = self.find_partition(directory)?.is_some_and(|part| !part.shards.is_empty());
+        let attributes_key = (!is_split).then_some(LeaseKey::Attributes(directory));
+        Ok(attributes_key.into_iter().chain([LeaseKey::Contents(directory)]).collect())
+    }
+}
+
+impl Applier<'_> {
+    /// False if after the grant one cache could hide a change that another one has logged.
     pub(super) fn is_compatible_grant(
         &self,
         key: LeaseKey,
         session: SessionId,
         cache: CacheId,
     ) -> Result<bool> {
-        let directory = match key {
-            LeaseKey::Attributes(_) => return Ok(true),
-            LeaseKey::Contents(id) => return Ok(!self.has_other_exclusive_holder(id, cache)),
-            LeaseKey::Exclusive(directory) => directory,
+        let (reader, leases, directory) =
+            (self.get_reader(), &self.state.leases, key.get_directory());
+        let list_excluded_keys = || match self.is_format_1 {
+            true => Ok(vec![LeaseKey::Contents(directory)]),
+            false => reader.list_excluded_keys(directory),
         };
-        let (leases, contents_key) = (&self.state.leases, LeaseKey::Contents(directory));
-        // A pending revocation of the requester's own lease means that its cache can lack a name.
-        let is_only_cache = leases.list_holders(contents_key).eq([(session, cache)])
+        if key != LeaseKey::Exclusive(directory) {
+            return Ok(!reader.has_other_exclusive_holder(directory, cache)
+                || !list_excluded_keys()?.contains(&key));
+        }
+        let max_holder_count = if self.is_format_1 { 1 } else { 1 + MAX_REVOKED_READER_COUNT };
+        // A pending revocation of the requester's own lease means that its cache can lack a change.
+        let is_cache_current = list_excluded_keys()?.into_iter().all(|key| {
+            leases.list_holders(key).nth(max_holder_count).is_none()
+                && leases.list_holders(key).any(|holder| holder == (session, cache))
+                && (leases.list_revoked_holders(key))
+                    .all(|holder| !self.is_format_1 && holder.0 != session && holder.1 != cache)
+        });
+        let Some(partition) = reader.find_partition(directory)? else { return Ok(false) };
+        Ok(is_cache_current
             && leases.list_holders(key).all(|holder| holder == (session, cache))
-            && [key, contents_key].iter().all(|key| leases.list_revoked_holders(*key).count() == 0);
-        let Some(partition) = self.find_partition(directory)? else { return Ok(false) };
-        Ok(is_only_cache
+            && !leases.has_revocations(key)
             && partition.status == PartitionStatus::Open
             && partition.locked_entry_count == 0
             && !partition.is_too_large(self.state.header.configuration))
     }
-}
 
-impl Applier<'_> {
+    /// The leader delays the grant of the write lease until these revocations are complete.
+    pub(super) fn revoke_read_leases(&mut self, directory: InodeId, writer: CacheId) -> Result<()> {
+        if !self.is_format_1 {
+            for key in self.get_reader().list_excluded_keys(directory)? {
+                self.revoke_holders(key, Some(writer));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn reserve_inode_numbers(&mut self) -> Range<u64> {
         let start = self.state.header.last_inode_number + 1;
         self.state.header.last_inode_number += RESERVED_INODE_NUMBER_COUNT;
@@ -81,18 +115,21 @@ impl Applier<'_> {
         Err(Error::Conflict)
     }
 
-    pub(super) fn create_and_commit(
+    /// Recalls another cache's write lease that covers `inode`, and then fails with `Conflict`.
+    pub(super) fn check_no_other_writer(&mut self, inode: &Inode) -> Result<()> {
+        match find_covering_directory(inode).filter(|_| !self.is_format_1) {
+            Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
+            None => Ok(()),
+        }
+    }
+
+    /// Validates `file`, dates its entry, and returns its name and its inode.
+    pub(super) fn prepare_reserved_file(
         &mut self,
-        session: SessionId,
         file: ReservedFile,
-        changes: Vec<FileChange>,
-        attributes: AttributeChanges,
-    ) -> Result<()> {
+    ) -> Result<(NameState, Inode)> {
         let ReservedFile { directory, name, id, inode, time } = file;
         let reader = self.get_reader();
-        if reader.find_exclusive_holder(directory).is_none_or(|(holder, _)| holder != session) {
-            return Err(Errno::Stale.into());
-        }
         validate_new_inode(&inode)?;
         let state = reader.read_unlocked_name(directory, name)?;
         if state.record.entry.is_some() {
@@ -109,14 +146,28 @@ impl Applier<'_> {
             )));
         }
         self.entry_time = time.map_or(self.time, |time| time.min(self.time));
-        let inode = inode.into_inode(id, directory, self.index, self.entry_time);
+        Ok((state, inode.into_inode(id, directory, self.index, self.entry_time)))
+    }
+
+    pub(super) fn create_and_commit(
+        &mut self,
+        session: SessionId,
+        file: ReservedFile,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    ) -> Result<()> {
+        let holder = self.get_reader().find_exclusive_holder(file.directory);
+        if holder.is_none_or(|(holder, _)| holder != session) {
+            return Err(Errno::Stale.into());
+        }
+        let (state, inode) = self.prepare_reserved_file(file)?;
         self.validate_changes(session, &inode, &changes)?;
 
         let entry = self.insert_inode(inode);
         if !changes.is_empty() || attributes != AttributeChanges::default() {
             // The committed state has the same version, so the effects must not contain both.
             self.effects.inodes.clear();
-            self.commit(session, self.get_reader().get_inode(id)?, changes, attributes)?;
+            self.commit(session, self.get_reader().get_inode(entry.inode)?, changes, attributes)?;
             self.effects.previous_data_version = 0;
         }
         self.write_name(state, Some(entry), false)

@@ -171,6 +171,7 @@ impl Applier<'_> {
         if record.inode.link_count >= MAX_LINK_COUNT {
             return Err(Errno::TooManyLinks.into());
         }
+        self.check_no_other_writer(&record.inode)?;
         record.inode.link_count += 1;
         self.update_inode(record);
         Ok(())
@@ -208,6 +209,7 @@ impl Applier<'_> {
             return Err(Errno::OutOfRange.into());
         }
         let mut record = self.get_reader().get_inode(id)?;
+        self.check_no_other_writer(&record.inode)?;
         let mut xattrs = self.get_reader().get_xattrs(id)?;
         let position = xattrs.iter().position(|(existing_name, _)| *existing_name == name);
         match (position, value, condition) {

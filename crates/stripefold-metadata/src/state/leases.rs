@@ -19,6 +19,9 @@ const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Conte
 pub(super) struct Holder {
     cache: CacheId,
     grant_index: u64,
+    /// The first of the grants that have overlapped since.
+    #[serde(default)]
+    start_index: u64,
 }
 
 #[derive(Clone)]
@@ -111,6 +114,10 @@ impl Leases {
         self.revocations.get(&(session, revocation)).copied()
     }
 
+    pub(super) fn find_start_index(&self, key: LeaseKey, session: SessionId) -> Option<u64> {
+        Some(self.holders.get(&(key, session))?.start_index)
+    }
+
     /// The session and cache of each holder of `key`.
     pub(super) fn list_holders(&self, key: LeaseKey) -> impl Iterator<Item = (SessionId, CacheId)> {
         let rows = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
@@ -190,7 +197,7 @@ impl Applier<'_> {
             let reader = self.get_reader();
             // A split needs all leases to end before another shard can change the entries.
             if reader.is_splitting(key.get_directory())?
-                || !reader.is_compatible_grant(key, session, cache)?
+                || !self.is_compatible_grant(key, session, cache)?
             {
                 return Ok(None);
             }
@@ -205,14 +212,17 @@ impl Applier<'_> {
             // mutations from revoking the present one.
             let previous = leases.holders.get(&(key, session));
             let is_other_cache = previous.is_some_and(|holder| holder.cache != cache);
-            let cache = if is_other_cache { CacheId(self.index) } else { cache };
-            leases.holders.insert(
-                self.store,
-                (key, session),
-                Holder { cache, grant_index: self.index },
-            );
+            let holder = Holder {
+                cache: if is_other_cache { CacheId(self.index) } else { cache },
+                grant_index: self.index,
+                start_index: previous.map_or(self.index, |holder| holder.start_index),
+            };
+            leases.holders.insert(self.store, (key, session), holder);
             let last_change = leases.recent_changes.get(&key).copied();
             let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
+            if let LeaseKey::Exclusive(directory) = key {
+                self.revoke_read_leases(directory, cache)?;
+            }
             Ok(Some(Grant { index: self.index, unchanged_since, entry_count, unchanged_duration }))
         };
         keys.into_iter().map(grant_lease).collect()

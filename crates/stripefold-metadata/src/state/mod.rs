@@ -11,8 +11,10 @@ mod garbage;
 mod inodes;
 mod keys;
 mod leases;
+mod log;
 mod mutations;
 mod packs;
+mod placement;
 mod prefetch;
 mod queries;
 mod sessions;
@@ -49,6 +51,7 @@ use stripefold_protocol::{
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
 pub use self::command::*;
+pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
 pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
@@ -112,6 +115,34 @@ impl ShardState {
         self.header.configuration
     }
 
+    fn execute_command(
+        &mut self,
+        index: u64,
+        TimedCommand { time, command }: TimedCommand,
+        store: &mut GroupStore,
+        is_format_1: bool,
+    ) -> Result<Output> {
+        self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
+        let mut applier = Applier {
+            time: self.header.clock,
+            entry_time: self.header.clock,
+            state: self,
+            store,
+            index,
+            is_format_1,
+            cache: CacheId::default(),
+            effects: Effects::default(),
+            lease_keys: Vec::new(),
+            events: Events::default(),
+            split_directories: BTreeSet::new(),
+        };
+        let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
+        applier.start_splits()?;
+        let events = applier.events;
+        store.put(vec![Prefix::Header as u8], encode(&self.header));
+        Ok(Output { index, reply, events })
+    }
+
     /// Keeps the memory equal to the store while a write set is applied.
     fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         // Without `..`, so that a new table cannot be forgotten.
@@ -164,6 +195,8 @@ struct Applier<'a> {
     time: Timestamp,
     /// Dates changes of directory entries. Before `time` if a client has already shown the change.
     entry_time: Timestamp,
+    /// The command is from a log of format 1, whose exclusive leases covered only absent names.
+    is_format_1: bool,
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
     effects: Effects,
@@ -205,7 +238,7 @@ impl StateMachine for ShardState {
 
     fn apply(&mut self, index: u64, entry: &[u8], store: &mut GroupStore) -> Result<()> {
         match version_1::decode_command(entry) {
-            Some(command) => self.execute(index, command?, store).map(drop),
+            Some(command) => self.execute_command(index, command?, store, true).map(drop),
             None => store.apply_write_set(entry, |key, value| self.observe_change(key, value)),
         }
     }
@@ -224,27 +257,10 @@ impl Executable for ShardState {
     fn execute(
         &mut self,
         index: u64,
-        TimedCommand { time, command }: TimedCommand,
+        command: TimedCommand,
         store: &mut GroupStore,
     ) -> Result<Output> {
-        self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier {
-            time: self.header.clock,
-            entry_time: self.header.clock,
-            state: self,
-            store,
-            index,
-            cache: CacheId::default(),
-            effects: Effects::default(),
-            lease_keys: Vec::new(),
-            events: Events::default(),
-            split_directories: BTreeSet::new(),
-        };
-        let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
-        applier.start_splits()?;
-        let events = applier.events;
-        store.put(vec![Prefix::Header as u8], encode(&self.header));
-        Ok(Output { index, reply, events })
+        self.execute_command(index, command, store, false)
     }
 
     fn prefetch(&self, command: &TimedCommand, store: &GroupStore, misses: &CacheMisses) {
@@ -268,6 +284,9 @@ impl Applier<'_> {
             Command::ForgetRevocations(revocations) => self.forget_revocations(revocations),
             Command::Mutate { owner, is_disk_full, request } => {
                 return self.mutate(owner, is_disk_full, request).map(Reply::Progress);
+            }
+            Command::ApplyLog { owner, is_disk_full, request } => {
+                return self.apply_log(owner, is_disk_full, request);
             }
             Command::ExecuteStep(request) => {
                 let outcome = self.execute_remote_step(request)?;

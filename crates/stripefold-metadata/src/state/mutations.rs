@@ -3,18 +3,18 @@
 use std::mem::take;
 
 use stripefold_protocol::metadata::{FileChange, Operation};
-use stripefold_protocol::{Error, FileKind, Result, SessionId, ShardId};
+use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
-use super::inodes::validate_new_inode;
 use super::workflows::Workflow;
 use super::{Applier, Outcome, Progress, separate_fatal_error};
 
 /// True for the operations that are refused while the metadata disk is nearly full.
 pub fn needs_space(operation: &Operation) -> bool {
     match operation {
-        Operation::Create { .. } | Operation::CreateAndCommit { .. } | Operation::Link { .. } => {
-            true
-        }
+        Operation::Create { .. }
+        | Operation::CreateAndCommit { .. }
+        | Operation::MakeDirectory { .. }
+        | Operation::Link { .. } => true,
         Operation::SetXattr { value, .. } => value.is_some(),
         Operation::Commit { changes, .. } => changes
             .iter()
@@ -48,13 +48,17 @@ impl Applier<'_> {
     ) -> Result<Option<Workflow>> {
         match operation {
             Operation::Create { directory, name, inode } if inode.kind == FileKind::Directory => {
-                validate_new_inode(&inode)?;
-                let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
-                let home_shard = ShardId((name.compute_hash(directory) % shard_count) as u16);
-                return Ok(Some(Workflow::MakeDirectory { directory, name, inode, home_shard }));
+                return self.start_tree(directory, name, inode).map(Some);
             }
             Operation::Create { directory, name, inode } => {
-                self.create_file(directory, name, inode)?
+                self.create_local_inode(directory, name, inode)?;
+            }
+            Operation::MakeDirectory { directory, name, inode, is_write_lease_requested } => {
+                if inode.kind != FileKind::Directory {
+                    return Err(Errno::InvalidArgument.into());
+                }
+                let location = (directory, name);
+                return self.make_directory(session, location, inode, is_write_lease_requested);
             }
             Operation::Link { directory, name, target } => {
                 self.validate_shard(target.inode.get_shard())?;
@@ -74,6 +78,7 @@ impl Applier<'_> {
             }
             Operation::Commit { inode, changes, attributes } => {
                 let record = self.get_reader().get_inode(inode)?;
+                self.check_no_other_writer(&record.inode)?;
                 if !record.inode.partitions.is_empty()
                     && changes.is_empty()
                     && attributes.mtime.is_some()

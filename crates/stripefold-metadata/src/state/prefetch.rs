@@ -1,7 +1,7 @@
 //! The records that a command will probably read. Loading them in advance overlaps their disk reads
 //! with those of other commands.
 
-use stripefold_protocol::metadata::{LeaseKey, Operation};
+use stripefold_protocol::metadata::{ApplyLog, LeaseKey, Operation};
 use stripefold_protocol::{ExtentData, InodeId, Name};
 
 use super::{Command, GarbageItem, Reader, Step};
@@ -19,6 +19,7 @@ impl Prefetch {
     pub(super) fn list_for_command(command: &Command) -> Vec<Self> {
         match command {
             Command::Mutate { request, .. } => Self::list_for_operation(&request.operation),
+            Command::ApplyLog { request, .. } => Self::list_for_log(request),
             Command::ExecuteStep(request) => Self::list_for_step(&request.step),
             Command::GrantLeases { keys, .. } => Self::list_for_grants(keys),
             Command::ChangeLocks { inode, .. } => vec![Self::Inode(*inode)],
@@ -33,6 +34,7 @@ impl Prefetch {
     pub fn list_for_operation(operation: &Operation) -> Vec<Self> {
         match operation {
             Operation::Create { directory, name, .. }
+            | Operation::MakeDirectory { directory, name, .. }
             | Operation::Link { directory, name, .. }
             | Operation::Unlink { directory, name }
             | Operation::RemoveDirectory { directory, name } => {
@@ -50,6 +52,18 @@ impl Prefetch {
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
             Operation::SetPinned { .. } | Operation::AdvanceWatermarks => Vec::new(),
         }
+    }
+
+    pub fn list_for_log(request: &ApplyLog) -> Vec<Self> {
+        let logged =
+            request.operations.iter().map(|operation| match operation.change.get_location() {
+                Some((directory, name)) => Self::Name(directory, name.clone()),
+                None => Self::Inode(operation.inode),
+            });
+        let mutation = request.mutation.iter();
+        logged
+            .chain(mutation.flat_map(|request| Self::list_for_operation(&request.operation)))
+            .collect()
     }
 
     pub fn list_for_step(step: &Step) -> Vec<Self> {

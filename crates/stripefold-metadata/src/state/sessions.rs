@@ -20,6 +20,8 @@ pub struct Session {
     /// What the client relies on. A session of format 1 gets the defaults.
     #[serde(default)]
     pub timeouts: SessionTimeouts,
+    #[serde(default)]
+    pub(super) log: super::log::LogState,
 }
 
 impl ShardState {

@@ -2,6 +2,7 @@
 
 mod attributes;
 mod lock;
+mod log;
 mod mutation;
 mod query;
 mod session;
@@ -9,6 +10,7 @@ mod tree;
 
 pub use attributes::*;
 pub use lock::*;
+pub use log::*;
 pub use mutation::*;
 pub use query::*;
 pub use session::*;

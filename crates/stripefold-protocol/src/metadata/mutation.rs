@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{AttributeChanges, SessionHandle};
+use super::{AttributeChanges, Grant, LeaseKey, SessionHandle};
 use crate::acknowledgement::Ticket;
 use crate::{
     CacheId, Entry, ExtentData, FileKind, Inode, InodeId, MODE_MASK, Name, Role, ShardId,
@@ -92,16 +92,22 @@ pub enum Operation {
     },
     /// Only logs `completed_below` and `stripe_watermark`.
     AdvanceWatermarks,
-    /// A create and the file's first commit, in one log entry. Fails with `Stale` if the session's
-    /// exclusive lease on the directory has ended. `previous_data_version` is 0.
+    /// A deferred create and the file's first commit. Only logs of format 1 contain it.
     CreateAndCommit {
         file: ReservedFile,
         changes: Vec<FileChange>,
         attributes: AttributeChanges,
     },
+    /// Like `Create`, but a directory of a private tree stays in this shard and is leased at once.
+    MakeDirectory {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+        is_write_lease_requested: bool,
+    },
 }
 
-/// A regular file that a client has created under an exclusive lease.
+/// A regular file that a client has created under a write lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReservedFile {
     pub directory: InodeId,
@@ -220,6 +226,9 @@ pub struct Effects {
     /// The `data_version` before a commit. If the caller's cached bytes had this version, they are
     /// current after it applies its own changes.
     pub previous_data_version: u64,
+    /// The leases of a new directory.
+    #[serde(default)]
+    pub grants: Vec<(LeaseKey, Grant)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

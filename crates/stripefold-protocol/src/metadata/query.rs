@@ -21,7 +21,7 @@ pub struct Lookup {
     pub shard: ShardId,
     pub directory: InodeId,
     pub name: Name,
-    /// An absent name recalls the exclusive lease of any other cache.
+    /// The request recalls the write leases of any other cache.
     pub cache: CacheId,
 }
 define_request!(110, Lookup => Versioned<Option<FoundEntry>>, Role::ANY);
@@ -50,6 +50,8 @@ define_request!(119, WaitForRevocations => (), Role::ANY);
 pub struct GetInodes {
     pub shard: ShardId,
     pub inodes: Vec<InodeId>,
+    /// The request recalls the write leases of any other cache.
+    pub cache: CacheId,
 }
 define_request!(111, GetInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
 
@@ -63,7 +65,7 @@ define_request!(190, ReadClock => Timestamp, Role::ANY);
 pub struct GetPartitionReport {
     pub shard: ShardId,
     pub directory: InodeId,
-    /// The request recalls the exclusive lease of any other cache.
+    /// The request recalls the write lease of any other cache.
     pub cache: CacheId,
 }
 define_request!(191, GetPartitionReport => Versioned<PartitionReport>, Role::ANY);
@@ -114,7 +116,7 @@ pub struct ReadDirectory {
     pub is_split: bool,
     pub start: DirectoryPosition,
     pub should_include_inodes: bool,
-    /// The request recalls the exclusive lease of any other cache.
+    /// The request recalls the write lease of any other cache.
     pub cache: CacheId,
 }
 define_request!(113, ReadDirectory => Versioned<DirectoryPage>, Role::ANY);

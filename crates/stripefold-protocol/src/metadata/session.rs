@@ -139,8 +139,9 @@ pub enum LeaseKey {
     /// The directory's own inode, in its home shard, except for changes of times and link count
     /// that are caused by its entries.
     Attributes(InodeId),
-    /// The right to create regular files under the directory's absent names in this shard before
-    /// the shard knows of them. The holder sends these creates before it acknowledges a revocation.
+    /// The write lease: the right to change what `Contents` covers, and what `Attributes` covers
+    /// unless the directory is split, before the shard knows of it. The holder sends its
+    /// [log](super::ApplyLog) before it acknowledges a revocation.
     Exclusive(InodeId),
 }
 

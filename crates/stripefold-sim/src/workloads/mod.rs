@@ -10,6 +10,7 @@ mod records;
 mod regions;
 mod replacement;
 mod trees;
+mod write_back;
 
 use std::sync::Arc;
 
@@ -37,12 +38,14 @@ pub enum WorkloadKind {
     Namespace,
     /// Concurrent renames, exchanges, exclusive creates and removals in shared directories.
     Contention,
-    /// Files that are created under an exclusive lease, while other mounts use their names.
+    /// Files that are created under a write lease, while other mounts use their names.
     Exclusive,
     /// Walks that read listings and files ahead, while other mounts change the tree.
     Trees,
     /// Small files that share packs, and are overwritten or deleted while those are written.
     Packs,
+    /// Removals and attribute changes under write leases, while other mounts read the tree.
+    WriteBack,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -68,6 +71,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
+        WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
     })
 }
 

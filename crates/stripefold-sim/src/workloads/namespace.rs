@@ -244,6 +244,7 @@ async fn change_group(mount: &SimulatedMount, tree: &Mutex<Tree>) -> Result<()> 
     let _change = mount.begin_attribute_change(inode);
     let changes = AttributeChanges { gid: Some(gid), ..AttributeChanges::default() };
     mount.client.set_attributes(inode, None, changes).await?;
+    mount.client.sync_directory(inode).await?;
     tracing::debug!(%inode, gid, "changed group");
     tree.lock().objects[object].gid.acknowledge_write(mount.world.now());
     Ok(())

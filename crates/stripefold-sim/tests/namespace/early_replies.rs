@@ -66,7 +66,11 @@ fn read_sees_a_change_whose_commit_the_leader_never_learns() {
             }
             let (directory, name) = create_location(ROOT, "file");
             let shard = ROOT.get_shard();
-            let request = stripefold_protocol::metadata::GetInodes { shard, inodes: vec![inode] };
+            let request = stripefold_protocol::metadata::GetInodes {
+                shard,
+                inodes: vec![inode],
+                cache: Default::default(),
+            };
             let inodes = scenario.cluster.call_leader(shard, &request).await.unwrap().value;
             assert!(inodes[0].is_some());
             assert_eq!(scenario.b.lookup(&(directory, name)).await.unwrap(), Some(inode));

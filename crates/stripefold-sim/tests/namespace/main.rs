@@ -14,6 +14,7 @@ mod races;
 mod sessions;
 mod settings;
 mod times;
+mod write_back;
 
 use std::time::Duration;
 

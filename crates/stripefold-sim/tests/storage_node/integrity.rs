@@ -22,7 +22,10 @@ const SMALL_FILE_LENGTH: usize = 3000;
 
 async fn list_stripes(fixture: &Fixture) -> Vec<Stripe> {
     let inodes = fixture.files.iter().map(|(inode, _)| *inode).collect();
-    let response = fixture.cluster.call_leader(SHARD, &GetInodes { shard: SHARD, inodes }).await;
+    let response = fixture
+        .cluster
+        .call_leader(SHARD, &GetInodes { shard: SHARD, inodes, cache: Default::default() })
+        .await;
     let inodes = response.unwrap().value.into_iter().map(Option::unwrap);
     let get_stripe = |data| match data {
         ExtentData::Stripe { stripe, .. } => stripe,

@@ -64,7 +64,8 @@ impl<'a> ClusterReader<'a> {
     }
 
     pub async fn get_inode(&self, id: InodeId) -> Result<Option<Inode>> {
-        let request = GetInodes { shard: id.get_shard(), inodes: vec![id] };
+        let request =
+            GetInodes { shard: id.get_shard(), inodes: vec![id], cache: Default::default() };
         Ok(call_leader(self.cluster, request.shard, &request).await?.value.pop().flatten())
     }
 

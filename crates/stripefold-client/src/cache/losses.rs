@@ -1,0 +1,62 @@
+//! Removals and attribute changes that were lost after their calls had returned.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use stripefold_protocol::{Error, InodeId, Result};
+
+/// Beyond this count a loss replaces the records of earlier ones.
+const MAX_RECORD_COUNT: usize = 65_536;
+
+/// A loss is reported once to the mount, and once for each directory and inode that it affects.
+#[derive(Default)]
+pub(crate) struct Losses {
+    has_records: AtomicBool,
+    records: Mutex<Records>,
+}
+
+#[derive(Default)]
+struct Records {
+    is_unreported: bool,
+    ids: FxHashSet<InodeId>,
+}
+
+impl Losses {
+    pub(super) fn record_loss(&self, ids: FxHashSet<InodeId>) {
+        let mut records = self.records.lock();
+        if records.ids.len() >= MAX_RECORD_COUNT {
+            records.ids.clear();
+        }
+        records.is_unreported = true;
+        records.ids.extend(ids);
+        self.has_records.store(true, Ordering::SeqCst);
+    }
+
+    /// True if [`Self::report_loss`] would fail for `id`.
+    pub fn has_loss(&self, id: InodeId) -> bool {
+        self.has_records.load(Ordering::SeqCst) && {
+            let records = self.records.lock();
+            records.is_unreported || records.ids.contains(&id)
+        }
+    }
+
+    /// Fails if a loss has not been reported at all, or not for one of `ids`.
+    pub fn report_loss(&self, ids: &[InodeId]) -> Result<()> {
+        if !self.has_records.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let mut records = self.records.lock();
+        let removed_count = ids.iter().filter(|id| records.ids.remove(id)).count();
+        self.has_records.store(!records.ids.is_empty(), Ordering::SeqCst);
+        if std::mem::take(&mut records.is_unreported) || removed_count > 0 {
+            return Err(create_loss_error());
+        }
+        Ok(())
+    }
+}
+
+/// The error of a call that reports the loss of changes whose calls had returned.
+pub fn create_loss_error() -> Error {
+    Error::Unavailable("earlier changes of this mount were lost with their write lease".into())
+}

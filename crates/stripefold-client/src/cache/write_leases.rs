@@ -1,0 +1,204 @@
+//! When write leases are requested and released, and the inode numbers for creates under them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{Grant, LeaseKey};
+use stripefold_protocol::{FileKind, InodeId};
+
+use super::{CacheRequest, ShardCache};
+
+/// Changes that follow each other within this time are a burst. An unused write lease is released
+/// this long after the burst, so that other clients can cache again.
+const BURST_INTERVAL: Duration = Duration::from_millis(200);
+/// An unused write lease is released after this time even during a burst.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
+/// A directory that was listed within this time can belong to a recursive command.
+const TRAVERSAL_PERIOD: Duration = Duration::from_secs(2);
+/// The limits of the directories that one request for a tree leases and visits.
+const MAX_TREE_REQUEST_COUNT: usize = 256;
+const MAX_TREE_VISIT_COUNT: usize = 1024;
+/// Further inode numbers are reserved when fewer than this are left.
+const MIN_INODE_NUMBER_COUNT: u64 = 1024;
+
+#[derive(Default)]
+pub(super) struct WriteLeases {
+    /// The directories whose write lease is requested or has to be released.
+    directories: BTreeSet<InodeId>,
+    is_maintained: bool,
+    /// The last own change of any kind, and the last removal or attribute change.
+    change_time: Instant,
+    removal_time: Option<Instant>,
+    /// Another client has started to use what this one has written.
+    pub is_recalled: bool,
+    inode_numbers: VecDeque<Range<u64>>,
+    is_reserving: bool,
+}
+
+impl ShardCache {
+    pub(super) fn record_own_change(&mut self) {
+        self.write_leases.change_time = self.now;
+    }
+
+    /// Call it after a change in `directory` that was not logged. A grant and its release are log
+    /// entries too, which only frequent changes repay.
+    pub fn record_unlogged_change(&mut self, directory: InodeId) {
+        let (key, now) = (LeaseKey::Contents(directory), self.now);
+        if self.has_lease(key) || self.is_lease_requested(key) {
+            let previous_time = self.ensure_unit(key).names.change_time.replace(now);
+            if previous_time.is_some_and(|time| now - time < BURST_INTERVAL) {
+                self.request_write_lease(directory);
+            }
+        }
+    }
+
+    /// Call it before each removal or attribute change in `directory`. A burst of them in a listed
+    /// directory is taken for a recursive command, which gets the leases of its tree.
+    pub fn record_removal(&mut self, directory: InodeId) {
+        let key = LeaseKey::Exclusive(directory);
+        if self.is_removing()
+            && !self.has_lease(key)
+            && !self.is_lease_requested(key)
+            && !self.is_backing_off(key)
+            && self.is_traversed(directory)
+        {
+            let ancestors = std::iter::successors(Some(directory), |id| {
+                self.find_parent(*id).filter(|parent| parent != id && self.is_traversed(*parent))
+            });
+            let top = ancestors.take(MAX_TREE_VISIT_COUNT).last().unwrap_or(directory);
+            self.request_tree_leases(VecDeque::from([directory, top]));
+        }
+        self.write_leases.removal_time = Some(self.now);
+    }
+
+    /// Continues a recursive command in the subdirectories that a listing has found.
+    pub fn record_listing(&mut self, directory: InodeId) {
+        self.ensure_unit(LeaseKey::Contents(directory)).names.listing_time = Some(self.now);
+        let is_leased = |id| self.write_leases.directories.contains(&id);
+        if self.is_removing()
+            && (is_leased(directory) || self.find_parent(directory).is_some_and(is_leased))
+        {
+            self.request_tree_leases(VecDeque::from([directory]));
+        }
+    }
+
+    fn is_removing(&self) -> bool {
+        self.write_leases.removal_time.is_some_and(|time| self.now - time < BURST_INTERVAL)
+    }
+
+    fn is_traversed(&self, directory: InodeId) -> bool {
+        let unit = self.units.get(&LeaseKey::Contents(directory));
+        let time = unit.and_then(|unit| unit.names.listing_time);
+        time.is_some_and(|time| self.now - time < TRAVERSAL_PERIOD)
+    }
+
+    /// Requests the write leases of `queue` and of the cached directories below it in this shard. It
+    /// does not descend below a leased subdirectory, whose own listing continues the request.
+    fn request_tree_leases(&mut self, mut queue: VecDeque<InodeId>) {
+        let (root_count, mut request_count) = (queue.len(), 0);
+        for visit_count in 0..MAX_TREE_VISIT_COUNT {
+            let Some(directory) = queue.pop_front() else { return };
+            let is_new = !self.write_leases.directories.contains(&directory);
+            request_count += usize::from(is_new);
+            if request_count > MAX_TREE_REQUEST_COUNT {
+                return;
+            }
+            if is_new || visit_count < root_count {
+                self.request_write_lease(directory);
+                let entries = self.list_cached_entries(directory);
+                let subdirectories = entries.filter(|entry| {
+                    entry.kind == FileKind::Directory && entry.inode.get_shard() == self.shard
+                });
+                queue.extend(subdirectories.map(|entry| entry.inode));
+            }
+        }
+    }
+
+    fn request_write_lease(&mut self, directory: InodeId) {
+        let key = LeaseKey::Exclusive(directory);
+        // The operations of a lease that has ended must not pass as those of a new one.
+        if self.log.overlay.has_directory(directory) || self.is_backing_off(key) {
+            return;
+        }
+        if directory.get_shard() == self.shard {
+            self.request_lease(LeaseKey::Attributes(directory));
+        }
+        self.request_lease(LeaseKey::Contents(directory));
+        self.request_lease(key);
+        if self.is_lease_requested(key) {
+            self.track_write_lease(directory);
+        }
+    }
+
+    fn track_write_lease(&mut self, directory: InodeId) {
+        self.request_inode_numbers();
+        self.write_leases.directories.insert(directory);
+        if !std::mem::replace(&mut self.write_leases.is_maintained, true) {
+            self.requests.push(CacheRequest::MaintainWriteLeases);
+        }
+    }
+
+    /// Installs the grants in the reply to a mkdir that was sent in `generation`.
+    pub fn install_directory_grants(
+        &mut self,
+        grants: &[(LeaseKey, Grant)],
+        generation: Option<u64>,
+    ) {
+        for &(key, grant) in grants {
+            if !self.has_lease(key) && !self.is_lease_requested(key) {
+                // No unit has recorded a revocation that has overtaken the reply.
+                let generation = generation.filter(|_| self.last_revocation_index < grant.index);
+                self.install_grant(key, Some(grant), generation);
+            }
+            if let LeaseKey::Exclusive(directory) = key {
+                self.track_write_lease(directory);
+            }
+        }
+    }
+
+    fn request_inode_numbers(&mut self) {
+        let leases = &mut self.write_leases;
+        let count: u64 = leases.inode_numbers.iter().map(|range| range.end - range.start).sum();
+        if count < MIN_INODE_NUMBER_COUNT && !std::mem::replace(&mut leases.is_reserving, true) {
+            self.requests.push(CacheRequest::ReserveInodeNumbers);
+        }
+    }
+
+    pub fn end_inode_reservation(&mut self, numbers: Option<Range<u64>>) {
+        self.write_leases.is_reserving = false;
+        self.write_leases.inode_numbers.extend(numbers.filter(|numbers| !numbers.is_empty()));
+    }
+
+    pub(super) fn take_inode_number(&mut self) -> Option<u64> {
+        self.request_inode_numbers();
+        let numbers = &mut self.write_leases.inode_numbers;
+        let number = numbers.front_mut()?.next();
+        numbers.retain(|numbers| !numbers.is_empty());
+        number
+    }
+
+    /// Sends the operations that are due and releases unused write leases. Returns false if nothing
+    /// is left to maintain.
+    pub fn maintain_write_leases(&mut self) -> bool {
+        self.send_due_operations();
+        let is_recalled = std::mem::take(&mut self.write_leases.is_recalled);
+        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL && !is_recalled;
+        let idle_timeout = if is_in_burst { MAX_IDLE_DURATION } else { BURST_INTERVAL };
+        let mut directories = std::mem::take(&mut self.write_leases.directories);
+        directories.retain(|directory| {
+            let key = LeaseKey::Exclusive(*directory);
+            if self.units.get(&key).is_some_and(|unit| {
+                !unit.is_requested
+                    && (unit.grant.is_none() || self.now - unit.last_used >= idle_timeout)
+            }) {
+                self.evict_unit(key);
+            }
+            self.units.contains_key(&key)
+        });
+        self.write_leases.is_maintained = !directories.is_empty() || !self.log.is_empty();
+        self.write_leases.directories = directories;
+        self.write_leases.is_maintained
+    }
+}

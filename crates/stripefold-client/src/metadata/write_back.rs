@@ -1,0 +1,95 @@
+//! The calls that return before their commit. Each returns `None` if the caller has to commit it.
+
+use std::sync::Arc;
+
+use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode};
+use stripefold_protocol::{Inode, InodeId, Name, ShardId, Timestamp};
+
+use super::Metadata;
+use crate::cache::{DeferredCreate, ShardCache};
+
+impl Metadata {
+    pub fn is_write_back_enabled(&self) -> bool {
+        self.cluster.get_settings().exclusive_leases
+    }
+
+    /// Creates a regular file.
+    pub fn log_create(
+        self: &Arc<Self>,
+        directory: InodeId,
+        name: &Name,
+        inode: &NewInode,
+    ) -> Option<(Arc<Inode>, Arc<DeferredCreate>)> {
+        let partition = self.locate_name(directory, name);
+        // The file can announce that the preceding changes are done, so it must not outlive them.
+        if !self.list_preceding_marks(partition.shard).is_empty()
+            || self.cache_context.losses.has_loss(directory)
+            || !crate::space::try_reserve_create(self, partition.shard)
+        {
+            return None;
+        }
+        let create = self.access_cache(partition.shard, |cache| {
+            cache.log_create(partition, name, inode, self.clock.choose_time())
+        })?;
+        self.refresh_directory_times(directory);
+        metrics::counter!("stripefold_client_deferred_creates_total").increment(1);
+        Some(create)
+    }
+
+    pub async fn log_removal(
+        self: &Arc<Self>,
+        directory: InodeId,
+        name: &Name,
+        is_directory: bool,
+    ) -> Option<()> {
+        let partition = self.locate_name(directory, name);
+        let log =
+            |cache: &mut ShardCache, time| cache.log_removal(partition, name, is_directory, time);
+        self.log_change(partition.shard, directory, log).await?;
+        self.refresh_directory_times(directory);
+        Some(())
+    }
+
+    pub async fn log_attributes(
+        self: &Arc<Self>,
+        id: InodeId,
+        changes: AttributeChanges,
+    ) -> Option<Arc<Inode>> {
+        let directory = self.find_inode(id)?.get_lease_key()?.get_directory();
+        let log = |cache: &mut ShardCache, time| cache.log_attributes(id, changes, time);
+        self.log_change(id.get_shard(), directory, log).await
+    }
+
+    /// Runs `log`, and once more after waiting for room in the log or for the lease of `directory`.
+    async fn log_change<T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        directory: InodeId,
+        log: impl Fn(&mut ShardCache, Timestamp) -> Option<T>,
+    ) -> Option<T> {
+        if !self.is_write_back_enabled() {
+            return None;
+        }
+        let attempt = |cache: &mut ShardCache| {
+            cache.record_removal(directory);
+            log(cache, self.clock.choose_time())
+        };
+        let mut result = self.access_cache(shard, attempt);
+        if result.is_none() {
+            self.drain_log(shard, ShardCache::find_room_mark).await.ok()?;
+            self.wait_for_lease(shard, LeaseKey::Exclusive(directory)).await;
+            result = self.access_cache(shard, |cache| log(cache, self.clock.choose_time()));
+        }
+        match result {
+            Some(_) => metrics::counter!("stripefold_client_logged_changes_total").increment(1),
+            None => self.record_unlogged_change(shard, directory),
+        }
+        result
+    }
+
+    pub fn record_unlogged_change(self: &Arc<Self>, shard: ShardId, directory: InodeId) {
+        if self.is_write_back_enabled() {
+            self.access_cache(shard, |cache| cache.record_unlogged_change(directory));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Chooses the shard of a new directory.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{LeaseKey, NewInode};
+use stripefold_protocol::{CacheId, InodeId, Name, Result, SessionId, ShardId};
+
+use super::Applier;
+use super::inodes::validate_new_inode;
+use super::workflows::Workflow;
+
+/// A private tree continues in other shards once its shard has grown by this many inodes.
+pub const PRIVATE_TREE_INODE_COUNT: u64 = 100_000;
+
+/// The state of a directory whose entries only its creator has changed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PrivateTree {
+    pub creator: CacheId,
+    /// Subdirectories stay in the shard while it has fewer inodes than this.
+    pub inode_limit: u64,
+}
+
+impl Applier<'_> {
+    /// Returns the mkdir of a directory that starts a tree in the shard that its name selects.
+    pub(super) fn start_tree(
+        &self,
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+    ) -> Result<Workflow> {
+        validate_new_inode(&inode)?;
+        let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
+        let home_shard = ShardId((name.compute_hash(directory) % shard_count) as u16);
+        Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })
+    }
+
+    /// Makes a directory of a private tree and grants its leases, or else returns the workflow.
+    pub(super) fn make_directory(
+        &mut self,
+        session: SessionId,
+        (directory, name): (InodeId, Name),
+        inode: NewInode,
+        is_write_lease_requested: bool,
+    ) -> Result<Option<Workflow>> {
+        let parent = self.get_reader().get_partition(directory)?;
+        let Some(tree) = parent.private_tree.filter(|tree| {
+            tree.creator == self.cache
+                && self.state.header.inode_count < tree.inode_limit
+                && parent.shards.is_empty()
+        }) else {
+            return self.start_tree(directory, name, inode).map(Some);
+        };
+        let id = self.create_local_inode(directory, name, inode)?;
+        let mut partition = self.get_reader().get_partition(id)?;
+        partition.private_tree = Some(tree);
+        self.write_partition(id, &partition);
+
+        let mut keys = vec![LeaseKey::Attributes(id), LeaseKey::Contents(id)];
+        keys.extend(is_write_lease_requested.then_some(LeaseKey::Exclusive(id)));
+        let grants = self.grant_leases(session, self.cache, keys.clone())?;
+        let grants = keys.into_iter().zip(grants).filter_map(|(key, grant)| Some((key, grant?)));
+        self.effects.grants = grants.collect();
+        Ok(None)
+    }
+}

@@ -1,0 +1,77 @@
+//! The operation log: changes that a client has made under write leases, in the order of its calls.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AttributeChanges, Effects, Mutate, NewInode, SessionHandle};
+use crate::acknowledgement::Ticket;
+use crate::{InodeId, Name, Result, Role, Timestamp, define_request};
+
+/// The limit of operations that a client has not seen applied, per shard.
+pub const MAX_LOG_LENGTH: usize = 512;
+
+/// Applies those of `operations` that are new, and then `mutation`, in one log entry.
+///
+/// Each request repeats all operations that its client has not seen applied, so requests can overtake
+/// each other. An operation whose lease has ended is refused, and so is the rest of its epoch. The
+/// request then fails with `Stale`, and it does not execute `mutation`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ApplyLog {
+    pub session: SessionHandle,
+    /// Counts from 1. The client raises it when it gives operations up, which fences them.
+    pub epoch: u64,
+    /// The position of the first operation.
+    pub start: u64,
+    pub operations: Vec<LoggedOperation>,
+    /// The reply reports the operations from this position on.
+    pub report_start: u64,
+    /// See [`Mutate::observed_time`].
+    pub observed_time: Timestamp,
+    pub mutation: Option<Mutate>,
+    pub ticket: Option<Ticket>,
+}
+define_request!(250, ApplyLog => LogReply, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogReply {
+    /// The current state of the names and inodes that the reported operations have changed.
+    pub report: Effects,
+    pub mutation_result: Option<Result<Effects>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedOperation {
+    /// The leases that the operation needs were granted at or before this log index.
+    pub grant_index: u64,
+    /// The time that the client has shown.
+    pub time: Timestamp,
+    pub inode: InodeId,
+    pub change: LoggedChange,
+}
+
+/// Each needs the write lease of its `directory`, and the one that covers the inode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LoggedChange {
+    /// A regular file, whose number is from [`super::ReserveInodeNumbers`].
+    Create {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+    },
+    /// Removes the only name of a file or of an empty directory.
+    Remove {
+        directory: InodeId,
+        name: Name,
+    },
+    SetAttributes(AttributeChanges),
+}
+
+impl LoggedChange {
+    pub fn get_location(&self) -> Option<(InodeId, &Name)> {
+        match self {
+            Self::Create { directory, name, .. } | Self::Remove { directory, name } => {
+                Some((*directory, name))
+            }
+            Self::SetAttributes(_) => None,
+        }
+    }
+}

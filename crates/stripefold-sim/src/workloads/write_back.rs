@@ -1,0 +1,229 @@
+//! One mount removes and changes the files of its own tree, and then announces that with a new name,
+//! while other mounts read the tree. A change that has returned is either visible to every later
+//! call or lost for good. What is lost is a suffix, and it is never announced.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result};
+
+use super::Workload;
+use crate::{Location, SimulatedMount, create_location};
+
+const CHANGED_UID: u32 = 7;
+
+pub(super) struct WriteBack {
+    root: InodeId,
+    jobs: Mutex<Vec<Arc<Mutex<Job>>>>,
+}
+
+struct Job {
+    /// In call order.
+    changes: Vec<Change>,
+    done_location: Location,
+    /// A call has made or found the name at `done_location`.
+    is_announced: bool,
+}
+
+#[derive(Clone)]
+struct Change {
+    location: Location,
+    inode: InodeId,
+    kind: FileKind,
+    /// Otherwise the owner changes.
+    is_removal: bool,
+    /// When the call started and returned.
+    times: Option<(Duration, Duration)>,
+    /// When the first call ended that started after the return and did not see the change.
+    denial_time: Option<Duration>,
+}
+
+impl Job {
+    fn check_announcement(&self) {
+        let denied = self.changes.iter().find(|change| change.denial_time.is_some());
+        if let Some(Change { location, .. }) = denied.filter(|_| self.is_announced) {
+            panic!(
+                "[close-to-open] {:x?} is saved without the change of {location:x?}",
+                self.done_location
+            );
+        }
+    }
+}
+
+impl WriteBack {
+    pub fn new(root: InodeId) -> Self {
+        Self { root, jobs: Mutex::default() }
+    }
+
+    /// Fills `directory`, and adds a change of each new item to `changes`, children first.
+    async fn build_tree(
+        mount: &SimulatedMount,
+        directory: InodeId,
+        depth: usize,
+        changes: &mut Vec<Change>,
+    ) -> Result<()> {
+        let world = &mount.world;
+        for index in 0..world.generate_in_range(1..=3) {
+            let location = create_location(directory, format!("item-{index}"));
+            let is_directory = depth > 0 && world.generate_bool(0.5);
+            let kind = if is_directory { FileKind::Directory } else { FileKind::Regular };
+            let (inode, first_child) = (mount.make_node(&location, kind).await?, changes.len());
+            if is_directory {
+                Box::pin(Self::build_tree(mount, inode, depth - 1, changes)).await?;
+            }
+            let is_removal = changes[first_child..].iter().all(|child| child.is_removal)
+                && world.generate_bool(0.7);
+            changes.push(Change {
+                location,
+                inode,
+                kind,
+                is_removal,
+                times: None,
+                denial_time: None,
+            });
+        }
+        Ok(())
+    }
+
+    async fn run_job(&self, mount: &SimulatedMount) -> Result<()> {
+        let (world, client) = (&mount.world, &mount.client);
+        let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
+        let directory = mount.make_directory(self.root, name).await?;
+        let directory = mount.make_directory(directory, "private").await?;
+        let mut changes = Vec::new();
+        Self::build_tree(mount, directory, 2, &mut changes).await?;
+        let done_location = create_location(directory, "done");
+        let job = Job {
+            changes: changes.clone(),
+            done_location: done_location.clone(),
+            is_announced: false,
+        };
+        let job = Arc::new(Mutex::new(job));
+        self.jobs.lock().push(job.clone());
+        if world.generate_bool(0.4) {
+            // The leases are released, so the changes have to take them from the readers.
+            world.sleep(Duration::from_millis(300)).await;
+            for change in changes.iter().filter(|change| change.kind == FileKind::Directory) {
+                mount.list_directory(change.inode).await?;
+            }
+        }
+        for (index, Change { location, inode, kind, is_removal, .. }) in changes.iter().enumerate()
+        {
+            if world.generate_bool(0.4) {
+                world
+                    .sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(150)))
+                    .await;
+            }
+            let start = world.now();
+            if *is_removal {
+                match mount.remove_without_sync(location, *kind).await {
+                    // The removal of a child was lost. `fsync` has to report that.
+                    Err(Error::Posix(Errno::NotEmpty)) => {
+                        client.sync_directory(*inode).await?;
+                        panic!("[close-to-open] {location:x?} is not empty after its fsync");
+                    }
+                    result => result?,
+                }
+            } else {
+                let _change = mount.begin_attribute_change(*inode);
+                let owner =
+                    AttributeChanges { uid: Some(CHANGED_UID), ..AttributeChanges::default() };
+                client.set_attributes(*inode, None, owner).await?;
+            }
+            job.lock().changes[index].times = Some((start, world.now()));
+        }
+        match world.generate_in_range(0..3) {
+            0 => drop(mount.write_file(&done_location, b"done").await?),
+            1 => drop(mount.make_node(&done_location, FileKind::Directory).await?),
+            _ => client.sync_directory(directory).await?,
+        }
+        let mut job = job.lock();
+        job.is_announced = true;
+        job.check_announcement();
+        Ok(())
+    }
+
+    /// Returns whether the change at `index` is visible.
+    async fn verify_change(mount: &SimulatedMount, job: &Mutex<Job>, index: usize) -> Result<bool> {
+        let (world, start) = (&mount.world, mount.world.now());
+        let Change { location, inode, is_removal, .. } = job.lock().changes[index].clone();
+        let is_visible = if !is_removal {
+            mount.get_attributes(inode).await?.uid == CHANGED_UID
+        } else if world.generate_bool(0.5) {
+            mount.lookup(&location).await?.is_none()
+        } else {
+            match mount.list_directory(location.0).await {
+                Err(Error::Posix(Errno::Stale | Errno::NotFound)) => true,
+                entries => entries?.iter().all(|entry| entry.name != location.1),
+            }
+        };
+        let mut job = job.lock();
+        let change = &mut job.changes[index];
+        assert!(
+            !is_visible || change.denial_time.is_none_or(|time| time >= start),
+            "[close-to-open] the change of {location:x?} was missing after its return, and appeared later"
+        );
+        if !is_visible && change.times.is_some_and(|(_, end)| end < start) {
+            change.denial_time.get_or_insert(world.now());
+        }
+        job.check_announcement();
+        Ok(is_visible)
+    }
+
+    async fn verify_recent_job(&self, mount: &SimulatedMount) -> Result<()> {
+        let world = &mount.world;
+        let max_delay = Duration::from_millis(*world.choose_item(&[2, 30, 150]));
+        world.sleep(world.generate_duration(Duration::ZERO..=max_delay)).await;
+        let recent_jobs: Vec<_> = self.jobs.lock().iter().rev().take(3).cloned().collect();
+        if recent_jobs.is_empty() {
+            return Ok(());
+        }
+        let job = world.choose_item(&recent_jobs);
+        let returned_count =
+            job.lock().changes.iter().filter(|change| change.times.is_some()).count();
+        let index = returned_count.saturating_sub(world.generate_in_range(1..=2));
+        Self::verify_change(mount, job, index).await.map(drop)
+    }
+}
+
+impl Workload for WriteBack {
+    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            match mount.world.generate_bool(0.3) {
+                true => self.run_job(mount).await,
+                false => self.verify_recent_job(mount).await,
+            }
+        })
+    }
+
+    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let jobs = self.jobs.lock().clone();
+            for job in jobs {
+                let (changes, done_location) = {
+                    let job = job.lock();
+                    (job.changes.clone(), job.done_location.clone())
+                };
+                let is_announced = mount.lookup(&done_location).await?.is_some();
+                job.lock().is_announced |= is_announced;
+                // A change that returned at the instant at which a lost one did is in the same log.
+                let mut loss_time = None;
+                for (index, Change { location, times, .. }) in changes.iter().enumerate() {
+                    let Some((start, end)) = *times else { break };
+                    let is_visible = Self::verify_change(mount, &job, index).await?;
+                    assert!(
+                        !is_visible || loss_time != Some(end),
+                        "[close-to-open] the change of {location:x?} is saved without its predecessor"
+                    );
+                    loss_time = loss_time
+                        .filter(|time| *time == end)
+                        .or((!is_visible && start == end).then_some(end));
+                }
+            }
+            Ok(())
+        })
+    }
+}

@@ -62,7 +62,7 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
         run_concurrently(|| action(&a, "a"), || action(&b, "b"));
         let duration = start.elapsed();
         eprintln!("{name}: {duration:?}");
-        assert!(duration < ENTRY_TIMEOUT / 2, "{name} waited {duration:?} for entry timeouts");
+        assert!(duration < ENTRY_TIMEOUT / 4, "{name} waited {duration:?} for entry timeouts");
         assert_eq!(list_names(a), list_names(b));
     }
 }

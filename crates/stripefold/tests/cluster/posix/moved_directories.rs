@@ -12,7 +12,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use super::support::*;
 use crate::harness::TestCluster;
 
-const MOVE_COUNT: usize = 12;
+const MOVE_COUNT: usize = 20;
 
 /// Changes directories of a mount, with a name that no other call uses.
 type Change = fn(&Path, &str);

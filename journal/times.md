@@ -19,6 +19,17 @@ The client has to, because `stat` shows the time before the commit. It then need
 If the root shard gets a leader whose clock is behind, times advance by 1 ns per change until it has caught up. Each mount's
 changes stay newer than what it has seen, but those of two mounts can then be out of order.
 
+## One wrong clock
+
+On separate machines, the clock of one metadata node was an hour ahead for 25 s. A shard's time was kept within 10 minutes of its
+leader's own clock, so a shard that this node led jumped by 50 minutes and stayed there. Its files were then newer than outputs that
+the same mount wrote later in other shards. The simulated test had used skews of at most 4 minutes.
+
+| Option | Result |
+|---|---|
+| Drop the limit, and trust the root shard's leader | Not built. A wrong clock on that one node would move all shards, without a way back |
+| Use the median of all metadata nodes, for the cluster's time and for the limit | Chosen. The samples travel in the replies about disk space, so it costs no request |
+
 ## Directories
 
 A path walk and `stat` send the same GETATTR, so a walk cannot stay local while `stat` is exact.

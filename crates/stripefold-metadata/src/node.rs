@@ -11,9 +11,10 @@ use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
-use stripefold_rpc::{ClusterClient, ClusterClock};
+use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::clock::NodeClock;
 use crate::leader::{Leader, MAX_COLD_READ_COUNT, StagingBudget};
 use crate::routes::add_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
@@ -41,7 +42,7 @@ impl MetadataNode {
 
 pub struct Shards {
     pub member: Member<ShardState>,
-    pub clock: Arc<ClusterClock>,
+    pub clock: Arc<NodeClock>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
@@ -62,7 +63,7 @@ pub async fn start_metadata_node(
     let member = Member::start(platform.clone(), cluster, node, |member, router| {
         let created = Shards {
             member: member.clone(),
-            clock: ClusterClock::new(member.get_cluster().clone()),
+            clock: NodeClock::new(member.get_cluster().clone()),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
@@ -77,7 +78,7 @@ pub async fn start_metadata_node(
     let shards = shards.expect("a started member has added its routes");
     let runtime = platform.runtime.clone();
     let tasks = [
-        runtime.spawn_scoped(shards.clock.clone().maintain_time()),
+        runtime.spawn_scoped(shards.clock.cluster_clock.clone().maintain_time()),
         runtime.spawn_scoped(shards.clone().supervise_shards()),
         runtime.spawn_scoped(shards.clone().monitor_space()),
         runtime.spawn_scoped(shards.monitor_node(platform)),

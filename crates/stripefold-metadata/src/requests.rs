@@ -39,4 +39,6 @@ pub struct MetadataSpace {
     pub shard_count: u64,
     /// A shard that the node leads has garbage, or has just received a deletion.
     pub is_deleting: bool,
+    /// A sample for the median of the clocks, which so needs no request of its own.
+    pub wall_time: Timestamp,
 }

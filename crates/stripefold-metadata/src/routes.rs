@@ -260,12 +260,12 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GetPartitionReport| request.shard,
         |leader, _, request| leader.report_partition(request),
     );
-    let runtime = routes.shards.member.get_cluster().get_runtime().clone();
+    let clock = routes.shards.clock.clone();
     routes.add(
         |_: &ReadClock| InodeId::ROOT.get_shard(),
         move |leader, _, _| {
-            let runtime = runtime.clone();
-            async move { leader.confirm_leadership().await.map(|()| runtime.read_wall_clock()) }
+            let clock = clock.clone();
+            async move { leader.confirm_leadership().await.map(|()| clock.read_median_time()) }
         },
     );
     routes.add(

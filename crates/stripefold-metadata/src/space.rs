@@ -13,7 +13,9 @@ use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
 use stripefold_protocol::space::compute_share;
-use stripefold_protocol::{Errno, Error, ExtentData, NodeKind, Result, ShardId};
+use stripefold_protocol::{
+    Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
+};
 use tokio::sync::Notify;
 
 use crate::node::Shards;
@@ -210,7 +212,8 @@ impl Shards {
             leaders.iter().any(|(_, leader)| leader.read(|reader| reader.has_garbage()))
                 || deletion_time
                     .is_some_and(|time| self.disks.runtime.now() - time < 2 * ROUND_INTERVAL);
-        Ok(MetadataSpace { host, shard_count: groups.len() as u64, is_deleting })
+        let wall_time = self.disks.runtime.read_wall_clock();
+        Ok(MetadataSpace { host, shard_count: groups.len() as u64, is_deleting, wall_time })
     }
 
     pub async fn monitor_space(self: Arc<Self>) {
@@ -223,6 +226,13 @@ impl Shards {
                 drop(runtime.run_until(round_end, self.disks.round_requested.notified()).await);
             }
         }
+    }
+
+    async fn query_peer(&self, node: NodeId) -> Result<MetadataSpace> {
+        let (cluster, request_time) = (self.member.get_cluster(), self.disks.runtime.now());
+        let report = cluster.call_node(node, &GetMetadataSpace, QUERY_TIMEOUT).await?;
+        self.clock.record_sample(node, report.wall_time, request_time);
+        Ok(report)
     }
 
     /// Returns the number of nodes that have answered, or `None` if this node has no shard.
@@ -244,8 +254,11 @@ impl Shards {
         let peers = map.nodes.values().filter(|node| {
             node.kind == NodeKind::Metadata && node.is_up && node.id != self.member.get_node_id()
         });
-        let calls = peers.map(|node| cluster.call_node(node.id, &GetMetadataSpace, QUERY_TIMEOUT));
+        let calls = peers.map(|node| self.query_peer(node.id));
         reports.extend(join_all(calls).await.into_iter().flatten());
+        self.clock.finish_round(|id| {
+            map.nodes.get(id).is_some_and(|node| node.membership != Membership::Removed)
+        });
         let limits = finish_round(&reports)?;
         // Less than the reserves is left.
         if limits.available_bytes / reports[0].shard_count <= 4 * limits.grant_bytes {

@@ -14,7 +14,7 @@ const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 /// A slower reply says too little about whether this machine's wall clock is right.
 const MAX_CONFIRMING_ROUND_TRIP: Duration = Duration::from_millis(20);
 
-/// Follows the wall clock of one metadata node to within a round trip. It advances with the
+/// Follows the time of the root shard's leader to within a round trip. It advances with the
 /// monotonic clock, so a step of this machine's wall clock has no effect.
 pub struct ClusterClock {
     cluster: ClusterClient,

@@ -29,7 +29,7 @@ use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
-use stripefold_rpc::{ClusterClient, ClusterClock};
+use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 pub use self::cold_reads::MAX_COLD_READ_COUNT;
@@ -43,13 +43,12 @@ use self::packing::Packing;
 use self::sessions::SessionTimers;
 pub use self::staging_credits::StagingBudget;
 use self::transactions::Drivers;
+use crate::clock::NodeClock;
 use crate::node::Shards;
 use crate::space::DiskSpaces;
 use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
 use crate::stripe_states::confirm_stripe_states;
 
-/// How far the cluster's time or a client's `observed_time` can move the shard's clock from this node's.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
 /// How long a read waits for a locked entry before the client has to ask again.
 const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before background work is retried.
@@ -67,7 +66,7 @@ pub struct Leader {
     term_ended: Arc<SetOnce<()>>,
     cluster: ClusterClient,
     runtime: Runtime,
-    clock: Arc<ClusterClock>,
+    clock: Arc<NodeClock>,
     cold_read_permits: Arc<Semaphore>,
     pub disks: Arc<DiskSpaces>,
     timers: Mutex<SessionTimers>,
@@ -253,7 +252,7 @@ impl Leader {
         command: Command,
         ticket: Option<TicketRequest<ShardState>>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
-        let time = self.choose_time_after(observed_time);
+        let time = self.clock.choose_time_after(observed_time);
         let proposal = self
             .is_current()
             .then(|| self.executor.execute(TimedCommand { time, command }, ticket));
@@ -270,12 +269,6 @@ impl Leader {
                 _ => Ok(output),
             }
         }
-    }
-
-    fn choose_time_after(&self, observed_time: Timestamp) -> Timestamp {
-        let (now, limit) = (self.runtime.read_wall_clock().0, MAX_CLOCK_SKEW.as_nanos() as i128);
-        let time = self.clock.read_time().0.max(observed_time.0.saturating_add(1));
-        Timestamp(time.clamp(now - limit, now + limit))
     }
 
     fn handle_events(self: &Arc<Self>, output: &mut Output) {

@@ -147,7 +147,7 @@ impl Leader {
             lease_term: timeouts.lease_term,
             session_timeout: timeouts.session_timeout,
             garbage_retention: timeouts.garbage_retention,
-            time: self.choose_time_after(Default::default()),
+            time: self.clock.choose_time_after(Default::default()),
             rank,
             granted_bytes: self.disks.compute_grant(rank),
             staging_credit_bytes: self.compute_staging_credit(rank),

@@ -55,7 +55,7 @@ pub struct GetInodes {
 }
 define_request!(111, GetInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
 
-/// Returns the wall clock of the root directory's leader, which is the cluster's time.
+/// Returns the cluster's time, as the root directory's leader computes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 define_request!(190, ReadClock => Timestamp, Role::ANY);

@@ -208,3 +208,33 @@ fn writes_are_dated_in_real_order_whatever_the_wall_clocks_show() {
         });
     }
 }
+
+#[test]
+fn wrong_clock_of_one_metadata_node_changes_no_time() {
+    for (node_index, skew) in (0..3).flat_map(|index| [(index, 3_600_000), (index, -3_600_000)]) {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, cluster } = scenario;
+            let node = &cluster.get_nodes(NodeKind::Metadata)[node_index];
+            // The clock steps while the node runs, is wrong at its start, and is then corrected.
+            for (phase, step) in [skew, 0, -skew].into_iter().enumerate() {
+                node.machine.shift_wall_clock(step);
+                if step == 0 {
+                    node.machine.kill();
+                    node.start();
+                }
+                scenario.sleep(4 * LEASE_TERM).await;
+                for index in 0..12 {
+                    let directory = a.make_directory(ROOT, format!("{phase}-{index}")).await;
+                    let location = create_location(directory.unwrap(), "file");
+                    let inode = a.write_file(&location, b"data").await.unwrap();
+                    let now = b.client.get_runtime().read_wall_clock();
+                    let distance = now.0 - read_times(b, inode).await.0.0;
+                    assert!(
+                        distance.unsigned_abs() < PROPAGATION_DELAY.as_nanos(),
+                        "node {node_index}, skew {skew} ms, phase {phase}: off by {distance} ns"
+                    );
+                }
+            }
+        });
+    }
+}

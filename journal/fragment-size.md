@@ -1,5 +1,7 @@
 # Minimum fragment size and inline limit
 
+[Packs](small-file-packs.md) have since raised `inline_limit` to 64 KiB.
+
 ## Problem
 
 A stripe costs k + m write requests, up to k read requests and (k + m) / k times its length. A wide

@@ -57,3 +57,5 @@ On loopback with 32 workers (two alternating runs, load average 65 on 32 cores),
   This comes from arithmetic; the stall was not reproduced.
 - When writes still failed after most files of a full cluster were deleted, the guess was that the new pack did not fit the write reserve. The cause was
   the test's own write of 11 MB on nodes of 8 MiB. Compaction still halves its batch after `ENOSPC`, since a pack can exceed a small reserve.
+- A write into a staged extent logs the rest of that extent again. One commit of 256 single bytes into 256 staged extents of 64 KiB had a write set
+  of 16.8 MB, which the log refused, so the `close` failed. The simulator's files are too small for that. Such a commit now waits for the packs.

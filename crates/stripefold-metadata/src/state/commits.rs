@@ -31,6 +31,7 @@ impl Applier<'_> {
         let has_data_changes = !changes.is_empty();
         if has_data_changes {
             let references = self.validate_changes(session, &record.inode, &changes)?;
+            self.get_reader().check_split_bytes(&record, &changes)?;
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
         }

@@ -2,7 +2,12 @@
 //!
 //! A row per window of a file, instead of one per file, keeps the search short in a long extent map.
 
-use stripefold_protocol::{Extent, Inode, InodeId, MAX_EMBEDDED_INLINE_BYTES, Result};
+use std::collections::BTreeMap;
+
+use stripefold_protocol::metadata::FileChange;
+use stripefold_protocol::{
+    Error, Extent, Inode, InodeId, MAX_EMBEDDED_INLINE_BYTES, MAX_INLINE_LENGTH, Result,
+};
 
 use super::extents::is_inline;
 use super::inodes::InodeRecord;
@@ -14,6 +19,8 @@ const MAX_WINDOW_EXTENT_COUNT: usize = 1024;
 /// Short appends need no credit, so a storage outage could add any number of rows (I9). Beyond this
 /// count their extents stay inline.
 const MAX_WINDOW_COUNT: usize = 1 << 18;
+/// Keeps the write set of a commit within its limit.
+const MAX_SPLIT_BYTES: u64 = 8 << 20;
 const FORMAT_1_EMBEDDED_INLINE_BYTES: u64 = 8192;
 
 impl ShardState {
@@ -41,6 +48,39 @@ impl Reader<'_> {
             file.extents = self.list_staged_extents(&record, window, MAX_WINDOW_EXTENT_COUNT)?;
         }
         Ok(file)
+    }
+
+    /// A change that splits a staged extent logs the rest of it again. Fails with `Conflict` if that
+    /// is too much for one entry, so that the client retries until the extents are packed.
+    pub(super) fn check_split_bytes(
+        &self,
+        record: &InodeRecord,
+        changes: &[FileChange],
+    ) -> Result<()> {
+        let id = record.inode.id;
+        if (2 * changes.len() * MAX_INLINE_LENGTH) as u64 <= MAX_SPLIT_BYTES
+            || self.state.staged_windows.range((id, 0)..(id, u64::MAX)).next().is_none()
+        {
+            return Ok(());
+        }
+        let mut lengths = BTreeMap::new();
+        for change in changes {
+            let boundaries = match *change {
+                FileChange::Write { offset, ref data } => [offset, offset + data.get_length()],
+                FileChange::PunchHole { offset, length } => [offset, offset.saturating_add(length)],
+                FileChange::SetSize { size } => [size, u64::MAX],
+                FileChange::Append { .. } | FileChange::Extend { .. } => continue,
+            };
+            for offset in boundaries {
+                self.scan_extents(record, offset, offset.saturating_add(1), |row| {
+                    if is_inline(&row.extent.data) && row.extent.offset < offset {
+                        lengths.insert(row.extent.offset, row.extent.data.get_length());
+                    }
+                    false
+                })?;
+            }
+        }
+        if lengths.values().sum::<u64>() > MAX_SPLIT_BYTES { Err(Error::Conflict) } else { Ok(()) }
     }
 
     fn list_staged_extents(

@@ -181,6 +181,33 @@ fn overwrite_during_the_write_of_a_pack_is_kept() {
 }
 
 #[test]
+fn commit_that_splits_more_staged_extents_than_an_entry_holds_waits_for_their_packs() {
+    run_staging_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (writer, (inode, handle)) = (&fixture.writer, fixture.create_file().await);
+            let sync_latency = Duration::from_secs(1);
+            for node in &fixture.storage_nodes {
+                node.machine.get_disk().set_sync_latency(sync_latency..=sync_latency);
+            }
+            let mut data = fixture.generate_data(16 * MIB);
+            for chunk in data.chunks(64 * KIB) {
+                writer.append(handle, chunk).await.unwrap();
+                writer.fsync(handle).await.unwrap();
+            }
+            assert_eq!(fixture.take_count("stripefold_metadata_packed_bytes_total"), 0);
+            for offset in (KIB..data.len()).step_by(64 * KIB) {
+                data[offset] ^= 1;
+                writer.write(handle, offset as u64, &data[offset..=offset]).await.unwrap();
+            }
+            close_file(writer, handle).await.unwrap();
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}
+
+#[test]
 fn new_leader_packs_and_the_stripes_of_the_old_one_are_swept() {
     run_staging_test(
         3,

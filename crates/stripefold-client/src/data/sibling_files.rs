@@ -1,4 +1,4 @@
-//! Prefetches the small files of a directory in which several were read.
+//! Prefetches the small files of a directory, once several small files were read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +13,12 @@ use super::stripe_reader::Piece;
 
 const MAX_FILE_SIZE: u64 = 512 << 10;
 /// The cost of a request, in bytes. It is the least weight of a file.
-const MIN_FILE_WEIGHT: i64 = 16 << 10;
-/// The misses in a directory that start the prefetch. With more than the initial credit, one does.
+const MIN_FILE_WEIGHT: i64 = 8 << 10;
+/// From this miss on, each prefetches its directory. A compiler reads few headers per directory at first.
 const REQUIRED_MISS_COUNT: u32 = 3;
 /// A prefetch spends credit. A miss earns its own weight, up to this, so readers of random files
 /// fetch at most twice what they read.
-const INITIAL_CREDIT: i64 = 2 << 20;
+const INITIAL_CREDIT: i64 = 4 << 20;
 const MAX_CREDIT: i64 = 32 << 20;
 /// A hit earns this multiple of its weight.
 const HIT_CREDIT_FACTOR: i64 = 8;
@@ -27,20 +27,22 @@ const MAX_BATCH_WEIGHT: i64 = 4 << 20;
 const READ_AHEAD_SHARE_DIVISOR: u64 = 4;
 const MAX_CANDIDATE_COUNT: usize = 4096;
 const MAX_DIRECTORY_COUNT: usize = 256;
-/// The kernel can have dropped the pages of a directory that was not read for this long.
-const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct SiblingFiles(Mutex<State>);
 
+#[derive(Default)]
 struct State {
     credit: i64,
+    miss_count: u32,
+    last_read_time: Instant,
     directories: FxHashMap<(ShardId, InodeId), Directory>,
 }
 
 #[derive(Default)]
 struct Directory {
     last_read_time: Instant,
-    miss_count: u32,
     /// The files that were read or prefetched, with their weight while they are unread.
     seen_files: FxHashMap<InodeId, i64>,
     unread_weight: i64,
@@ -50,7 +52,7 @@ struct Directory {
 
 impl Default for SiblingFiles {
     fn default() -> Self {
-        Self(Mutex::new(State { credit: INITIAL_CREDIT, directories: FxHashMap::default() }))
+        Self(Mutex::new(State { credit: INITIAL_CREDIT, ..State::default() }))
     }
 }
 
@@ -107,14 +109,17 @@ impl Context {
     fn choose_siblings(&self, inode: &Inode, is_absent: bool) -> Vec<(Arc<Inode>, Vec<Piece>)> {
         let (shard, now) = (inode.id.get_shard(), self.runtime.now());
         let mut state = self.sibling_files.0.lock();
-        let State { credit, directories } = &mut *state;
+        let State { credit, miss_count, last_read_time, directories } = &mut *state;
+        if now - std::mem::replace(last_read_time, now) > IDLE_TIMEOUT {
+            (*miss_count, *credit) = (0, INITIAL_CREDIT);
+        }
         let key = (shard, inode.parent);
         if directories.len() >= MAX_DIRECTORY_COUNT && !directories.contains_key(&key) {
             let oldest = directories.iter().min_by_key(|(_, other)| other.last_read_time);
             oldest.map(|(key, _)| *key).map(|key| directories.remove(&key));
         }
         let directory = directories.entry(key).or_default();
-        if now - directory.last_read_time > DIRECTORY_TIMEOUT
+        if now - directory.last_read_time > IDLE_TIMEOUT
             || directory.seen_files.len() > 4 * MAX_CANDIDATE_COUNT
         {
             *directory = Directory::default();
@@ -137,8 +142,8 @@ impl Context {
             }
             _ => {
                 *credit = (*credit + get_weight(inode)).min(INITIAL_CREDIT).max(*credit);
-                directory.miss_count += 1;
-                if directory.miss_count < REQUIRED_MISS_COUNT && *credit <= INITIAL_CREDIT {
+                *miss_count = miss_count.saturating_add(1);
+                if *miss_count < REQUIRED_MISS_COUNT {
                     return Vec::new();
                 }
                 if directory.candidates.is_empty() && *credit > 0 {

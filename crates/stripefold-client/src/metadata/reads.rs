@@ -127,7 +127,9 @@ impl Metadata {
     pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
         match self.find_inode(inode) {
             Some(inode) => Ok(inode),
-            None => Box::pin(self.fetch_inode(inode)).await,
+            None => Box::pin(self.fetch_inode(inode))
+                .await
+                .inspect(|inode| self.record_inode_miss(inode)),
         }
     }
 

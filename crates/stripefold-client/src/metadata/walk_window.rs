@@ -12,7 +12,9 @@ use stripefold_protocol::{InodeId, ShardId};
 
 /// A listing continues a walk if its parent was listed this recently.
 const DESCENT_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_RECENT_LISTING_COUNT: usize = 32;
+const MAX_RECENT_COUNT: usize = 32;
+/// Lookups of so many uncached subdirectories of one directory within that time are a walk too.
+const REQUIRED_MISS_COUNT: usize = 4;
 /// A walk ends after this time without a step, and a directory unvisited for so long is skipped.
 const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_WINDOW: usize = 1024;
@@ -28,6 +30,8 @@ const MAX_PENDING_COUNT: usize = 65_536;
 pub(super) struct WalkWindow {
     /// The subdirectories of the latest listings.
     recent_listings: VecDeque<(Instant, Vec<InodeId>)>,
+    /// The latest uncached directories that were looked up, each after its parent.
+    recent_misses: VecDeque<(Instant, InodeId, InodeId)>,
     last_step_time: Instant,
     /// The limit of `unvisited_weight`.
     window: usize,
@@ -53,8 +57,7 @@ pub(super) struct TreeRequest {
 }
 
 impl WalkWindow {
-    /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
-    pub fn begin_listing(&mut self, directory: InodeId, now: Instant) -> bool {
+    fn remove_expired(&mut self, now: Instant) {
         if now - self.last_step_time > WALK_TIMEOUT {
             (self.window, self.pending) = (0, Vec::new());
         }
@@ -64,6 +67,43 @@ impl WalkWindow {
             self.unvisited_weight = self.unvisited.values().map(|item| item.weight).sum();
         }
         self.recent_listings.retain(|(time, _)| now - *time < DESCENT_TIMEOUT);
+        self.recent_misses.retain(|(time, ..)| now - *time < DESCENT_TIMEOUT);
+    }
+
+    fn record_step(&mut self, now: Instant) {
+        self.last_step_time = now;
+        self.window = self.window.max(INITIAL_WINDOW);
+    }
+
+    /// Call when the attributes of `directory` were not cached, as for each include path of a
+    /// compiler. Returns true if that is a step of a walk.
+    pub fn record_miss(
+        &mut self,
+        parent: InodeId,
+        directory: InodeId,
+        now: Instant,
+        list_siblings: impl FnOnce() -> Vec<InodeId>,
+    ) -> bool {
+        self.remove_expired(now);
+        self.recent_misses.retain(|(.., other)| *other != directory);
+        self.recent_misses.truncate(MAX_RECENT_COUNT - 1);
+        self.recent_misses.push_front((now, parent, directory));
+        let miss_count = self.recent_misses.iter().filter(|miss| miss.1 == parent).count();
+        let siblings = if miss_count < REQUIRED_MISS_COUNT { Vec::new() } else { list_siblings() };
+        if siblings.is_empty() {
+            return false;
+        }
+        self.recent_misses.retain(|miss| miss.1 != parent);
+        self.push_pending(siblings.into_iter());
+        // A lookup that hits is not reported, so only these misses can move the window.
+        self.window = self.window.saturating_add(INITIAL_WINDOW);
+        self.record_step(now);
+        true
+    }
+
+    /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
+    pub fn begin_listing(&mut self, directory: InodeId, now: Instant) -> bool {
+        self.remove_expired(now);
         if !self.unvisited.contains_key(&directory) {
             let mut listings = self.recent_listings.iter();
             let Some(index) = listings.position(|(_, ids)| ids.contains(&directory)) else {
@@ -72,8 +112,7 @@ impl WalkWindow {
             let (_, siblings) = self.recent_listings.remove(index).unwrap_or_default();
             self.push_pending(siblings.into_iter().filter(|id| *id != directory));
         }
-        self.last_step_time = now;
-        self.window = self.window.max(INITIAL_WINDOW);
+        self.record_step(now);
         true
     }
 
@@ -94,7 +133,7 @@ impl WalkWindow {
         }
         // In a walk, a subdirectory that was cached already must continue it too.
         if !subdirectories.is_empty() {
-            self.recent_listings.truncate(MAX_RECENT_LISTING_COUNT - 1);
+            self.recent_listings.truncate(MAX_RECENT_COUNT - 1);
             self.recent_listings.push_front((now, subdirectories.to_vec()));
         }
     }

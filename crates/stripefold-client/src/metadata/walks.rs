@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use stripefold_protocol::metadata::{
     DIRECTORY_WEIGHT, LeaseKey, ReadTree, TreeDirectory, TreeItem,
 };
-use stripefold_protocol::{Entry, FileKind, InodeId, Name};
+use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name};
 use tokio::sync::Notify;
 
 use super::Metadata;
@@ -29,11 +29,32 @@ fn list_lease_keys(directory: InodeId) -> [LeaseKey; 2] {
     [LeaseKey::Attributes(directory), LeaseKey::Contents(directory)]
 }
 
+fn list_subdirectories(entries: &[(Name, Entry)]) -> Vec<InodeId> {
+    let entries = entries.iter().filter(|(_, entry)| entry.kind == FileKind::Directory);
+    entries.map(|(_, entry)| entry.inode).collect()
+}
+
 fn get_home_partition(directory: InodeId) -> Partition {
     Partition { directory, shard: directory.get_shard(), is_split: false }
 }
 
 impl Metadata {
+    /// Call with an inode that was not cached.
+    pub(super) fn record_inode_miss(self: &Arc<Self>, inode: &Inode) {
+        if inode.kind != FileKind::Directory {
+            return;
+        }
+        let partition = get_home_partition(inode.parent);
+        let list_siblings = || {
+            let listing = self.access_cache(partition.shard, |cache| cache.find_listing(partition));
+            list_subdirectories(&listing.unwrap_or_default())
+        };
+        let mut window = self.walks.window.lock();
+        if window.record_miss(inode.parent, inode.id, self.get_runtime().now(), list_siblings) {
+            self.start_tree_reads(&mut window, 0);
+        }
+    }
+
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
     pub async fn begin_listing(self: &Arc<Self>, directory: InodeId) -> bool {
         let is_walk = {
@@ -55,9 +76,7 @@ impl Metadata {
         is_walk: bool,
         entries: &[(Name, Entry)],
     ) {
-        let subdirectories: Vec<_> = (entries.iter())
-            .filter_map(|(_, entry)| (entry.kind == FileKind::Directory).then_some(entry.inode))
-            .collect();
+        let subdirectories = list_subdirectories(entries);
         {
             let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
             window.end_listing(directory, is_walk, entries.len(), &subdirectories, now);

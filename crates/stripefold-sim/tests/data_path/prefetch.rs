@@ -117,6 +117,44 @@ fn a_cold_read_of_a_tree_waits_once_per_directory() {
 }
 
 #[test]
+fn include_paths_are_read_ahead_after_a_few_lookups() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let writer = fixture.cluster.add_mount("tree-writer").await;
+            let (directories, reader) =
+                (write_tree(&writer, 21, 20, FILE_COUNT).await, &fixture.reader);
+            fixture.world.get_network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
+            let look_up = async |directory: InodeId, name: String| match reader
+                .lookup(directory, &create_location(directory, name).1)
+                .await
+                .unwrap()
+            {
+                LookupReply::Found(reply) => reply.attributes.inode.id,
+                LookupReply::Absent(_) => panic!("a name is absent in {directory}"),
+            };
+            let compile = async {
+                for index in 1..=20 {
+                    let directory = look_up(directories[0], format!("directory-{index}")).await;
+                    reader.get_attributes(directory).await.unwrap();
+                }
+                for index in 0..FILE_COUNT {
+                    for directory in &directories[1..] {
+                        let file = look_up(*directory, format!("file-{index}")).await;
+                        read_file(reader, file).await.unwrap();
+                    }
+                }
+            };
+            let round_trips =
+                fixture.measure_duration(compile).await.1.div_duration_f64(ROUND_TRIP);
+            println!("{round_trips} round trips");
+            assert!(round_trips < 60.0, "{round_trips} round trips for 200 headers");
+        },
+    );
+}
+
+#[test]
 fn a_path_lookup_two_reads_and_one_listing_read_nothing_ahead() {
     run_test(
         1,
@@ -201,11 +239,11 @@ fn random_reads_in_a_large_directory_prefetch_a_bounded_amount() {
             list_names(&fixture.reader, directory).await;
             // The prefetch runs in ascending order, so none of these reads is a hit.
             files.sort();
-            for file in files[..500].iter().rev().take(20) {
+            for file in files[..300].iter().rev().take(20) {
                 read_file(&fixture.reader, *file).await.unwrap();
             }
             let file_count = fixture.take_count(FILE_COUNTER);
-            assert!((100..=128 + 20).contains(&file_count), "{file_count} files");
+            assert!((400..=512 + 20).contains(&file_count), "{file_count} files");
         },
     );
 }

@@ -53,6 +53,9 @@ impl File {
         if let Some(bytes) = self.find_staged_content(&range) {
             return Ok(bytes);
         }
+        if let Some(bytes) = self.read_cached_content(&range).await {
+            return Ok(bytes);
+        }
         let runtime = &self.context.runtime;
         let deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
@@ -62,6 +65,7 @@ impl File {
             self.context.prefetch_siblings(&inode);
         }
         let mut view = self.get_extent_view(position).await?;
+        self.cache_staged_view(&view).await;
         self.read_ahead(&view, &range);
         loop {
             let size = view.get_inode().size;
@@ -153,7 +157,7 @@ impl Context {
             Part::Ready(_) => None,
         });
         let spans = self.merge_absent(pieces.collect());
-        for span in spans.iter().filter(|span| span.piece_count > 1) {
+        for span in spans.iter().filter(|span| span.used_ranges.len() > 1) {
             self.prefetch(span);
         }
     }

@@ -106,9 +106,8 @@ pub(super) struct Span {
     range: Piece,
     /// The smallest file offset of its pieces.
     file_offset: u64,
-    pub piece_count: usize,
-    /// The bytes of its pieces, without the gaps.
-    used_length: usize,
+    /// Those of its pieces, without the gaps.
+    pub used_ranges: Vec<Range<u32>>,
 }
 
 /// Takes pieces with their file offsets. Returns the spans in file order.
@@ -117,7 +116,7 @@ fn merge_pieces(mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
     pieces.sort_by_key(|(_, piece)| (piece.stripe.id, piece.start));
     let mut spans: Vec<Span> = Vec::new();
     for (file_offset, piece) in pieces {
-        let used_length = piece.get_length();
+        let used_range = piece.start..piece.end;
         match spans.last_mut() {
             Some(span)
                 if get_fragment(&span.range) == get_fragment(&piece)
@@ -125,10 +124,9 @@ fn merge_pieces(mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
             {
                 span.range.end = span.range.end.max(piece.end);
                 span.file_offset = span.file_offset.min(file_offset);
-                span.piece_count += 1;
-                span.used_length += used_length;
+                span.used_ranges.push(used_range);
             }
-            _ => spans.push(Span { range: piece, file_offset, piece_count: 1, used_length }),
+            _ => spans.push(Span { range: piece, file_offset, used_ranges: vec![used_range] }),
         }
     }
     spans.sort_by_key(|span| span.file_offset);
@@ -139,8 +137,25 @@ struct Entry {
     piece: Piece,
     /// `None` after an error, which the reader then meets in its own request.
     bytes: Shared<Task<Option<Bytes>>>,
+    /// In a pack the gaps between them are other files, whose reads must not end the entry.
+    used_ranges: Vec<Range<u32>>,
     unread_length: usize,
     start_time: Instant,
+}
+
+impl Entry {
+    fn count_used_bytes(&self, piece: &Piece) -> usize {
+        let ranges = self.used_ranges.iter();
+        ranges.map(|range| (range.start.max(piece.start)..range.end.min(piece.end)).len()).sum()
+    }
+
+    /// Keeps the entry until `piece` is read too.
+    fn add_piece(&mut self, piece: &Piece) {
+        if self.count_used_bytes(piece) == 0 {
+            self.used_ranges.push(piece.start..piece.end);
+            self.unread_length += piece.get_length();
+        }
+    }
 }
 
 /// A stripe and the end of a piece.
@@ -186,7 +201,7 @@ impl Prefetches {
             let (&key, entry) = entries.find(piece)?;
             let start = (piece.start - entry.piece.start) as usize;
             let bytes = entry.bytes.clone();
-            entry.unread_length = entry.unread_length.saturating_sub(piece.get_length());
+            entry.unread_length = entry.unread_length.saturating_sub(entry.count_used_bytes(piece));
             if entry.unread_length == 0 {
                 entries.remove(key);
             }
@@ -201,7 +216,9 @@ impl Context {
     pub(super) fn merge_absent(&self, mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
         pieces.retain(|(_, piece)| !self.is_on_disk(piece));
         let mut entries = self.prefetches.0.lock();
-        pieces.retain(|(_, piece)| entries.find(piece).is_none());
+        pieces.retain(|(_, piece)| {
+            entries.find(piece).map(|(_, entry)| entry.add_piece(piece)).is_none()
+        });
         drop(entries);
         merge_pieces(pieces)
     }
@@ -224,8 +241,11 @@ impl Context {
         }
         let read = self.fetch_piece(piece, self.compute_deadline()).map(Result::ok);
         let bytes = self.runtime.spawn_scoped(read).shared();
-        let unread_length = span.used_length;
-        entries.by_key.insert(key, Entry { piece, bytes, unread_length, start_time: now });
+        let used_ranges = span.used_ranges.clone();
+        let unread_length = used_ranges.iter().map(Range::len).sum();
+        entries
+            .by_key
+            .insert(key, Entry { piece, bytes, used_ranges, unread_length, start_time: now });
         entries.by_age.insert((now, key));
         entries.weight += get_weight(&piece);
         true

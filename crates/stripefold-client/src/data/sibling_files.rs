@@ -69,8 +69,12 @@ impl Context {
             return;
         }
         let files = self.choose_siblings(inode, is_absent);
-        let mut pieces = Vec::new();
-        for (rank, (file, file_pieces)) in (0..).zip(files) {
+        if files.is_empty() {
+            return;
+        }
+        // In a pack this file lies between its siblings, so it shares their request.
+        let mut pieces: Vec<_> = pieces.into_iter().map(|piece| (0, piece)).collect();
+        for (rank, (file, file_pieces)) in (1..).zip(files) {
             metrics::counter!("stripefold_client_prefetched_files_total").increment(1);
             pieces.extend(file_pieces.into_iter().map(|piece| (rank, piece)));
             if file.extents.is_none() {
@@ -166,6 +170,7 @@ impl Context {
                 && let Some(file) = self.metadata.find_inode(id)
                 && let Some(pieces) = self.list_remote_pieces(&file)
                 && !self.are_on_disk(&pieces)
+                && self.disk_cache.get().is_none_or(|cache| !cache.contains_file(&file))
             {
                 batch_weight += get_weight(&file);
                 directory.seen_files.insert(id, get_weight(&file));

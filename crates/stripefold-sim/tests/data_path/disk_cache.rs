@@ -66,6 +66,32 @@ fn files_that_were_read_or_written_need_no_storage_request_after_a_kill() {
 }
 
 #[test]
+fn staged_files_stay_cached_after_their_packing_until_they_change() {
+    let configure = |settings: &mut Settings| {
+        enable_disk_cache(settings);
+        settings.inline_limit = ByteSize::kib(64);
+    };
+    run_test(3, configure, async |fixture| {
+        let (a, b) = (fixture.cluster.add_mount("a").await, fixture.cluster.add_mount("b").await);
+        let inodes = write_files(&a, InodeId::ROOT, 5, 5001).await;
+        let files: Vec<_> = inodes.iter().map(|inode| (*inode, 5001)).collect();
+        verify_files(fixture, &b.client, &files).await;
+        assert!(fixture.take_count("GetExtents") > 0, "no file was read while it was staged");
+        fixture.wait_until_packed().await;
+        for machine in [&a.machine, &b.machine] {
+            assert_eq!(remount_and_read(fixture, machine, &files).await, 0);
+        }
+        assert_eq!(fixture.take_count("GetExtents"), 0);
+
+        let handle = open_file(&fixture.writer, inodes[0]).await;
+        fixture.writer.write(handle, 0, &[7; 5001]).await.unwrap();
+        close_file(&fixture.writer, handle).await.unwrap();
+        let client = fixture.cluster.start_mount(&a.machine).await.unwrap().client;
+        assert!(read_file(&client, inodes[0]).await.unwrap() == [7; 5001][..]);
+    });
+}
+
+#[test]
 fn damage_is_a_miss_and_is_repaired() {
     run_test(3, enable_disk_cache, async |fixture| {
         let (files, machine) = (write_sources(fixture).await, fixture.cluster.add_machine("a"));

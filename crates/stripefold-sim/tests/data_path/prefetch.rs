@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use futures::future::join_all;
 use stripefold_client::{Client, LookupReply};
 use stripefold_protocol::{FileKind, InodeId};
@@ -112,6 +113,24 @@ fn a_cold_read_of_a_tree_waits_once_per_directory() {
             println!("{round_trips} round trips");
             assert_eq!(file_count, 210);
             assert!(round_trips < 0.3 * 210.0, "{round_trips} round trips");
+        },
+    );
+}
+
+#[test]
+fn packed_files_of_a_directory_share_their_requests() {
+    run_test(
+        3,
+        |settings| settings.inline_limit = ByteSize::kib(64),
+        async |fixture| {
+            let writer = fixture.cluster.add_mount("tree-writer").await;
+            let directories = write_tree(&writer, 1, 1, 200).await;
+            fixture.wait_until_packed().await;
+            fixture.take_count("ReadFragment");
+            assert_eq!(walk_tree(&fixture.reader, directories[0], true).await, 200);
+            // Two misses, and the 4 data fragments of at most two packs.
+            let request_count = fixture.take_count("ReadFragment");
+            assert!(request_count <= 12, "{request_count} requests");
         },
     );
 }

@@ -13,7 +13,7 @@ use futures::channel::{mpsc, oneshot};
 use metrics::counter;
 use parking_lot::Mutex;
 use stripefold_platform::{Disk, Instant, Runtime};
-use stripefold_protocol::{BLOCK_SIZE, ClusterId, Result, Stripe, encode};
+use stripefold_protocol::{BLOCK_SIZE, ClusterId, Inode, Result, Stripe, encode};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
@@ -21,6 +21,7 @@ use self::index::{BlockIndex, Location};
 use self::writer::{Job, Writer};
 use super::nodes::StorageNodes;
 use super::read::concatenate;
+use super::staged_files::MAX_STAGED_SIZE;
 use super::stripe_reader::{Piece, read_piece};
 
 const BLOCK_LENGTH: usize = BLOCK_SIZE as usize;
@@ -42,14 +43,20 @@ pub(super) struct DiskCache {
     stalled_reads: Arc<()>,
 }
 
-/// The two halves of a hash of the cluster and the stripe's description, its content digest included.
+/// The two halves of a hash of the cluster and of a stripe's description, with its content digest, or
+/// of a version of a staged file.
 #[derive(Clone, Copy)]
-struct StripeKey {
+struct ContentKey {
     id: u64,
     checksum_seed: u64,
 }
 
-impl StripeKey {
+impl ContentKey {
+    fn new(identity: &[u8]) -> Self {
+        let hash = xxh3_128(identity);
+        Self { id: hash as u64, checksum_seed: (hash >> 64) as u64 }
+    }
+
     fn compute_checksum(self, block_number: u32, block: &[u8]) -> [u8; 8] {
         xxh3_64_with_seed(block, self.checksum_seed.wrapping_add(block_number.into())).to_le_bytes()
     }
@@ -93,9 +100,36 @@ impl DiskCache {
         Ok(Self { runtime, cluster_id, index, jobs, queue_permits, stalled_reads: Arc::default() })
     }
 
-    fn compute_key(&self, stripe: &Stripe) -> StripeKey {
-        let hash = xxh3_128(&encode(&(self.cluster_id, stripe)));
-        StripeKey { id: hash as u64, checksum_seed: (hash >> 64) as u64 }
+    fn compute_key(&self, stripe: &Stripe) -> ContentKey {
+        ContentKey::new(&encode(&(self.cluster_id, "stripe", stripe)))
+    }
+
+    /// Returns the key and the block numbers of the content of `inode`, if it can have been staged.
+    fn identify_file(&self, inode: &Inode) -> Option<(ContentKey, Range<u32>)> {
+        // A restored copy of the cluster can repeat a `data_version`, but hardly with its time.
+        let version = (inode.id, inode.data_version, inode.size, inode.mtime);
+        (1..=MAX_STAGED_SIZE).contains(&inode.size).then(|| {
+            let key = ContentKey::new(&encode(&(self.cluster_id, "file", version)));
+            (key, 0..(inode.size as u32).div_ceil(BLOCK_SIZE))
+        })
+    }
+
+    pub fn contains_file(&self, inode: &Inode) -> bool {
+        self.identify_file(inode)
+            .is_some_and(|(key, numbers)| self.index.lock().list_gaps(key.id, numbers).is_empty())
+    }
+
+    /// The whole content of `inode`, if it was cached while it was staged.
+    pub async fn read_file(&self, inode: &Inode) -> Option<Bytes> {
+        let (key, numbers) = self.identify_file(inode)?;
+        Some(self.read_blocks(key, numbers).await?.slice(..inode.size as usize))
+    }
+
+    /// `content` is that of `inode`, which has no stripe yet.
+    pub fn insert_file(&self, inode: &Inode, content: Bytes) {
+        if let Some((key, numbers)) = self.identify_file(inode) {
+            self.queue_blocks(key, numbers, content);
+        }
     }
 
     /// True if the index has all blocks of `piece`. They can still turn out to be damaged.
@@ -113,21 +147,18 @@ impl DiskCache {
     ) -> Result<Bytes> {
         let (key, blocks) = (self.compute_key(&piece.stripe), piece.extend_to_blocks());
         let bytes = match self.read_blocks(key, piece.get_block_numbers()).await {
-            Some(bytes) => {
-                counter!("stripefold_client_disk_cache_hits_total").increment(1);
-                bytes
-            }
+            Some(bytes) => bytes,
             None => {
                 counter!("stripefold_client_disk_cache_misses_total").increment(1);
                 let bytes = read_piece(nodes, blocks, deadline).await?;
-                self.queue_blocks(key, &blocks, bytes.clone());
+                self.queue_blocks(key, blocks.get_block_numbers(), bytes.clone());
                 bytes
             }
         };
         Ok(bytes.slice((piece.start - blocks.start) as usize..(piece.end - blocks.start) as usize))
     }
 
-    async fn read_blocks(&self, key: StripeKey, numbers: Range<u32>) -> Option<Bytes> {
+    async fn read_blocks(&self, key: ContentKey, numbers: Range<u32>) -> Option<Bytes> {
         let locations = self.index.lock().locate_blocks(key.id, numbers)?;
         let mut parts = Vec::new();
         for location in locations {
@@ -140,6 +171,7 @@ impl DiskCache {
             };
             parts.push(blocks);
         }
+        counter!("stripefold_client_disk_cache_hits_total").increment(1);
         Some(concatenate(parts))
     }
 
@@ -170,12 +202,11 @@ impl DiskCache {
         for piece in Piece::split_range(stripe, 0, stripe.length).unwrap_or_default() {
             // A slice would keep the batch's whole buffer.
             let bytes = Bytes::copy_from_slice(&data[piece.start as usize..piece.end as usize]);
-            self.queue_blocks(key, &piece, bytes);
+            self.queue_blocks(key, piece.get_block_numbers(), bytes);
         }
     }
 
-    fn queue_blocks(&self, key: StripeKey, blocks: &Piece, data: Bytes) {
-        let numbers = blocks.get_block_numbers();
+    fn queue_blocks(&self, key: ContentKey, numbers: Range<u32>, data: Bytes) {
         match self.queue_permits.clone().try_acquire_many_owned(numbers.len() as u32 * BLOCK_SIZE) {
             Ok(permit) => {
                 drop(self.jobs.unbounded_send(Job::Insert { key, numbers, data, permit }))
@@ -194,7 +225,7 @@ impl DiskCache {
 }
 
 /// Returns the padded blocks if all are valid.
-fn verify_slots(key: StripeKey, first_number: u32, slots: &[u8]) -> Option<Bytes> {
+fn verify_slots(key: ContentKey, first_number: u32, slots: &[u8]) -> Option<Bytes> {
     let mut blocks = Vec::with_capacity(slots.len());
     for (slot, number) in slots.chunks_exact(SLOT_LENGTH).zip(first_number..) {
         let (block, checksum) = slot.split_at(BLOCK_LENGTH);
@@ -207,7 +238,7 @@ fn verify_slots(key: StripeKey, first_number: u32, slots: &[u8]) -> Option<Bytes
 }
 
 /// `data` starts with block `first_number`.
-fn encode_slots(key: StripeKey, first_number: u32, data: &[u8]) -> Bytes {
+fn encode_slots(key: ContentKey, first_number: u32, data: &[u8]) -> Bytes {
     let mut slots = Vec::with_capacity(data.len().div_ceil(BLOCK_LENGTH) * SLOT_LENGTH);
     for (block, number) in data.chunks(BLOCK_LENGTH).zip(first_number..) {
         let start = slots.len();

@@ -15,7 +15,7 @@ use stripefold_platform::{Disk, DiskFile};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::index::{BlockIndex, Location, RunKey};
-use super::{BLOCK_LENGTH, SLOT_LENGTH, StripeKey, encode_slots};
+use super::{BLOCK_LENGTH, ContentKey, SLOT_LENGTH, encode_slots};
 
 /// A full cache loses this fraction of its blocks at a time.
 const SEGMENT_COUNT: u64 = 32;
@@ -24,7 +24,7 @@ const RECORD_LENGTH: u64 = 24;
 const FILE_SUFFIXES: [&str; 2] = [".blocks", ".runs"];
 
 pub(super) enum Job {
-    Insert { key: StripeKey, numbers: Range<u32>, data: Bytes, permit: OwnedSemaphorePermit },
+    Insert { key: ContentKey, numbers: Range<u32>, data: Bytes, permit: OwnedSemaphorePermit },
     Flush(oneshot::Sender<()>),
 }
 
@@ -163,7 +163,7 @@ impl Writer {
 
     fn insert_blocks(
         &mut self,
-        key: StripeKey,
+        key: ContentKey,
         numbers: Range<u32>,
         data: &[u8],
     ) -> io::Result<()> {

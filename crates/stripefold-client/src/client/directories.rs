@@ -8,7 +8,7 @@ use stripefold_protocol::{InodeId, Result, get_partition_index, get_partition_st
 
 use super::Client;
 use crate::cache::Partition;
-use crate::metadata::PartitionPage;
+use crate::metadata::{PartitionPage, list_subdirectories};
 use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
 
 const MAX_COOKIE: u64 = i64::MAX as u64;
@@ -120,6 +120,10 @@ impl Client {
             .read_partition(partition, position.clone(), *position == get_start(index))
             .await?;
         metadata.end_listing(directory, is_walk, &page.entries).await;
+        if is_walk {
+            let subdirectories = list_subdirectories(&page.entries);
+            self.0.files.prefetch_directories([directory].into_iter().chain(subdirectories));
+        }
         if page.is_leased {
             metadata.access_cache(partition.shard, |cache| cache.record_listing(directory));
             if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, ShardId};
 
-use super::Context;
 use super::stripe_reader::Piece;
+use super::{Context, Files};
 
 const MAX_FILE_SIZE: u64 = 512 << 10;
 /// The cost of a request, in bytes. It is the least weight of a file.
@@ -25,6 +25,11 @@ const HIT_CREDIT_FACTOR: i64 = 8;
 const MAX_BATCH_WEIGHT: i64 = 4 << 20;
 /// The unread files of one directory take at most this fraction of `read_ahead_size`.
 const READ_AHEAD_SHARE_DIVISOR: u64 = 4;
+/// A walk reads files if the last read was this recent.
+const WALK_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// What a walk prefetches at a listing: so many directories, and this much of each.
+const MAX_WALK_DIRECTORY_COUNT: usize = 16;
+const MAX_WALK_BATCH_WEIGHT: i64 = 512 << 10;
 const MAX_CANDIDATE_COUNT: usize = 4096;
 const MAX_DIRECTORY_COUNT: usize = 256;
 /// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
@@ -37,12 +42,15 @@ struct State {
     credit: i64,
     miss_count: u32,
     last_read_time: Instant,
-    directories: FxHashMap<(ShardId, InodeId), Directory>,
+    directories: Directories,
 }
 
 #[derive(Default)]
+struct Directories(FxHashMap<(ShardId, InodeId), Directory>);
+
+#[derive(Default)]
 struct Directory {
-    last_read_time: Instant,
+    last_use_time: Instant,
     /// The files that were read or prefetched, with their weight while they are unread.
     seen_files: FxHashMap<InodeId, i64>,
     unread_weight: i64,
@@ -60,22 +68,71 @@ fn get_weight(inode: &Inode) -> i64 {
     (inode.size as i64).max(MIN_FILE_WEIGHT)
 }
 
+/// A file to prefetch, with its pieces.
+type Selection = (Arc<Inode>, Vec<Piece>);
+
+impl Directories {
+    fn ensure_directory(&mut self, key: (ShardId, InodeId), now: Instant) -> &mut Directory {
+        if self.0.len() >= MAX_DIRECTORY_COUNT
+            && !self.0.contains_key(&key)
+            && let Some((&oldest, _)) = self.0.iter().min_by_key(|(_, other)| other.last_use_time)
+        {
+            self.0.remove(&oldest);
+        }
+        let directory = self.0.entry(key).or_default();
+        if now - directory.last_use_time > IDLE_TIMEOUT
+            || directory.seen_files.len() > 4 * MAX_CANDIDATE_COUNT
+        {
+            *directory = Directory::default();
+        }
+        directory.last_use_time = now;
+        directory
+    }
+}
+
+impl Files {
+    /// Call when a walk lists a directory, with it and its subdirectories. If the walk is reading
+    /// files, this spends the credit that its hits have earned.
+    pub fn prefetch_directories(&self, ids: impl Iterator<Item = InodeId>) {
+        let (context, now, mut files) = (&self.0, self.0.runtime.now(), Vec::new());
+        let mut state = context.sibling_files.0.lock();
+        let State { credit, last_read_time, directories, .. } = &mut *state;
+        for id in ids.take(MAX_WALK_DIRECTORY_COUNT) {
+            if *credit <= INITIAL_CREDIT || now - *last_read_time > WALK_READ_TIMEOUT {
+                break;
+            }
+            let directory = directories.ensure_directory((id.get_shard(), id), now);
+            if directory.seen_files.is_empty() {
+                directory.candidates =
+                    context.list_candidates(id.get_shard(), id, InodeId::default());
+                let budget = MAX_WALK_BATCH_WEIGHT.min(context.get_max_unread_weight());
+                *credit -= context.select_files(directory, budget, &mut files);
+            }
+        }
+        drop(state);
+        context.prefetch_files(Vec::new(), files);
+    }
+}
+
 impl Context {
     /// Call when the start of `inode` is read.
     pub(super) fn prefetch_siblings(self: &Arc<Self>, inode: &Inode) {
         let Some(pieces) = self.list_remote_pieces(inode) else { return };
         let is_absent = !self.prefetches.contains_all(&pieces);
-        if is_absent && self.are_on_disk(&pieces) {
-            return;
+        if !(is_absent && self.are_on_disk(&pieces)) {
+            // In a pack this file lies between its siblings, so it shares their request.
+            self.prefetch_files(pieces, self.record_file_read(inode, is_absent));
         }
-        let files = self.choose_siblings(inode, is_absent);
+    }
+
+    /// Fetches `first_pieces` too, unless `files` is empty.
+    fn prefetch_files(self: &Arc<Self>, first_pieces: Vec<Piece>, files: Vec<Selection>) {
         if files.is_empty() {
             return;
         }
-        // In a pack this file lies between its siblings, so it shares their request.
-        let mut pieces: Vec<_> = pieces.into_iter().map(|piece| (0, piece)).collect();
+        metrics::counter!("stripefold_client_prefetched_files_total").increment(files.len() as u64);
+        let mut pieces: Vec<_> = first_pieces.into_iter().map(|piece| (0, piece)).collect();
         for (rank, (file, file_pieces)) in (1..).zip(files) {
-            metrics::counter!("stripefold_client_prefetched_files_total").increment(1);
             pieces.extend(file_pieces.into_iter().map(|piece| (rank, piece)));
             if file.extents.is_none() {
                 self.metadata.spawn_background(self.clone().prefetch_extents(file.id));
@@ -109,60 +166,62 @@ impl Context {
         pieces
     }
 
-    /// Records a read of `inode`, and returns the files to prefetch with their pieces.
-    fn choose_siblings(&self, inode: &Inode, is_absent: bool) -> Vec<(Arc<Inode>, Vec<Piece>)> {
-        let (shard, now) = (inode.id.get_shard(), self.runtime.now());
+    fn get_max_unread_weight(&self) -> i64 {
+        (self.get_settings().read_ahead_size.as_u64() / READ_AHEAD_SHARE_DIVISOR) as i64
+    }
+
+    /// Returns the files to prefetch.
+    fn record_file_read(&self, inode: &Inode, is_absent: bool) -> Vec<Selection> {
+        let (shard, now, mut files) = (inode.id.get_shard(), self.runtime.now(), Vec::new());
         let mut state = self.sibling_files.0.lock();
         let State { credit, miss_count, last_read_time, directories } = &mut *state;
         if now - std::mem::replace(last_read_time, now) > IDLE_TIMEOUT {
             (*miss_count, *credit) = (0, INITIAL_CREDIT);
         }
-        let key = (shard, inode.parent);
-        if directories.len() >= MAX_DIRECTORY_COUNT && !directories.contains_key(&key) {
-            let oldest = directories.iter().min_by_key(|(_, other)| other.last_read_time);
-            oldest.map(|(key, _)| *key).map(|key| directories.remove(&key));
-        }
-        let directory = directories.entry(key).or_default();
-        if now - directory.last_read_time > IDLE_TIMEOUT
-            || directory.seen_files.len() > 4 * MAX_CANDIDATE_COUNT
-        {
-            *directory = Directory::default();
-        }
-        directory.last_read_time = now;
+        let directory = directories.ensure_directory((shard, inode.parent), now);
         let unread_weight = directory.seen_files.insert(inode.id, 0);
         directory.unread_weight -= unread_weight.unwrap_or(0);
-        let mut max_unread_weight =
-            (self.get_settings().read_ahead_size.as_u64() / READ_AHEAD_SHARE_DIVISOR) as i64;
-        match unread_weight {
-            Some(0) => return Vec::new(),
+        let free_weight = self.get_max_unread_weight() - directory.unread_weight;
+        let should_prefetch = match unread_weight {
+            Some(0) => false,
             Some(weight) if !is_absent => {
                 *credit = (*credit + HIT_CREDIT_FACTOR * weight).min(MAX_CREDIT);
                 // The files follow in batches, whose pieces can share requests.
-                if directory.unread_weight + MAX_BATCH_WEIGHT.min(max_unread_weight / 2)
-                    > max_unread_weight
-                {
-                    max_unread_weight = 0;
-                }
+                free_weight >= MAX_BATCH_WEIGHT.min(self.get_max_unread_weight() / 2)
             }
             _ => {
                 *credit = (*credit + get_weight(inode)).min(INITIAL_CREDIT).max(*credit);
                 *miss_count = miss_count.saturating_add(1);
-                if *miss_count < REQUIRED_MISS_COUNT {
-                    return Vec::new();
+                let should_prefetch = *miss_count >= REQUIRED_MISS_COUNT && *credit > 0;
+                if should_prefetch && directory.candidates.is_empty() {
+                    directory.candidates = self.list_candidates(shard, inode.parent, inode.id);
                 }
-                if directory.candidates.is_empty() && *credit > 0 {
-                    let mut ids = self.metadata.access_cache(shard, |cache| {
-                        cache.list_cached_files(inode.parent, MAX_CANDIDATE_COUNT)
-                    });
-                    // In order of creation, starting after this file.
-                    ids.sort_unstable_by_key(|id| inode.id.0.wrapping_sub(id.0));
-                    directory.candidates = ids;
-                }
+                should_prefetch
             }
+        };
+        if should_prefetch {
+            let budget = free_weight.min(*credit).min(MAX_BATCH_WEIGHT);
+            *credit -= self.select_files(directory, budget, &mut files);
         }
-        let budget =
-            (max_unread_weight - directory.unread_weight).min(*credit).min(MAX_BATCH_WEIGHT);
-        let (mut files, mut batch_weight) = (Vec::new(), 0);
+        files
+    }
+
+    /// In reverse order of creation, so that the last is the one after `start`.
+    fn list_candidates(&self, shard: ShardId, directory: InodeId, start: InodeId) -> Vec<InodeId> {
+        let mut ids = (self.metadata)
+            .access_cache(shard, |cache| cache.list_cached_files(directory, MAX_CANDIDATE_COUNT));
+        ids.sort_unstable_by_key(|id| start.0.wrapping_sub(id.0));
+        ids
+    }
+
+    /// Moves candidates to `files` until their weight, which it returns, reaches `budget`.
+    fn select_files(
+        &self,
+        directory: &mut Directory,
+        budget: i64,
+        files: &mut Vec<Selection>,
+    ) -> i64 {
+        let mut batch_weight = 0;
         while batch_weight < budget
             && let Some(id) = directory.candidates.pop()
         {
@@ -178,8 +237,7 @@ impl Context {
             }
         }
         directory.unread_weight += batch_weight;
-        *credit -= batch_weight;
-        files
+        batch_weight
     }
 
     async fn prefetch_extents(self: Arc<Self>, file: InodeId) {

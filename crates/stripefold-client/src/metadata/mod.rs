@@ -34,6 +34,7 @@ use self::renewal::Renewals;
 use self::session::SessionSlot;
 pub(crate) use self::session::{Session, StripeReservation};
 use self::walks::Walks;
+pub(crate) use self::walks::list_subdirectories;
 use crate::KernelCache;
 use crate::cache::{CacheContext, CacheRequest, ShardCache};
 use crate::clock::ChangeClock;

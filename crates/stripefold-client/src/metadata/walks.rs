@@ -29,7 +29,7 @@ fn list_lease_keys(directory: InodeId) -> [LeaseKey; 2] {
     [LeaseKey::Attributes(directory), LeaseKey::Contents(directory)]
 }
 
-fn list_subdirectories(entries: &[(Name, Entry)]) -> Vec<InodeId> {
+pub(crate) fn list_subdirectories(entries: &[(Name, Entry)]) -> Vec<InodeId> {
     let entries = entries.iter().filter(|(_, entry)| entry.kind == FileKind::Directory);
     entries.map(|(_, entry)| entry.inode).collect()
 }

@@ -102,17 +102,17 @@ fn a_cold_walk_waits_per_level_and_shares_its_grants() {
 }
 
 #[test]
-fn a_cold_read_of_a_tree_waits_once_per_directory() {
+fn a_cold_read_of_a_tree_waits_less_than_once_per_directory() {
     run_test(
         2,
         |_| {},
         async |fixture| {
             let writer = fixture.cluster.add_mount("tree-writer").await;
-            let directories = write_tree(&writer, 21, 4, FILE_COUNT).await;
+            let directories = write_tree(&writer, 85, 4, FILE_COUNT).await;
             let (file_count, round_trips) = count_round_trips(fixture, directories[0], true).await;
             println!("{round_trips} round trips");
-            assert_eq!(file_count, 210);
-            assert!(round_trips < 0.3 * 210.0, "{round_trips} round trips");
+            assert_eq!(file_count, 850);
+            assert!(round_trips < 85.0, "{round_trips} round trips for 85 directories");
         },
     );
 }

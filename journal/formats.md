@@ -42,3 +42,9 @@ The cost is trust. When every replica executed, a leader with a silently wrong r
 right state. Now its wrong result is replicated. Followers could check a hash of each overwritten value, but that restores the reads
 that write sets save, and a committed entry cannot be refused. We rely instead on the store verifying every file, and on the comparison
 of digests, which a restarted replica must pass for its first range before it serves.
+
+Delaying purges until the leader is verified would not help: a record that it has rewritten is equal on all replicas, so no pass
+finds it. Delaying every command would stop a large shard for hours after each restart.
+
+The limit of a write set also limits commands that used to be short. The split of a directory that had grown on a single shard exceeded
+it, so every create there failed. Such a directory now stays whole.

@@ -109,7 +109,7 @@ impl Applier<'_> {
             let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
-                && partition.entry_count <= MAX_SPLIT_ENTRY_COUNT
+                && (partition.entry_count <= MAX_SPLIT_ENTRY_COUNT || self.is_format_1)
                 && self.check_no_exclusive_lease(directory, None).is_ok()
             {
                 partition.status = PartitionStatus::Draining;

@@ -40,8 +40,8 @@ impl BlockIndex {
         gaps
     }
 
-    /// `None` unless all of `numbers` are cached.
-    pub fn locate_blocks(&self, stripe: u64, numbers: Range<u32>) -> Option<Vec<Location>> {
+    /// The parts of `numbers` that are cached.
+    pub fn locate_blocks(&self, stripe: u64, numbers: Range<u32>) -> Vec<Location> {
         let clip_run = |run: &Location| {
             let start = run.numbers.start.max(numbers.start);
             Location {
@@ -50,8 +50,7 @@ impl BlockIndex {
                 offset: run.offset + u64::from(start - run.numbers.start) * SLOT_LENGTH as u64,
             }
         };
-        let is_complete = self.list_gaps(stripe, numbers.clone()).is_empty();
-        is_complete.then(|| self.iterate_runs(stripe, numbers.clone()).map(clip_run).collect())
+        self.iterate_runs(stripe, numbers.clone()).map(clip_run).collect()
     }
 
     /// Removes every run that overlaps `numbers`.

@@ -158,8 +158,9 @@ impl DiskCache {
         Ok(bytes.slice((piece.start - blocks.start) as usize..(piece.end - blocks.start) as usize))
     }
 
+    /// Verifies the cached parts of a miss too, since the caller's fetch replaces only absent blocks.
     async fn read_blocks(&self, key: ContentKey, numbers: Range<u32>) -> Option<Bytes> {
-        let locations = self.index.lock().locate_blocks(key.id, numbers)?;
+        let locations = self.index.lock().locate_blocks(key.id, numbers.clone());
         let mut parts = Vec::new();
         for location in locations {
             let slots = self.read_slots(&location).await?;
@@ -167,12 +168,13 @@ impl DiskCache {
             let Some(blocks) = blocks else {
                 counter!("stripefold_client_disk_cache_errors_total").increment(1);
                 self.index.lock().remove_blocks(key.id, location.numbers);
-                return None;
+                continue;
             };
             parts.push(blocks);
         }
         counter!("stripefold_client_disk_cache_hits_total").increment(1);
-        Some(concatenate(parts))
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        (length == numbers.len() * BLOCK_LENGTH).then(|| concatenate(parts))
     }
 
     /// `None` while the disk is stalled, and `Some(None)` after an error.

@@ -12,14 +12,22 @@ use crate::group::GroupCore;
 use crate::node::Node;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// The total size of the overlays that starts a checkpoint early.
+/// A checkpoint stores the values that exist at its moment, and the store then compacts them, even
+/// those that live for half a second. So large overlays wait longer, if the log has the space.
+const LARGE_OVERLAY_SIZE: usize = 4 << 20;
+const LARGE_OVERLAY_DELAY: Duration = Duration::from_secs(3);
+const MIN_RETENTION_FOR_DELAY: u64 = 256 << 20;
+/// The total size of the overlays that starts a checkpoint early, without and with that delay.
 const EARLY_CHECKPOINT_SIZE: usize = 32 << 20;
+const MAX_DELAYED_SIZE: usize = 128 << 20;
 /// The total size of the overlays at which applying waits for a checkpoint.
 const MAX_OVERLAY_SIZE: usize = 256 << 20;
 
 #[derive(Default)]
 pub(crate) struct CheckpointSignals {
     overlay_size: AtomicUsize,
+    /// From this size on, a change signals `oversized`.
+    awaited_size: AtomicUsize,
     changed: Notify,
     oversized: Notify,
     released: Notify,
@@ -31,13 +39,20 @@ impl CheckpointSignals {
         let growth = size_after.wrapping_sub(size_before);
         let total = self.overlay_size.fetch_add(growth, Ordering::Relaxed).wrapping_add(growth);
         self.changed.notify_one();
-        if total >= EARLY_CHECKPOINT_SIZE {
+        if total >= self.awaited_size.load(Ordering::Relaxed) {
             self.oversized.notify_one();
         }
     }
 
     pub fn get_overlay_size(&self) -> usize {
         self.overlay_size.load(Ordering::Relaxed)
+    }
+
+    async fn wait_for_size(&self, size: usize) {
+        self.awaited_size.store(size, Ordering::Relaxed);
+        while self.get_overlay_size() < size {
+            self.oversized.notified().await;
+        }
     }
 
     pub fn release_memory(&self, size: usize) {
@@ -60,8 +75,14 @@ pub(crate) async fn run_checkpointer(node: Arc<Node>) -> Result<()> {
     let signals = &node.checkpoints;
     loop {
         signals.changed.notified().await;
-        let _ =
-            node.runtime.run_with_timeout(CHECKPOINT_INTERVAL, signals.oversized.notified()).await;
+        let wait_for_size =
+            |size, timeout| node.runtime.run_with_timeout(timeout, signals.wait_for_size(size));
+        let _ = wait_for_size(EARLY_CHECKPOINT_SIZE, CHECKPOINT_INTERVAL).await;
+        if signals.get_overlay_size() >= LARGE_OVERLAY_SIZE
+            && node.log_limits.retention >= MIN_RETENTION_FOR_DELAY
+        {
+            let _ = wait_for_size(MAX_DELAYED_SIZE, LARGE_OVERLAY_DELAY).await;
+        }
         let start = node.runtime.now();
         let groups = node.list_groups();
         let indexes: Vec<u64> =

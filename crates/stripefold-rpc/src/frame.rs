@@ -102,7 +102,7 @@ impl OutgoingFrame {
     pub fn encode(message: &impl serde::Serialize, payload: Vec<Bytes>) -> Result<Self> {
         let mut head = Vec::with_capacity(256);
         head.resize(HEADER_LENGTH, 0);
-        let head = postcard::to_extend(message, head)
+        let head = postcard::to_io(message, head)
             .map_err(|error| Error::Invalid(format!("cannot encode message: {error}")))?;
         let payload_length = payload.iter().map(Bytes::len).sum();
         check_frame_length(head.len() - HEADER_LENGTH + payload_length).map_err(Error::Invalid)?;

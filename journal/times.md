@@ -32,7 +32,7 @@ the same mount wrote later in other shards. The simulated test had used skews of
 
 ## Directories
 
-A path walk and `stat` send the same GETATTR, so a walk cannot stay local while `stat` is exact.
+A path walk and `stat` send the same GETATTR, so a walk cannot stay local while `stat` is exact. The walk of a change is [told apart by its system call](shared-directories.md), which came after the figures below.
 
 | Option | Result |
 |---|---|

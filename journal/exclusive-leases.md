@@ -43,7 +43,7 @@ A recall costs two log writes and the holder's creates, 2 to 3 ms here, and the 
 exclusive lease for 4 s. Shared directories neither gain nor lose. Write-then-rename saves one of four
 durable writes, which the noise hides.
 
-**Decision.** On by default. The price is in [the semantics](../docs/semantics.md#write-back): a mount that
+**Decision.** On by default, and later extended to [the operation log](operation-log.md). The price is in [the semantics](../docs/semantics.md#write-back): a mount that
 fails within 100 ms of a create without `O_EXCL` can lose it, and a dead holder can delay reads as well as changes.
 
 **Wrong guesses.**

@@ -34,8 +34,6 @@ pub struct Adapter {
     pub readers: Arc<Readers>,
     /// See [`MountOptions::skip_read_only_flush`].
     pub skip_read_only_flush: bool,
-    /// See [`MountOptions::defer_exclusive_creates`].
-    defer_exclusive_creates: bool,
     /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
@@ -85,7 +83,6 @@ impl Adapter {
             interrupts: Interrupts::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
-            defer_exclusive_creates: options.defer_exclusive_creates,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
@@ -176,7 +173,7 @@ impl Adapter {
     ) -> Result<(EntryReply, OpenedFile)> {
         for _ in 0..MAX_CREATE_ATTEMPTS {
             let is_exclusive = flags.0 & libc::O_EXCL != 0;
-            let result = if is_exclusive && !self.defer_exclusive_creates {
+            let result = if is_exclusive {
                 self.client.create_exclusively(directory, name, inode.clone()).await
             } else {
                 self.client.create(directory, name, inode.clone()).await

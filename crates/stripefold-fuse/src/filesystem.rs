@@ -12,7 +12,9 @@ use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_coherence::{Change, KernelId};
-use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
+use stripefold_protocol::metadata::{
+    FileLock, LockClass, NewInode, OwnershipChange, XattrCondition,
+};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::adapter::Adapter;
@@ -24,6 +26,9 @@ use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 
 /// The kernel's default limit for one READ or WRITE.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
+/// Setting it on a directory runs a `stripefold tree` command. As for any attribute of this namespace,
+/// the kernel requires write permission.
+pub const TREE_XATTR_NAME: &str = "user.stripefold.tree";
 /// Limits concurrent readahead, page write-back and RELEASE requests.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 const MIN_READDIR_ENTRY_BYTES: usize = 32;
@@ -138,6 +143,18 @@ impl RequestHandler {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (inode, name) = (call.inode, name.to_owned());
+        if name == TREE_XATTR_NAME {
+            let change = match value.as_deref() {
+                Some(b"own") => OwnershipChange::Own,
+                Some(b"release") => OwnershipChange::Release,
+                Some(b"take-over") => OwnershipChange::TakeOver,
+                _ => return reply.error(Errno::EINVAL),
+            };
+            return respond!(call, reply, |adapter| adapter
+                .client
+                .change_ownership(inode, change)
+                .await);
+        }
         respond!(call, reply, |adapter| {
             adapter.client.set_xattr(inode, name.as_bytes(), value.as_deref(), condition).await
         });

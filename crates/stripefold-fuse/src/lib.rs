@@ -15,4 +15,5 @@ mod request_barrier;
 mod response;
 mod suspend;
 
+pub use filesystem::TREE_XATTR_NAME;
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

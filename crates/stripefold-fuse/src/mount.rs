@@ -35,11 +35,6 @@ pub struct MountOptions {
     /// `close` then keeps the POSIX locks that the process took through other descriptors. Turn it
     /// on where no program unlocks in that way. See journal/fuse-requests.md.
     pub skip_read_only_flush: bool,
-    /// Lets a create with `O_EXCL` return before its log write under an exclusive lease, which makes
-    /// `tar` faster. Off because a mount that is cut off then loses the file, so that a second such
-    /// `open` can succeed. Turn it on where no program uses an open file as a lock. See
-    /// journal/exclusive-leases.md.
-    pub defer_exclusive_creates: bool,
     /// The most threads that read requests from the kernel.
     pub thread_count: usize,
     /// How long a thread polls for the next request after a reply, while such polls succeed.
@@ -57,7 +52,6 @@ impl Default for MountOptions {
             allow_devices: false,
             allow_exec: true,
             skip_read_only_flush: false,
-            defer_exclusive_creates: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),
         }

@@ -138,10 +138,10 @@ impl DiskSpaces {
                 LoggedChange::Create { .. } => {
                     self.budget_bytes.fetch_sub(RECORD_BYTES as i64, Ordering::Relaxed);
                 }
-                LoggedChange::Remove { .. } => {
+                LoggedChange::Remove { .. } | LoggedChange::Rename { replaced: Some(_), .. } => {
                     *self.last_deletion_time.lock() = Some(self.runtime.now());
                 }
-                LoggedChange::SetAttributes(_) => {}
+                LoggedChange::SetAttributes(_) | LoggedChange::Rename { .. } => {}
             }
         }
     }

@@ -79,6 +79,7 @@ pub enum Errno {
     NotSupported = 95,
     Stale = 116,
     AccessDenied = 13,
+    Busy = 16,
 }
 
 impl Error {

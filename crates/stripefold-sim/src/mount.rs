@@ -196,6 +196,14 @@ impl SimulatedMount {
         Ok(self.wrap_handle(open.handle, entry.attributes.inode.id, true))
     }
 
+    /// `O_EXCL`.
+    pub async fn create_exclusively(&self, location: &Location) -> Result<OpenHandle> {
+        let (_change, inode) =
+            (self.begin_entry_change(location), describe_new_inode(FileKind::Regular));
+        let (entry, open) = self.client.create_exclusively(location.0, &location.1, inode).await?;
+        Ok(self.wrap_handle(open.handle, entry.attributes.inode.id, true))
+    }
+
     pub async fn open_file(&self, inode: InodeId, options: OpenOptions) -> Result<OpenHandle> {
         let _truncation = options.should_truncate.then(|| self.begin_attribute_change(inode));
         let reply = self.client.open(inode, options).await?;

@@ -28,6 +28,7 @@ mod log_filter;
 mod mount;
 mod mount_helper;
 mod node;
+mod tree;
 mod wait;
 
 use anyhow::Result;
@@ -51,6 +52,9 @@ pub enum Command {
     Storage(node::NodeArguments),
     /// Mount the file system and serve it until it is unmounted
     Mount(mount::MountArguments),
+    /// Own a directory tree on a mount, so that its small changes do not wait
+    #[command(subcommand)]
+    Tree(tree::TreeCommand),
     /// Show health, capacity and rebuild progress
     Status(status::StatusArguments),
     /// Wait until the health is ok
@@ -77,6 +81,7 @@ impl Command {
             Self::Metadata(arguments) => arguments.run(NodeKind::Metadata),
             Self::Storage(arguments) => arguments.run(NodeKind::Storage),
             Self::Mount(arguments) => arguments.run(),
+            Self::Tree(command) => command.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Wait(arguments) => arguments.run(),
             Self::Generate(command) => command.run(),

@@ -45,9 +45,6 @@ pub struct MountArguments {
     /// Leave the caller's session once mounted. Not earlier: autofs blocks other process groups.
     #[arg(long = "new-session", hide = true)]
     should_start_session: bool,
-    /// Let O_EXCL creates return before they are durable; unsafe for lock files that stay open
-    #[arg(long = "defer-exclusive-creates", env = "STRIPEFOLD_DEFER_EXCLUSIVE_CREATES")]
-    defer_exclusive_creates: bool,
     /// Cache file data below this local directory [default: the setting disk_cache_directory]
     #[arg(long, value_name = "DIRECTORY")]
     disk_cache_directory: Option<PathBuf>,
@@ -91,7 +88,6 @@ impl MountArguments {
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
             skip_read_only_flush: self.skip_read_only_flush,
-            defer_exclusive_creates: self.defer_exclusive_creates,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
             poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),
         };

@@ -19,7 +19,7 @@ const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users no
     comment suid dev async atime noatime relatime norelatime nodiratime";
 /// Options that are passed to `stripefold mount` as flags of the same name.
 const FORWARDED_OPTIONS: &str = "credentials allow_other skip_read_only_flush \
-    defer_exclusive_creates fuse_threads fuse_poll threads metrics_listen log_level log_format \
+    fuse_threads fuse_poll threads metrics_listen log_level log_format \
     disk_cache_directory disk_cache_size";
 /// The option that sets a flag of `stripefold mount`, and the option that clears it. mount(8) does
 /// not pass `suid` and `dev` on, so those cannot turn a flag on.
@@ -42,7 +42,7 @@ pub struct MountHelper {
     /// log_level=LEVEL, log_format=FORMAT, metrics_listen=IP:PORT, threads=COUNT,
     /// disk_cache_directory=DIRECTORY, disk_cache_size=SIZE,
     /// fuse_threads=COUNT, fuse_poll=DURATION, skip_read_only_flush,
-    /// defer_exclusive_creates, and the generic options of fstab(5)
+    /// and the generic options of fstab(5)
     #[arg(short = 'o', value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options

@@ -152,6 +152,9 @@ impl ShardCache {
 
     pub fn apply_inode_change(&mut self, inode: &Inode) {
         self.own_index = self.own_index.max(inode.version);
+        if inode.link_count == 0 {
+            self.owned_trees.remove(&inode.id);
+        }
         self.insert_inode(inode.clone(), inode.version);
     }
 

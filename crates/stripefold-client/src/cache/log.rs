@@ -9,7 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     ApplyLog, LoggedChange, LoggedOperation, MAX_LOG_LENGTH, SessionHandle,
 };
-use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp};
+use stripefold_protocol::{Error, FileKind, InodeId, Result, ShardId, Timestamp};
 use tokio::sync::{Notify, SetOnce};
 
 use super::overlay::Overlay;
@@ -65,8 +65,10 @@ pub(super) struct OperationLog {
     start: u64,
     /// A request in flight reports the operations before this position.
     sent_end: u64,
-    /// The end of the last removal or attribute change. No `close` confirms these, unlike a create.
+    /// The end of the last operation that, unlike the create of a regular file, no `close` confirms.
     ordered_end: u64,
+    /// The end of the last operation whose lease can time out.
+    pub unowned_end: u64,
     /// The requests in flight without a mutation.
     batch_count: usize,
     /// When the last request was sent that reports all of its operations.
@@ -78,7 +80,7 @@ pub(super) struct OperationLog {
 }
 
 impl OperationLog {
-    fn get_epoch(&self) -> u64 {
+    pub fn get_epoch(&self) -> u64 {
         self.loss_count + 1
     }
 
@@ -88,6 +90,11 @@ impl OperationLog {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// True if a recall can make the shard refuse the next operation, as part of a lost suffix.
+    pub fn has_unowned_operations(&self) -> bool {
+        self.unowned_end > self.start
     }
 
     pub fn is_full(&self) -> bool {
@@ -143,14 +150,14 @@ impl ShardCache {
         (!is_current || mark.end <= self.log.start).then_some(is_current)
     }
 
-    /// Returns the state of the operation if it is a create.
+    /// Returns the state of the operation if it creates a regular file.
     pub(super) fn append_operation(
         &mut self,
         operation: LoggedOperation,
     ) -> Option<Arc<DeferredCreate>> {
         let end = self.log.get_end() + 1;
         let mark = LogMark { shard: self.shard, epoch: self.log.get_epoch(), end };
-        let create = matches!(operation.change, LoggedChange::Create { .. })
+        let create = matches!(&operation.change, LoggedChange::Create { inode, .. } if inode.kind == FileKind::Regular)
             .then(|| Arc::new(DeferredCreate { mark, outcome: SetOnce::new() }));
         self.log.entries.push_back(LogEntry {
             operation,

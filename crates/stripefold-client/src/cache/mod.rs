@@ -11,6 +11,7 @@ mod log;
 mod losses;
 mod names;
 mod overlay;
+mod ownership;
 mod refusals;
 mod sweep;
 #[cfg(test)]
@@ -103,6 +104,7 @@ pub(crate) struct ShardCache {
     changing_inodes: FxHashMap<InodeId, u32>,
     log: OperationLog,
     write_leases: WriteLeases,
+    owned_trees: ownership::OwnedTrees,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their unit at once,
     /// and a redirected request would then never reach the right shard.
@@ -179,6 +181,7 @@ impl ShardCache {
             changing_inodes: FxHashMap::default(),
             log: OperationLog::default(),
             write_leases: WriteLeases::default(),
+            owned_trees: Default::default(),
             last_revocation_index: 0,
             recent_splits: FxHashMap::default(),
             own_index: 0,

@@ -90,15 +90,15 @@ impl Overlay {
 
     /// Removes the items that no operation after `operation`, which ends at `end`, has set.
     pub fn remove_operation(&mut self, operation: &LoggedOperation, end: u64) {
-        let location = operation.change.get_location();
-        for id in location.map(|(directory, _)| directory).into_iter().chain([operation.inode]) {
+        for id in
+            operation.list_names().map(|(directory, _)| directory).chain(operation.list_inodes())
+        {
             if self.inodes.get(&id).is_some_and(|item| item.0 == end) {
                 self.inodes.remove(&id);
             }
         }
-        if let Some((directory, name)) = location
-            && let Some(directory) = self.directories.get_mut(&directory)
-        {
+        for (directory, name) in operation.list_names() {
+            let Some(directory) = self.directories.get_mut(&directory) else { continue };
             directory.entry_time.take_if(|item| item.0 == end);
             if directory.names.get(name).is_some_and(|item| item.0 == end) {
                 directory.names.remove(name);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{
-    AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode,
+    AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode, RenameMode,
 };
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Timestamp};
 
@@ -11,15 +11,27 @@ use super::{DeferredCreate, Partition, ShardCache};
 
 impl ShardCache {
     /// Adds `directories` to the overlay, if the next operation can use their write leases. Returns
-    /// the operation's `grant_index` and end position.
-    fn begin_operation(&mut self, directories: &[InodeId]) -> Option<(u64, u64)> {
-        let mut grant_index = 0;
+    /// the operation's `grant_index` and end position. An operation that excludes other clients must
+    /// not be lost to a timeout, so it needs an owned tree.
+    fn begin_operation(
+        &mut self,
+        directories: &[InodeId],
+        is_excluding: bool,
+    ) -> Option<(u64, u64)> {
+        let (mut grant_index, mut is_owned) = (0, true);
         for &directory in directories {
             let grant = self.find_leased_unit(LeaseKey::Exclusive(directory))?.0.grant?;
             grant_index = grant_index.max(grant.index);
+            is_owned &= self.is_owned_grant(grant);
             self.is_overlay_valid(directory).then_some(())?;
         }
+        if is_excluding && (!is_owned || self.log.has_unowned_operations()) {
+            return None;
+        }
         let end = Some(self.log.get_end() + 1).filter(|_| !self.log.is_full())?;
+        if !is_owned {
+            self.log.unowned_end = end;
+        }
         for &directory in directories {
             let grants = self.find_read_grants(directory);
             self.log.overlay.add_directory(directory, grants, end);
@@ -40,30 +52,33 @@ impl ShardCache {
         is_exact.then(|| (Arc::unwrap_or_clone(self.overlay_directory(inode)), id))
     }
 
-    /// Creates a regular file under a name that is known to be absent.
+    /// Creates anything but a directory, under a name that is known to be absent.
     pub fn log_create(
         &mut self,
-        partition: Partition,
-        name: &Name,
+        (partition, name): (Partition, &Name),
         inode: &NewInode,
+        is_excluding: bool,
         time: Timestamp,
-    ) -> Option<(Arc<Inode>, Arc<DeferredCreate>)> {
+    ) -> Option<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
         let directory = partition.directory;
         if !self.has_lease(LeaseKey::Exclusive(directory))
             || self.find_name(partition, name)?.is_some()
         {
             return None;
         }
-        let id = InodeId::new(partition.shard, self.take_inode_number()?);
-        let (grant_index, end) = self.begin_operation(&[directory])?;
+        let id = InodeId::new(partition.shard, self.find_inode_number()?);
+        let (grant_index, end) = self.begin_operation(&[directory], is_excluding)?;
+        self.use_inode_number();
         let file = Arc::new(inode.clone().into_inode(id, directory, 0, time));
+        self.hide_previous_name((directory, name), &file);
         let overlay = &mut self.log.overlay;
         overlay.set_name((directory, name), Some(Entry { inode: id, kind: file.kind }), time, end);
         overlay.set_inode(file.clone(), end);
         let change = LoggedChange::Create { directory, name: name.clone(), inode: inode.clone() };
-        let create =
-            self.append_operation(LoggedOperation { grant_index, time, inode: id, change });
-        Some((file, create?))
+        Some((
+            file,
+            self.append_operation(LoggedOperation { grant_index, time, inode: id, change }),
+        ))
     }
 
     /// Removes the only name of a file, or if `is_directory` that of an empty directory.
@@ -86,7 +101,7 @@ impl ShardCache {
             self.find_listing(removed).filter(Vec::is_empty)?;
             parent = Some(self.find_changeable_inode(directory)?.0);
         }
-        let (grant_index, end) = self.begin_operation(&[directory, covering_directory])?;
+        let (grant_index, end) = self.begin_operation(&[directory, covering_directory], false)?;
         (inode.link_count, inode.ctime) = (0, inode.ctime.max(time));
         self.log.overlay.set_inode(Arc::new(inode), end);
         self.log.overlay.set_name((directory, name), None, time, end);
@@ -101,14 +116,60 @@ impl ShardCache {
         Some(())
     }
 
+    /// Renames a file with one name within this shard.
+    pub fn log_rename(
+        &mut self,
+        [source, target]: [(Partition, &Name); 2],
+        mode: RenameMode,
+        time: Timestamp,
+    ) -> Option<()> {
+        let (entry, replaced) =
+            (self.find_name(source.0, source.1)??, self.find_name(target.0, target.1)?);
+        let is_valid = match replaced {
+            Some(replaced) => mode == RenameMode::Replace && replaced != entry,
+            None => mode != RenameMode::Exchange,
+        };
+        let [source, target] =
+            [source, target].map(|(partition, name)| (partition.directory, name));
+        let (mut inodes, mut directories) = (Vec::new(), vec![source.0, target.0]);
+        for changed in replaced.into_iter().chain([entry]) {
+            let (mut inode, covering_directory) = self.find_changeable_inode(changed.inode)?;
+            (inode.link_count, inode.ctime) = ((changed == entry).into(), inode.ctime.max(time));
+            (is_valid && inode.kind != FileKind::Directory).then(|| inodes.push(inode))?;
+            directories.push(covering_directory);
+        }
+        let (grant_index, end) = self.begin_operation(&directories, true)?;
+        self.hide_previous_name(target, inodes.last()?);
+        inodes.into_iter().for_each(|inode| self.log.overlay.set_inode(Arc::new(inode), end));
+        self.log.overlay.set_name(source, None, time, end);
+        self.log.overlay.set_name(target, Some(entry), time, end);
+        let [source, target] = [source, target].map(|(directory, name)| (directory, name.clone()));
+        let change =
+            LoggedChange::Rename { source, target, replaced: replaced.map(|entry| entry.inode) };
+        self.append_operation(LoggedOperation { grant_index, time, inode: entry.inode, change });
+        Some(())
+    }
+
+    /// Another client can use the new name of `inode` before the kernel has the reply. Its commit to
+    /// a regular file under the directory's own lease revokes that lease.
+    fn hide_previous_name(&self, (directory, name): (InodeId, &Name), inode: &Inode) {
+        if inode.kind != FileKind::Regular || inode.parent != directory {
+            self.context.kernel.get().inspect(|kernel| kernel.hide_previous_name(directory, name));
+        }
+    }
+
     pub fn log_attributes(
         &mut self,
         id: InodeId,
         changes: AttributeChanges,
         time: Timestamp,
     ) -> Option<Arc<Inode>> {
+        // Other clients read the root's mode and owner even while this one is silent.
+        if self.owned_trees.contains_key(&id) {
+            return None;
+        }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;
-        let (grant_index, end) = self.begin_operation(&[covering_directory])?;
+        let (grant_index, end) = self.begin_operation(&[covering_directory], false)?;
         changes.with_time(time, false).apply_to(&mut inode);
         let inode = Arc::new(inode);
         self.log.overlay.set_inode(inode.clone(), end);

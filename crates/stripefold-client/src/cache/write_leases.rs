@@ -13,7 +13,7 @@ use super::{CacheRequest, ShardCache};
 /// Changes that follow each other within this time are a burst. An unused write lease is released
 /// this long after the burst, so that other clients can cache again.
 const BURST_INTERVAL: Duration = Duration::from_millis(200);
-/// An unused write lease is released after this time even during a burst.
+/// An unused write lease is released after this time even during a burst or in an owned tree.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 /// A directory that was listed within this time can belong to a recursive command.
 const TRAVERSAL_PERIOD: Duration = Duration::from_secs(2);
@@ -45,6 +45,7 @@ impl ShardCache {
     /// Call it after a change in `directory` that was not logged. A grant and its release are log
     /// entries too, which only frequent changes repay.
     pub fn record_unlogged_change(&mut self, directory: InodeId) {
+        self.request_owned_lease(directory);
         let (key, now) = (LeaseKey::Contents(directory), self.now);
         if self.has_lease(key) || self.is_lease_requested(key) {
             let previous_time = self.ensure_unit(key).names.change_time.replace(now);
@@ -116,7 +117,15 @@ impl ShardCache {
         }
     }
 
-    fn request_write_lease(&mut self, directory: InodeId) {
+    /// Stops using the write leases, and voids the grants in flight.
+    pub(super) fn abandon_write_leases(&mut self) {
+        self.generation += 1;
+        for directory in self.write_leases.directories.clone() {
+            self.abandon_lease(LeaseKey::Exclusive(directory));
+        }
+    }
+
+    pub(super) fn request_write_lease(&mut self, directory: InodeId) {
         let key = LeaseKey::Exclusive(directory);
         // The operations of a lease that has ended must not pass as those of a new one.
         if self.log.overlay.has_directory(directory) || self.is_backing_off(key) {
@@ -171,12 +180,15 @@ impl ShardCache {
         self.write_leases.inode_numbers.extend(numbers.filter(|numbers| !numbers.is_empty()));
     }
 
-    pub(super) fn take_inode_number(&mut self) -> Option<u64> {
+    pub(super) fn find_inode_number(&mut self) -> Option<u64> {
         self.request_inode_numbers();
+        Some(self.write_leases.inode_numbers.front()?.start)
+    }
+
+    pub(super) fn use_inode_number(&mut self) {
         let numbers = &mut self.write_leases.inode_numbers;
-        let number = numbers.front_mut()?.next();
+        numbers.front_mut().and_then(Iterator::next);
         numbers.retain(|numbers| !numbers.is_empty());
-        number
     }
 
     /// Sends the operations that are due and releases unused write leases. Returns false if nothing
@@ -184,12 +196,14 @@ impl ShardCache {
     pub fn maintain_write_leases(&mut self) -> bool {
         self.send_due_operations();
         let is_recalled = std::mem::take(&mut self.write_leases.is_recalled);
-        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL && !is_recalled;
-        let idle_timeout = if is_in_burst { MAX_IDLE_DURATION } else { BURST_INTERVAL };
+        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL;
         let mut directories = std::mem::take(&mut self.write_leases.directories);
         directories.retain(|directory| {
             let key = LeaseKey::Exclusive(*directory);
             if self.units.get(&key).is_some_and(|unit| {
+                let is_owned = unit.grant.is_some_and(|grant| grant.owned_tree.is_some());
+                let is_kept = (is_in_burst || is_owned) && !is_recalled;
+                let idle_timeout = if is_kept { MAX_IDLE_DURATION } else { BURST_INTERVAL };
                 !unit.is_requested
                     && (unit.grant.is_none() || self.now - unit.last_used >= idle_timeout)
             }) {

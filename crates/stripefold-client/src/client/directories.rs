@@ -3,7 +3,7 @@
 //! A position is a name hash, and entries keep their hash when they move in a split. So a listing
 //! returns each entry that exists throughout exactly once, and holds only one page.
 
-use stripefold_protocol::metadata::{DirectoryPosition, LeaseKey};
+use stripefold_protocol::metadata::{DirectoryPosition, LeaseKey, OwnershipChange};
 use stripefold_protocol::{InodeId, Result, get_partition_index, get_partition_start};
 
 use super::Client;
@@ -91,6 +91,15 @@ impl Client {
     /// `fsync`. Saves all changes that this client has made under write leases.
     pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
         self.0.metadata.sync_logs(&self.0.metadata.list_end_marks(), &[directory]).await
+    }
+
+    /// In a tree that this client owns, the calls that exclude others return before their commit too.
+    pub async fn change_ownership(
+        &self,
+        directory: InodeId,
+        change: OwnershipChange,
+    ) -> Result<()> {
+        self.0.metadata.change_ownership(directory, change).await
     }
 
     pub fn release_directory(&self, handle: DirectoryHandle) {

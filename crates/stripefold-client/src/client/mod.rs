@@ -119,12 +119,15 @@ impl Client {
         self.0.files.take_failure().map_or(result, Err)
     }
 
-    /// Commits all files and closes the sessions.
+    /// Commits all files, releases the owned trees and closes the sessions.
     pub async fn shut_down(&self) -> Result<()> {
         // The loss of earlier changes has been logged.
         self.0.files.take_failure();
         drop(self.0.metadata.sync_logs(&[], &[]).await);
         let result = self.sync_all().await;
+        if result.is_ok() {
+            self.0.metadata.release_trees().await;
+        }
         self.0.metadata.close_sessions().await;
         self.0.files.flush_disk_cache().await;
         result

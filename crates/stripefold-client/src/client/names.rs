@@ -7,7 +7,7 @@ use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, R
 
 use super::Client;
 use super::attributes::take_changed_inode;
-use crate::cache::Partition;
+use crate::cache::{DeferredCreate, Partition};
 use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
 
 const SETGID_BIT: u16 = 0o2000;
@@ -132,7 +132,7 @@ impl Client {
         inode: NewInode,
     ) -> Result<EntryReply> {
         let inode = self.apply_inheritance(directory, inode).await?;
-        let inode = self.create_inode(directory, name, inode).await?;
+        let (inode, _) = self.create_inode(directory, name, inode, true).await?;
         if inode.kind == FileKind::Directory {
             let (id, shard) = (inode.id, inode.id.get_shard());
             self.0.metadata.access_cache(shard, |cache| {
@@ -158,18 +158,18 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<(EntryReply, OpenReply)> {
-        self.create_and_open(directory, name, inode, true).await
+        self.create_and_open(directory, name, inode, false).await
     }
 
-    /// Like [`Self::create`], but the name is durable on return, as `O_EXCL` requires: a deferred
-    /// create is lost with its lease, and a second client could then create the name too.
+    /// Like [`Self::create`], but no other client can create the name too, as `O_EXCL` requires.
+    /// Outside an owned tree it is therefore durable on return.
     pub async fn create_exclusively(
         &self,
         directory: InodeId,
         name: &Name,
         inode: NewInode,
     ) -> Result<(EntryReply, OpenReply)> {
-        self.create_and_open(directory, name, inode, false).await
+        self.create_and_open(directory, name, inode, true).await
     }
 
     async fn create_and_open(
@@ -177,26 +177,19 @@ impl Client {
         directory: InodeId,
         name: &Name,
         inode: NewInode,
-        can_defer: bool,
+        is_excluding: bool,
     ) -> Result<(EntryReply, OpenReply)> {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
         let metadata = &self.0.metadata;
         let inode = self.apply_inheritance(directory, inode).await?;
-        let deferred = can_defer.then(|| metadata.log_create(directory, name, &inode)).flatten();
-        let inode = match &deferred {
-            Some((inode, _)) => inode.clone(),
-            None => self.create_inode(directory, name, inode).await?,
-        };
-        let partition = metadata.locate_name(directory, name);
-        let entry = self.create_entry_reply(partition, name, inode.clone());
+        let (inode, deferred_create) =
+            self.create_inode(directory, name, inode, is_excluding).await?;
+        let entry =
+            self.create_entry_reply(metadata.locate_name(directory, name), name, inode.clone());
         let file = self.0.files.open(inode);
-        match deferred {
-            Some((_, create)) => file.set_deferred_create(create),
-            None if can_defer => metadata.record_unlogged_change(partition.shard, directory),
-            None => {}
-        }
+        deferred_create.into_iter().for_each(|create| file.set_deferred_create(create));
         let options = OpenOptions { is_writable: true, should_truncate: false };
         Ok((entry, self.add_handle(file, options)))
     }
@@ -221,8 +214,13 @@ impl Client {
         directory: InodeId,
         name: &Name,
         inode: NewInode,
-    ) -> Result<Arc<Inode>> {
-        let is_write_lease_requested = self.0.metadata.is_write_back_enabled();
+        is_excluding: bool,
+    ) -> Result<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
+        let metadata = &self.0.metadata;
+        if let Some(logged) = metadata.log_create(directory, name, &inode, is_excluding) {
+            return Ok(logged);
+        }
+        let is_write_lease_requested = metadata.is_write_back_enabled();
         let create_operation = || match (name.clone(), inode.clone()) {
             (name, inode) if inode.kind == FileKind::Directory => {
                 Operation::MakeDirectory { directory, name, inode, is_write_lease_requested }
@@ -234,7 +232,12 @@ impl Client {
         let entry = entry.ok_or_else(|| {
             Error::Corrupt(format!("the result of creating {name:?} lacks its entry"))
         })?;
-        take_changed_inode(effects, entry.inode)
+        let shard = metadata.locate_name(directory, name).shard;
+        match is_excluding {
+            true => metadata.request_owned_lease(shard, directory),
+            false => metadata.record_unlogged_change(shard, directory),
+        }
+        Ok((take_changed_inode(effects, entry.inode)?, None))
     }
 
     pub async fn link(

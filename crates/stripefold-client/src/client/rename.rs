@@ -23,6 +23,10 @@ impl Client {
         OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
             .await
             .transpose()?;
+        let names = [(source_directory, source_name), (target_directory, target_name)];
+        if metadata.log_rename(names, mode).is_some() {
+            return Ok(());
+        }
         let create_operation = || {
             Operation::Rename(Rename {
                 source_directory,

@@ -44,6 +44,7 @@ impl Metadata {
             for shard in self.iterate_shards() {
                 self.access_cache(shard.id, ShardCache::sweep);
                 self.close_idle_session(shard.id);
+                self.reclaim_trees(shard.id);
                 let session = shard.session.get_session();
                 if let Some(session) =
                     session.filter(|session| session.should_advance_watermarks(previous_time))

@@ -8,6 +8,7 @@ mod leases;
 mod log;
 mod maintenance;
 mod mutation;
+mod ownership;
 mod reads;
 mod renewal;
 mod session;

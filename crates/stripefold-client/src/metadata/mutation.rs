@@ -218,8 +218,12 @@ impl Metadata {
         operation: &Operation,
         error: &Error,
     ) -> Error {
-        let is_cache_affected =
-            !matches!(operation, Operation::SetPinned { .. } | Operation::AdvanceWatermarks);
+        let is_cache_affected = !matches!(
+            operation,
+            Operation::ChangeOwnership { .. }
+                | Operation::SetPinned { .. }
+                | Operation::AdvanceWatermarks
+        );
         if is_cache_affected {
             tracing::warn!(%shard, %error, "abandoned a mutation whose outcome is unknown");
             // The mutation can still take effect, and would not revoke the leases of this cache id.

@@ -2,38 +2,73 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode};
-use stripefold_protocol::{Inode, InodeId, Name, ShardId, Timestamp};
+use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, RenameMode};
+use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
 
 use super::Metadata;
-use crate::cache::{DeferredCreate, ShardCache};
+use crate::cache::{DeferredCreate, Partition, ShardCache};
 
 impl Metadata {
     pub fn is_write_back_enabled(&self) -> bool {
         self.cluster.get_settings().exclusive_leases
     }
 
-    /// Creates a regular file.
+    /// A new name can announce that the preceding changes are done, so it must not outlive them.
+    fn can_log_new_name(self: &Arc<Self>, partition: Partition, is_excluding: bool) -> bool {
+        let Partition { directory, shard, .. } = partition;
+        let has_lease = self.access_cache(shard, |cache| {
+            let has_lease = cache.has_lease(LeaseKey::Exclusive(directory));
+            has_lease && (!is_excluding || cache.has_owned_trees())
+        });
+        has_lease
+            && self.list_preceding_marks(shard).is_empty()
+            && !self.cache_context.losses.has_loss(directory)
+    }
+
+    /// Creates anything but a directory. `is_excluding` if the caller relies on being the only creator.
     pub fn log_create(
         self: &Arc<Self>,
         directory: InodeId,
         name: &Name,
         inode: &NewInode,
-    ) -> Option<(Arc<Inode>, Arc<DeferredCreate>)> {
+        is_excluding: bool,
+    ) -> Option<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
         let partition = self.locate_name(directory, name);
-        // The file can announce that the preceding changes are done, so it must not outlive them.
-        if !self.list_preceding_marks(partition.shard).is_empty()
-            || self.cache_context.losses.has_loss(directory)
-            || !crate::space::try_reserve_create(self, partition.shard)
-        {
-            return None;
-        }
-        let create = self.access_cache(partition.shard, |cache| {
-            cache.log_create(partition, name, inode, self.clock.choose_time())
-        })?;
+        let can_log = inode.kind != FileKind::Directory
+            && inode.validate().is_ok()
+            && self.can_log_new_name(partition, is_excluding)
+            && crate::space::try_reserve_create(self, partition.shard);
+        let log = |cache: &mut ShardCache| {
+            cache.log_create((partition, name), inode, is_excluding, self.clock.choose_time())
+        };
+        let create = can_log.then(|| self.access_cache(partition.shard, log))??;
         self.refresh_directory_times(directory);
         metrics::counter!("stripefold_client_deferred_creates_total").increment(1);
         Some(create)
+    }
+
+    /// `names` are the source and the target.
+    pub fn log_rename(
+        self: &Arc<Self>,
+        names: [(InodeId, &Name); 2],
+        mode: RenameMode,
+    ) -> Option<()> {
+        let [source, target] =
+            names.map(|(directory, name)| (self.locate_name(directory, name), name));
+        let shard = source.0.shard;
+        let log = |cache: &mut ShardCache| {
+            cache.log_rename([source, target], mode, self.clock.choose_time())
+        };
+        let can_log = target.0.shard == shard && self.can_log_new_name(target.0, true);
+        if can_log.then(|| self.access_cache(shard, log)).flatten().is_none() {
+            [source, target]
+                .iter()
+                .for_each(|(part, _)| self.request_owned_lease(part.shard, part.directory));
+            return None;
+        }
+        names.iter().for_each(|(directory, _)| self.refresh_directory_times(*directory));
+        metrics::counter!("stripefold_client_logged_changes_total").increment(1);
+        Some(())
     }
 
     pub async fn log_removal(

@@ -48,7 +48,7 @@ impl Leader {
     ) -> Result<Versioned<PartitionReport>> {
         let leader = self.clone();
         let query = self.query(move |reader| {
-            leader.check_no_logged_changes(reader, directory, cache)?;
+            leader.check_no_logged_times(reader, directory, cache)?;
             let is_home = directory.get_shard() == leader.shard;
             Ok(PartitionReport {
                 inode: if is_home { reader.read_inode(directory)? } else { None },

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_protocol::metadata::{Grant, LeaseKey};
-use stripefold_protocol::{CacheId, Error, Inode, InodeId, Result};
+use stripefold_protocol::{CacheId, Errno, Error, Inode, InodeId, Result};
 
-use super::Leader;
+use super::{Leader, RETRY_DELAY};
 use crate::state::{Command, Contention, Reader, find_covering_directory};
 
 /// How long the grant of a write lease waits for the readers that it has revoked.
@@ -45,10 +45,32 @@ impl Leader {
         cache: CacheId,
     ) -> Result<()> {
         let mut result = Ok(());
-        for directory in inodes.filter_map(find_covering_directory) {
-            result = result.and(self.check_no_logged_changes(reader, directory, cache));
+        for inode in inodes {
+            result = result.and(match find_covering_directory(inode) {
+                Some(directory) if directory == inode.id => {
+                    self.check_no_logged_times(reader, directory, cache)
+                }
+                Some(directory) => self.check_no_logged_changes(reader, directory, cache),
+                None => Ok(()),
+            });
         }
         result
+    }
+
+    /// Like [`Self::check_no_logged_changes`], for the attributes of `directory`. Those of a silent
+    /// owner's root can be read, since a takeover needs its path.
+    pub fn check_no_logged_times(
+        self: &Arc<Self>,
+        reader: Reader<'_>,
+        directory: InodeId,
+        cache: CacheId,
+    ) -> Result<()> {
+        match self.check_no_logged_changes(reader, directory, cache) {
+            Err(Error::Posix(Errno::Busy)) if reader.state.owned_trees.contains_key(&directory) => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     /// Fails with `Conflict`, on which a query waits, and starts a recall if a read of `cache` can
@@ -59,6 +81,7 @@ impl Leader {
         directory: InodeId,
         cache: CacheId,
     ) -> Result<()> {
+        reader.check_no_silent_owner(directory, cache)?;
         if !reader.has_other_exclusive_holder(directory, cache) {
             return Ok(());
         }
@@ -100,6 +123,15 @@ impl Leader {
         let revocations = list_revocations();
         let last_index = revocations.last().map_or(0, |(_, revocation)| revocation.index);
         self.wait_for_key(key, last_index, None).await?;
+        // The blocked requests are refused as soon as the end of the owner's term is logged.
+        if self.read(|reader| reader.state.owned_leases.contains_key(&directory))
+            && !revocations
+                .iter()
+                .all(|(session, revocation)| self.is_acknowledged(*session, *revocation))
+        {
+            self.runtime.sleep(RETRY_DELAY).await;
+            return Ok(());
+        }
         self.propose(Command::ForgetRevocations(revocations)).await.map(drop)
     }
 }

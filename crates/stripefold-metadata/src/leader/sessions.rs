@@ -213,6 +213,14 @@ impl Leader {
         })
     }
 
+    pub(super) fn is_acknowledged(&self, id: SessionId, revocation: Revocation) -> bool {
+        let timers = self.timers.lock();
+        timers
+            .sessions
+            .get(&id)
+            .is_some_and(|timer| timer.deadlines.get(&revocation) == Some(&None))
+    }
+
     pub async fn grant_leases(
         self: &Arc<Self>,
         request: AcquireLeases,

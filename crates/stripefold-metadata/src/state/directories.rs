@@ -7,7 +7,6 @@ use stripefold_protocol::{
     get_entry_shard,
 };
 
-use super::inodes::validate_new_inode;
 use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
 use super::placement::{PRIVATE_TREE_INODE_COUNT, PrivateTree};
 use super::splits::Activity;
@@ -163,7 +162,7 @@ impl Applier<'_> {
         name: Name,
         new_inode: NewInode,
     ) -> Result<InodeId> {
-        validate_new_inode(&new_inode)?;
+        new_inode.validate()?;
         let state = self.read_changeable_name(directory, name)?;
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
@@ -275,6 +274,7 @@ impl Applier<'_> {
     pub(super) fn remove_partition(&mut self, directory: InodeId) -> Result<()> {
         self.store.delete(build_partition_key(directory));
         self.state.dirty_partitions.remove(self.store, directory);
+        self.remove_tree(directory);
         self.revoke_lease(LeaseKey::Contents(directory));
         if directory.get_shard() == self.state.id {
             self.drop_link(directory)?;

@@ -9,7 +9,6 @@ use stripefold_protocol::metadata::{AttributeChanges, FileChange, LeaseKey, Rese
 use stripefold_protocol::{CacheId, Errno, Error, FileKind, Inode, InodeId, Result, SessionId};
 
 use super::directories::{NameState, PartitionStatus};
-use super::inodes::validate_new_inode;
 use super::{Applier, Contention, Reader};
 
 const RESERVED_INODE_NUMBER_COUNT: u64 = 4096;
@@ -50,6 +49,9 @@ impl Applier<'_> {
     ) -> Result<bool> {
         let (reader, leases, directory) =
             (self.get_reader(), &self.state.leases, key.get_directory());
+        if reader.check_no_silent_owner(directory, cache).is_err() {
+            return Ok(false);
+        }
         let list_excluded_keys = || match self.is_format_1 {
             true => Ok(vec![LeaseKey::Contents(directory)]),
             false => reader.list_excluded_keys(directory),
@@ -97,12 +99,13 @@ impl Applier<'_> {
     }
 
     /// Recalls the exclusive lease of `directory`, unless `exempt_cache` holds it, and then fails
-    /// with `Conflict`.
+    /// with `Conflict`. Fails with `Busy` if a silent owner has the directory.
     pub(super) fn check_no_exclusive_lease(
         &mut self,
         directory: InodeId,
         exempt_cache: Option<CacheId>,
     ) -> Result<()> {
+        self.get_reader().check_no_silent_owner(directory, self.cache)?;
         let holder = self.get_reader().find_exclusive_holder(directory);
         let Some((_, holder)) = holder.filter(|(_, holder)| Some(*holder) != exempt_cache) else {
             return Ok(());
@@ -130,18 +133,18 @@ impl Applier<'_> {
     ) -> Result<(NameState, Inode)> {
         let ReservedFile { directory, name, id, inode, time } = file;
         let reader = self.get_reader();
-        validate_new_inode(&inode)?;
+        inode.validate()?;
         let state = reader.read_unlocked_name(directory, name)?;
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
         }
-        if inode.kind != FileKind::Regular
+        if inode.kind == FileKind::Directory
             || id.get_shard() != self.state.id
             || !(1..=self.state.header.last_inode_number).contains(&id.get_number())
             || reader.find_inode(id)?.is_some()
         {
             return Err(Error::Invalid(format!(
-                "inode {id} of kind {:?} is not a regular file with an unused, reserved number",
+                "inode {id} of kind {:?} is not a file with an unused, reserved number",
                 inode.kind
             )));
         }

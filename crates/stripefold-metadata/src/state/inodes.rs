@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
-    Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_SYMLINK_LENGTH,
-    MAX_XATTR_BYTES, Result, encode,
+    Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
+    Result, encode,
 };
 
 use super::extent_generations::ExtentGenerations;
@@ -40,15 +40,6 @@ impl Reader<'_> {
             return Ok(Vec::new());
         }
         Ok(self.store.get_record(&build_xattrs_key(id))?.unwrap_or_default())
-    }
-}
-
-pub fn validate_new_inode(new_inode: &NewInode) -> Result<()> {
-    match (new_inode.kind == FileKind::Symlink, new_inode.symlink_target.len()) {
-        (false, 0) | (true, 1..=MAX_SYMLINK_LENGTH) => Ok(()),
-        (true, 0) => Err(Errno::NotFound.into()),
-        (true, _) => Err(Errno::NameTooLong.into()),
-        (false, _) => Err(Errno::InvalidArgument.into()),
     }
 }
 

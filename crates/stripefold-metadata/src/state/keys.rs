@@ -34,6 +34,8 @@ pub enum Prefix {
     Packers = 71,
     PackMembers = 72,
     SparsePacks = 73,
+    OwnedTrees = 90,
+    OwnedLeases = 91,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

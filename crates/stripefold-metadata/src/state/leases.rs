@@ -220,27 +220,45 @@ impl Applier<'_> {
             leases.holders.insert(self.store, (key, session), holder);
             let last_change = leases.recent_changes.get(&key).copied();
             let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
+            let mut owned_tree = None;
             if let LeaseKey::Exclusive(directory) = key {
                 self.revoke_read_leases(directory, cache)?;
+                owned_tree = self.record_owned_lease(directory, session)?;
             }
-            Ok(Some(Grant { index: self.index, unchanged_since, entry_count, unchanged_duration }))
+            Ok(Some(Grant {
+                index: self.index,
+                unchanged_since,
+                entry_count,
+                unchanged_duration,
+                owned_tree,
+            }))
         };
         keys.into_iter().map(grant_lease).collect()
     }
 
     pub(super) fn release_leases(&mut self, session: SessionId, released: Vec<(LeaseKey, u64)>) {
-        let leases = &mut self.state.leases;
         for (key, index) in released {
+            let leases = &mut self.state.leases;
             if leases.holders.get(&(key, session)).is_some_and(|holder| holder.grant_index <= index)
             {
                 leases.remove_holder(self.store, key, session);
+                self.end_lease(key);
             }
+        }
+    }
+
+    fn end_lease(&mut self, key: LeaseKey) {
+        if let LeaseKey::Exclusive(directory) = key {
+            self.state.owned_leases.remove(self.store, directory);
         }
     }
 
     pub(super) fn forget_revocations(&mut self, revocations: Vec<(SessionId, Revocation)>) {
         for (session, revocation) in revocations {
-            self.state.leases.remove_revocation(self.store, session, revocation);
+            if self.state.leases.is_pending(session, revocation) {
+                self.state.leases.remove_revocation(self.store, session, revocation);
+                self.end_lease(revocation.key);
+            }
         }
     }
 

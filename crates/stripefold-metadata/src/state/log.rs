@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ApplyLog, Effects, EntryChange, LeaseKey, LoggedChange, LoggedOperation, ReservedFile,
 };
-use stripefold_protocol::{CacheId, Errno, Error, FileKind, InodeId, Name, Result, SessionId};
+use stripefold_protocol::{CacheId, Errno, Error, InodeId, Name, Result, SessionId};
 
-use super::directories::PartitionStatus;
+use super::directories::{NameState, PartitionStatus, is_directory};
 use super::{Applier, Reader, Reply, collect_reads, separate_fatal_error};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -71,14 +71,22 @@ impl Applier<'_> {
         operation: &LoggedOperation,
     ) -> Result<()> {
         let LoggedOperation { grant_index, time, inode: id, change } = operation.clone();
-        let find_cache = |applier: &Self, directory| {
-            applier.get_reader().find_writer(directory, session, grant_index)
-        };
-        self.time = time.min(self.time);
-        self.entry_time = self.time;
+        let is_create = matches!(change, LoggedChange::Create { .. });
+        self.entry_time = time.min(self.time);
+        self.time = self.entry_time;
+        let mut directories: Vec<_> =
+            operation.list_names().map(|(directory, _)| directory).collect();
+        for id in operation.list_inodes().filter(|_| !is_create) {
+            let inode = self.get_reader().get_inode(id)?.inode;
+            directories.push(inode.get_lease_key().ok_or(Errno::Stale)?.get_directory());
+            // A concurrent mutation must not make the ctime go back.
+            self.time = self.time.max(inode.ctime);
+        }
+        for directory in directories {
+            self.cache = self.get_reader().find_writer(directory, session, grant_index)?;
+        }
         match change {
             LoggedChange::Create { directory, name, inode } => {
-                self.cache = find_cache(self, directory)?;
                 let file = ReservedFile { directory, name, id, inode, time: Some(time) };
                 let (state, mut inode) = self.prepare_reserved_file(file)?;
                 // The client knows the empty file by this version.
@@ -87,28 +95,36 @@ impl Applier<'_> {
                 self.write_name(state, Some(entry), false)
             }
             LoggedChange::Remove { directory, name } => {
-                let inode = self.get_reader().get_inode(id)?.inode;
-                find_cache(self, inode.get_lease_key().ok_or(Errno::Stale)?.get_directory())?;
-                self.cache = find_cache(self, directory)?;
-                self.time = self.time.max(inode.ctime);
                 self.remove_logged_name(directory, name, id)
             }
             LoggedChange::SetAttributes(attributes) => {
                 let mut record = self.get_reader().get_inode(id)?;
-                let key = record.inode.get_lease_key().ok_or(Errno::Stale)?;
-                self.cache = find_cache(self, key.get_directory())?;
-                attributes.with_time(self.time, false).apply_to(&mut record.inode);
-                self.revoke_inode_lease(&record.inode);
-                self.write_inode(record);
+                attributes.with_time(self.entry_time, false).apply_to(&mut record.inode);
+                self.update_inode(record);
                 Ok(())
+            }
+            LoggedChange::Rename { source: (directory, name), target, replaced } => {
+                let entry = self
+                    .get_reader()
+                    .read_logged_name(directory, name.clone(), Some(id))?
+                    .record
+                    .entry;
+                let target = self.get_reader().read_logged_name(target.0, target.1, replaced)?;
+                if is_directory(entry) || is_directory(target.record.entry) || replaced == Some(id)
+                {
+                    return Err(Errno::InvalidArgument.into());
+                }
+                self.write_name(target, entry, false)?;
+                self.write_name(self.get_reader().read_name(directory, name)?, None, false)?;
+                replaced.map(|id| self.drop_link(id)).transpose()?;
+                self.touch_inode(id, None)
             }
         }
     }
 
     fn remove_logged_name(&mut self, directory: InodeId, name: Name, id: InodeId) -> Result<()> {
-        let state = self.get_reader().read_unlocked_name(directory, name)?;
-        let entry = state.record.entry.filter(|entry| entry.inode == id).ok_or(Errno::NotFound)?;
-        if entry.kind == FileKind::Directory {
+        let state = self.get_reader().read_logged_name(directory, name, Some(id))?;
+        if is_directory(state.record.entry) {
             let partition = self.get_reader().get_partition(id)?;
             if partition.locked_entry_count > 0 || partition.status != PartitionStatus::Open {
                 return Err(Error::Conflict);
@@ -125,6 +141,18 @@ impl Applier<'_> {
 }
 
 impl Reader<'_> {
+    /// Fails unless the name refers to the `expected` inode.
+    fn read_logged_name(
+        &self,
+        directory: InodeId,
+        name: Name,
+        expected: Option<InodeId>,
+    ) -> Result<NameState> {
+        let state = self.read_unlocked_name(directory, name)?;
+        let is_expected = state.record.entry.map(|entry| entry.inode) == expected;
+        is_expected.then_some(state).ok_or(Errno::Stale.into())
+    }
+
     /// The cache for which `session` has held the write lease of `directory` since `grant_index`.
     fn find_writer(
         &self,
@@ -146,9 +174,12 @@ impl Reader<'_> {
     /// Reads instead of recording effects, because any of several requests can apply an operation.
     fn report_operations(&self, operations: &[LoggedOperation]) -> Result<Effects> {
         let mut report = Effects::default();
-        let mut ids: BTreeSet<_> = operations.iter().map(|operation| operation.inode).collect();
-        for LoggedOperation { time, change, .. } in operations {
-            let Some((directory, name)) = change.get_location() else { continue };
+        let mut ids: BTreeSet<_> =
+            operations.iter().flat_map(LoggedOperation::list_inodes).collect();
+        let names = operations
+            .iter()
+            .flat_map(|operation| operation.list_names().map(|name| (name, operation.time)));
+        for ((directory, name), time) in names {
             let (entry, index) =
                 match separate_fatal_error(self.read_name(directory, name.clone()))? {
                     Ok(state) => {
@@ -162,7 +193,7 @@ impl Reader<'_> {
                     Err(_) => (None, self.index),
                 };
             let (shard, name) = (self.state.id, name.clone());
-            report.entries.push(EntryChange { shard, index, time: *time, directory, name, entry });
+            report.entries.push(EntryChange { shard, index, time, directory, name, entry });
         }
         let inodes = collect_reads(ids.into_iter().map(|id| self.read_inode(id)))?;
         report.inodes = inodes.into_iter().flatten().collect();

@@ -13,6 +13,7 @@ mod keys;
 mod leases;
 mod log;
 mod mutations;
+mod ownership;
 mod packs;
 mod placement;
 mod prefetch;
@@ -95,6 +96,9 @@ pub struct ShardState {
     miscounted_stripe_count: Table<(), u64>,
     pub leases: Leases,
     lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
+    pub owned_trees: Table<InodeId, ownership::Owner>,
+    /// The root of the tree for each write lease that its owner holds, or held when its session ended.
+    pub owned_leases: Table<InodeId, InodeId>,
     pins: Table<(InodeId, SessionId), ()>,
     pub transactions: Table<u64, Transaction>,
     step_results: Table<StepId, Outcome>,
@@ -155,6 +159,8 @@ impl ShardState {
             miscounted_stripe_count,
             leases,
             lock_grants,
+            owned_trees,
+            owned_leases,
             pins,
             transactions,
             step_results,
@@ -172,6 +178,8 @@ impl ShardState {
         miscounted_stripe_count.observe_change(key, value)?;
         leases.observe_change(key, value)?;
         lock_grants.observe_change(key, value)?;
+        owned_trees.observe_change(key, value)?;
+        owned_leases.observe_change(key, value)?;
         pins.observe_change(key, value)?;
         transactions.observe_change(key, value)?;
         step_results.observe_change(key, value)?;
@@ -225,6 +233,8 @@ impl StateMachine for ShardState {
             miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
             leases: Leases::load(store, applied_index)?,
             lock_grants: Table::load(Prefix::LockGrants, store)?,
+            owned_trees: Table::load(Prefix::OwnedTrees, store)?,
+            owned_leases: Table::load(Prefix::OwnedLeases, store)?,
             pins: Table::load(Prefix::Pins, store)?,
             transactions: Table::load(Prefix::Transactions, store)?,
             step_results: Table::load(Prefix::StepResults, store)?,

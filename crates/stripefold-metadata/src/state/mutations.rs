@@ -101,6 +101,9 @@ impl Applier<'_> {
             Operation::SetPinned { inodes, is_pinned } => {
                 self.set_pinned(session, inodes, is_pinned)?
             }
+            Operation::ChangeOwnership { directory, change } => {
+                self.change_ownership(session, directory, change)?
+            }
             Operation::AdvanceWatermarks => {}
             Operation::CreateAndCommit { file, changes, attributes } => {
                 self.create_and_commit(session, file, changes, attributes)?

@@ -5,7 +5,6 @@ use stripefold_protocol::metadata::{LeaseKey, NewInode};
 use stripefold_protocol::{CacheId, InodeId, Name, Result, SessionId, ShardId};
 
 use super::Applier;
-use super::inodes::validate_new_inode;
 use super::workflows::Workflow;
 
 /// A private tree continues in other shards once its shard has grown by this many inodes.
@@ -27,13 +26,13 @@ impl Applier<'_> {
         name: Name,
         inode: NewInode,
     ) -> Result<Workflow> {
-        validate_new_inode(&inode)?;
+        inode.validate()?;
         let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
         let home_shard = ShardId((name.compute_hash(directory) % shard_count) as u16);
         Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })
     }
 
-    /// Makes a directory of a private tree and grants its leases, or else returns the workflow.
+    /// Makes a directory of a private or owned tree and grants its leases, or else returns the workflow.
     pub(super) fn make_directory(
         &mut self,
         session: SessionId,
@@ -42,16 +41,17 @@ impl Applier<'_> {
         is_write_lease_requested: bool,
     ) -> Result<Option<Workflow>> {
         let parent = self.get_reader().get_partition(directory)?;
-        let Some(tree) = parent.private_tree.filter(|tree| {
+        let tree = parent.private_tree.filter(|tree| {
             tree.creator == self.cache
                 && self.state.header.inode_count < tree.inode_limit
                 && parent.shards.is_empty()
-        }) else {
+        });
+        if tree.is_none() && self.get_reader().find_own_tree(directory, session)?.is_none() {
             return self.start_tree(directory, name, inode).map(Some);
-        };
+        }
         let id = self.create_local_inode(directory, name, inode)?;
         let mut partition = self.get_reader().get_partition(id)?;
-        partition.private_tree = Some(tree);
+        partition.private_tree = tree.or(partition.private_tree);
         self.write_partition(id, &partition);
 
         let mut keys = vec![LeaseKey::Attributes(id), LeaseKey::Contents(id)];

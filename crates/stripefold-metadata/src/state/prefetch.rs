@@ -50,13 +50,15 @@ impl Prefetch {
             Operation::Commit { inode, .. }
             | Operation::Compact { inode, .. }
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
-            Operation::SetPinned { .. } | Operation::AdvanceWatermarks => Vec::new(),
+            Operation::ChangeOwnership { .. }
+            | Operation::SetPinned { .. }
+            | Operation::AdvanceWatermarks => Vec::new(),
         }
     }
 
     pub fn list_for_log(request: &ApplyLog) -> Vec<Self> {
         let logged =
-            request.operations.iter().map(|operation| match operation.change.get_location() {
+            request.operations.iter().map(|operation| match operation.list_names().next() {
                 Some((directory, name)) => Self::Name(directory, name.clone()),
                 None => Self::Inode(operation.inode),
             });

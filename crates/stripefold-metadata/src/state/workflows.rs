@@ -15,7 +15,7 @@ use super::transactions::{Execution, Flow};
 use super::{Step, StepValue};
 
 /// Bounds the cycle check of a rename. A path of `PATH_MAX` bytes has at most this many components.
-const MAX_DIRECTORY_DEPTH: usize = 2048;
+pub const MAX_DIRECTORY_DEPTH: usize = 2048;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Workflow {

@@ -48,10 +48,10 @@ pub struct LoggedOperation {
     pub change: LoggedChange,
 }
 
-/// Each needs the write lease of its `directory`, and the one that covers the inode.
+/// Each needs the write leases of its directories, and those that cover its inodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LoggedChange {
-    /// A regular file, whose number is from [`super::ReserveInodeNumbers`].
+    /// Anything but a directory. Its number is from [`super::ReserveInodeNumbers`].
     Create {
         directory: InodeId,
         name: Name,
@@ -63,15 +63,36 @@ pub enum LoggedChange {
         name: Name,
     },
     SetAttributes(AttributeChanges),
+    /// Moves the only name of a file. `replaced` is the file whose only name is `target`.
+    Rename {
+        source: (InodeId, Name),
+        target: (InodeId, Name),
+        replaced: Option<InodeId>,
+    },
 }
 
-impl LoggedChange {
-    pub fn get_location(&self) -> Option<(InodeId, &Name)> {
-        match self {
-            Self::Create { directory, name, .. } | Self::Remove { directory, name } => {
-                Some((*directory, name))
+impl LoggedOperation {
+    /// The names that it changes, each with its directory.
+    pub fn list_names(&self) -> impl Iterator<Item = (InodeId, &Name)> {
+        let names = match &self.change {
+            LoggedChange::Create { directory, name, .. }
+            | LoggedChange::Remove { directory, name } => [Some((*directory, name)), None],
+            LoggedChange::SetAttributes(_) => [None, None],
+            LoggedChange::Rename { source, target, .. } => {
+                [source, target].map(|(directory, name)| Some((*directory, name)))
             }
-            Self::SetAttributes(_) => None,
-        }
+        };
+        names.into_iter().flatten()
+    }
+
+    /// The inodes that it changes, other than the directories of its names.
+    pub fn list_inodes(&self) -> impl Iterator<Item = InodeId> {
+        let replaced = match self.change {
+            LoggedChange::Rename { replaced, .. } => replaced,
+            LoggedChange::Create { .. }
+            | LoggedChange::Remove { .. }
+            | LoggedChange::SetAttributes(_) => None,
+        };
+        replaced.into_iter().chain([self.inode])
     }
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{AttributeChanges, Grant, LeaseKey, SessionHandle};
 use crate::acknowledgement::Ticket;
 use crate::{
-    CacheId, Entry, ExtentData, FileKind, Inode, InodeId, MODE_MASK, Name, Role, ShardId,
-    Timestamp, define_request,
+    CacheId, Entry, Errno, ExtentData, FileKind, Inode, InodeId, MAX_SYMLINK_LENGTH, MODE_MASK,
+    Name, Result, Role, SessionId, ShardId, Timestamp, define_request,
 };
 
 /// `sequence - completed_below` must stay below this.
@@ -105,6 +105,21 @@ pub enum Operation {
         inode: NewInode,
         is_write_lease_requested: bool,
     },
+    /// Fails with `Busy` if another session's ownership forbids the change.
+    ChangeOwnership {
+        directory: InodeId,
+        change: OwnershipChange,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnershipChange {
+    Own,
+    Release,
+    /// Replaces any owner of the directory. The write leases of that owner can then time out.
+    TakeOver,
+    /// Replaces this expired session of the same client.
+    Reclaim(SessionId),
 }
 
 /// A regular file that a client has created under a write lease.
@@ -133,6 +148,15 @@ pub struct NewInode {
 }
 
 impl NewInode {
+    pub fn validate(&self) -> Result<()> {
+        match (self.kind == FileKind::Symlink, self.symlink_target.len()) {
+            (false, 0) | (true, 1..=MAX_SYMLINK_LENGTH) => Ok(()),
+            (true, 0) => Err(Errno::NotFound.into()),
+            (true, _) => Err(Errno::NameTooLong.into()),
+            (false, _) => Err(Errno::InvalidArgument.into()),
+        }
+    }
+
     /// The state of the inode right after its creation at log index `version`.
     pub fn into_inode(self, id: InodeId, parent: InodeId, version: u64, time: Timestamp) -> Inode {
         const DIRECTORY_SIZE: u64 = 4096;

@@ -173,6 +173,8 @@ pub struct Grant {
     pub entry_count: u64,
     /// For a `Contents` lease on a directory that is not split, the time since its last change.
     pub unchanged_duration: Duration,
+    /// For a write lease in a tree that the session owns, its root. Such a lease does not time out.
+    pub owned_tree: Option<InodeId>,
 }
 
 /// Ends the grants of `key` that have a smaller index. It can overtake the grant's reply.

@@ -5,6 +5,7 @@ mod contention;
 mod exclusive;
 mod files;
 mod namespace;
+mod owned_trees;
 mod packs;
 mod records;
 mod regions;
@@ -46,6 +47,8 @@ pub enum WorkloadKind {
     Packs,
     /// Removals and attribute changes under write leases, while other mounts read the tree.
     WriteBack,
+    /// Exclusive creates and renames in an owned tree, while other mounts compete and take it over.
+    OwnedTrees,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -71,6 +74,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
+        WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
         WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
     })
 }

@@ -14,6 +14,8 @@ use super::Workload;
 use crate::{Location, SimulatedMount, create_location};
 
 const CHANGED_UID: u32 = 7;
+/// Longer than the pauses between the changes of a job.
+const STALL_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) struct WriteBack {
     root: InodeId,
@@ -26,6 +28,10 @@ struct Job {
     done_location: Location,
     /// A call has made or found the name at `done_location`.
     is_announced: bool,
+    /// Readers leave it alone unless it stalls, so that it has unconfirmed changes when a fault starts.
+    is_private: bool,
+    /// When its last change returned, unless a reader has found it stalled since.
+    change_time: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -95,11 +101,14 @@ impl WriteBack {
         let directory = mount.make_directory(directory, "private").await?;
         let mut changes = Vec::new();
         Self::build_tree(mount, directory, 2, &mut changes).await?;
-        let done_location = create_location(directory, "done");
+        let (done_location, is_private) =
+            (create_location(directory, "done"), world.generate_bool(0.5));
         let job = Job {
             changes: changes.clone(),
             done_location: done_location.clone(),
             is_announced: false,
+            is_private,
+            change_time: None,
         };
         let job = Arc::new(Mutex::new(job));
         self.jobs.lock().push(job.clone());
@@ -112,7 +121,7 @@ impl WriteBack {
         }
         for (index, Change { location, inode, kind, is_removal, .. }) in changes.iter().enumerate()
         {
-            if world.generate_bool(0.4) {
+            if world.generate_bool(if is_private { 0.8 } else { 0.4 }) {
                 world
                     .sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(150)))
                     .await;
@@ -133,7 +142,9 @@ impl WriteBack {
                     AttributeChanges { uid: Some(CHANGED_UID), ..AttributeChanges::default() };
                 client.set_attributes(*inode, None, owner).await?;
             }
-            job.lock().changes[index].times = Some((start, world.now()));
+            let mut job = job.lock();
+            (job.changes[index].times, job.change_time) =
+                (Some((start, world.now())), Some(world.now()));
         }
         match world.generate_in_range(0..3) {
             0 => drop(mount.write_file(&done_location, b"done").await?),
@@ -177,11 +188,17 @@ impl WriteBack {
         let world = &mount.world;
         let max_delay = Duration::from_millis(*world.choose_item(&[2, 30, 150]));
         world.sleep(world.generate_duration(Duration::ZERO..=max_delay)).await;
-        let recent_jobs: Vec<_> = self.jobs.lock().iter().rev().take(3).cloned().collect();
-        if recent_jobs.is_empty() {
+        let recent_jobs: Vec<_> = self.jobs.lock().iter().rev().take(16).cloned().collect();
+        let stalled_job = recent_jobs.iter().find(|job| {
+            let mut job = job.lock();
+            !job.is_announced
+                && job.change_time.take_if(|time| world.now() - *time > STALL_DURATION).is_some()
+        });
+        let mut shared_jobs = recent_jobs.iter().filter(|job| !job.lock().is_private);
+        let Some(job) = stalled_job.or_else(|| shared_jobs.nth(world.generate_in_range(0..2)))
+        else {
             return Ok(());
-        }
-        let job = world.choose_item(&recent_jobs);
+        };
         let returned_count =
             job.lock().changes.iter().filter(|change| change.times.is_some()).count();
         let index = returned_count.saturating_sub(world.generate_in_range(1..=2));
@@ -192,7 +209,7 @@ impl WriteBack {
 impl Workload for WriteBack {
     fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            match mount.world.generate_bool(0.3) {
+            match mount.world.generate_bool(0.4) {
                 true => self.run_job(mount).await,
                 false => self.verify_recent_job(mount).await,
             }

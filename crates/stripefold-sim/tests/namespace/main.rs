@@ -10,6 +10,7 @@ mod leases;
 mod lock_grants;
 mod locks;
 mod outages;
+mod owned_trees;
 mod races;
 mod sessions;
 mod settings;

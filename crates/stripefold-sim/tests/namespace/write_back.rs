@@ -139,7 +139,8 @@ fn lost_suffix_is_never_applied_and_is_reported() {
         // The lease of `other` has not ended, but its change follows the lost one.
         assert!(b.lookup(&other_file).await.unwrap().is_some());
         let done = create_location(directory, "done");
-        assert_eq!(a.write_file(&done, b"done").await.unwrap_err().to_errno(), Errno::Io);
+        let result = a.write_file(&done, b"done").await.map_err(|error| error.to_errno());
+        assert_eq!(result, Err(Errno::Io), "[close-to-open] a file is saved after lost removals");
         assert_eq!(b.lookup(&done).await.unwrap(), None);
         assert_eq!(a.client.sync_directory(other).await.unwrap_err().to_errno(), Errno::Io);
         a.unlink(&other_file).await.unwrap();

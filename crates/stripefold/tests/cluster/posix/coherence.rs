@@ -314,28 +314,6 @@ fn racing_creates_of_one_name_respect_o_excl() {
     }
 }
 
-#[test]
-fn o_excl_creates_are_deferred_only_on_request() {
-    let cluster =
-        TestCluster::configure().with_argument("mount-0", "--defer-exclusive-creates").start();
-    let mounts = cluster.get_mounts();
-    let count_deferred = |name| cluster.read_metric(name, "stripefold_client_deferred_creates");
-    let mut file_count = 0;
-    ["0", "1"].iter().for_each(|name| fs::create_dir(mounts[0].join(name)).unwrap());
-    wait_until("mount-0 defers a create", || {
-        for (index, mount) in mounts.iter().enumerate() {
-            for _ in 0..20 {
-                file_count += 1;
-                File::create_new(mount.join(format!("{index}/{file_count}"))).unwrap();
-            }
-        }
-        count_deferred("mount-0") > 0.0
-    });
-    assert_eq!(count_deferred("mount-1"), 0.0);
-    let _open_file = File::create_new(mounts[0].join("0/lock")).unwrap();
-    assert_errno(File::create_new(mounts[1].join("0/lock")), libc::EEXIST);
-}
-
 /// Each mount's create holds the directory lock that the other mount's revocation needs.
 #[test]
 fn two_mounts_create_in_one_leased_directory() {

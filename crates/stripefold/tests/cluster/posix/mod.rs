@@ -13,6 +13,7 @@ mod locks;
 mod mappings;
 mod moved_directories;
 mod outages;
+mod owned_trees;
 mod shared_mapping;
 mod signals;
 pub mod support;

@@ -1,0 +1,121 @@
+//! Owned trees, whose write leases do not time out. Their owner can therefore log the calls that
+//! exclude others: while it is silent, other clients are refused instead of served.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::OwnershipChange;
+use stripefold_protocol::{CacheId, Errno, FileKind, InodeId, Result, SessionId};
+
+use super::workflows::MAX_DIRECTORY_DEPTH;
+use super::{Applier, Reader};
+
+/// Bounds the memory that the trees of dead owners take.
+const MAX_OWNED_TREE_COUNT: usize = 65_536;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Owner {
+    session: SessionId,
+    cache: CacheId,
+}
+
+impl Reader<'_> {
+    /// The nearest owned directory at or above `directory`, as far as the path stays in this shard.
+    fn find_tree(&self, mut directory: InodeId) -> Result<Option<(InodeId, Owner)>> {
+        for _ in 0..MAX_DIRECTORY_DEPTH {
+            if let Some(owner) = self.state.owned_trees.get(&directory) {
+                return Ok(Some((directory, *owner)));
+            }
+            if self.state.owned_trees.is_empty() || directory == InodeId::ROOT {
+                break;
+            }
+            let Some(record) = self.find_inode(directory)? else { break };
+            directory = record.inode.parent;
+        }
+        Ok(None)
+    }
+
+    /// The root of the tree that contains `directory`, if `session` owns it.
+    pub(super) fn find_own_tree(
+        &self,
+        directory: InodeId,
+        session: SessionId,
+    ) -> Result<Option<InodeId>> {
+        let tree = self.find_tree(directory)?;
+        Ok(tree.filter(|(_, owner)| owner.session == session).map(|(root, _)| root))
+    }
+
+    /// Fails with `Busy` if `directory` is the root of a silent owner's tree, or leased to it.
+    pub fn check_no_silent_owner(&self, directory: InodeId, cache: CacheId) -> Result<()> {
+        let root = self.state.owned_leases.get(&directory).unwrap_or(&directory);
+        let Some(owner) = self.state.owned_trees.get(root) else { return Ok(()) };
+        match self.state.sessions.get(&owner.session) {
+            Some(session) if !session.is_lapsed || owner.cache == cache => Ok(()),
+            _ => Err(Errno::Busy.into()),
+        }
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn change_ownership(
+        &mut self,
+        session: SessionId,
+        directory: InodeId,
+        change: OwnershipChange,
+    ) -> Result<()> {
+        let inode = self.get_reader().get_inode(directory)?.inode;
+        if inode.kind != FileKind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        if inode.link_count == 0 {
+            return Err(Errno::NotFound.into());
+        }
+        let tree = self.get_reader().find_tree(directory)?;
+        let is_root = tree.is_some_and(|(root, _)| root == directory);
+        let other_owner = tree.map(|(_, owner)| owner.session).filter(|owner| *owner != session);
+        let is_permitted = match change {
+            OwnershipChange::Own | OwnershipChange::Release => other_owner.is_none(),
+            OwnershipChange::TakeOver => other_owner.is_none() || is_root,
+            OwnershipChange::Reclaim(previous) => {
+                is_root && other_owner.is_none_or(|owner| owner == previous)
+            }
+        };
+        if !is_permitted {
+            return Err(Errno::Busy.into());
+        }
+        if change == OwnershipChange::Release {
+            self.remove_tree(directory);
+            return Ok(());
+        }
+        if !is_root && self.state.owned_trees.len() >= MAX_OWNED_TREE_COUNT {
+            return Err(Errno::NoSpace.into());
+        }
+        if other_owner.is_some() {
+            self.remove_tree(directory);
+        }
+        self.state.owned_trees.insert(self.store, directory, Owner { session, cache: self.cache });
+        Ok(())
+    }
+
+    /// Makes the write leases of the tree ordinary ones, which time out, and recalls them.
+    pub(super) fn remove_tree(&mut self, root: InodeId) {
+        if self.state.owned_trees.remove(self.store, root).is_none() {
+            return;
+        }
+        for directory in self.state.owned_leases.find_keys(|_, tree| *tree == root) {
+            self.state.owned_leases.remove(self.store, directory);
+            if self.get_reader().find_exclusive_holder(directory).is_some() {
+                self.recall_exclusive_lease(directory);
+            }
+        }
+    }
+
+    /// Call it at the grant of a write lease. Returns the root of its tree if `session` owns that.
+    pub(super) fn record_owned_lease(
+        &mut self,
+        directory: InodeId,
+        session: SessionId,
+    ) -> Result<Option<InodeId>> {
+        let root = self.get_reader().find_own_tree(directory, session)?;
+        root.inspect(|root| self.state.owned_leases.insert(self.store, directory, *root));
+        Ok(root)
+    }
+}

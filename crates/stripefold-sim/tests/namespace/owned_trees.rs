@@ -1,0 +1,128 @@
+//! Owned trees.
+
+use stripefold_protocol::Errno;
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
+use stripefold_sim::OpenHandle;
+
+use crate::*;
+
+const AFTER_SESSION_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// Returns a tree that `a` owns, and a name in a subdirectory of it.
+async fn own_tree(scenario: &Scenario) -> (InodeId, Location) {
+    let a = &scenario.a;
+    let tree = a.make_directory(ROOT, "tree").await.unwrap();
+    a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    let directory = a.make_directory(tree, "directory").await.unwrap();
+    (tree, create_location(directory, "lock"))
+}
+
+/// Cuts `a` off, and has it create `location` then.
+fn create_while_cut_off(scenario: &Scenario, location: &Location) -> OpenHandle {
+    scenario.cluster.get_world().get_network().isolate_machine(&scenario.a.machine);
+    let file = scenario.a.create_exclusively(location).now_or_never();
+    file.expect("a create without a message").unwrap()
+}
+
+async fn heal_network(scenario: &Scenario) {
+    scenario.cluster.get_world().get_network().heal_partitions();
+    scenario.sleep(LEASE_TERM).await;
+}
+
+async fn assert_create_fails(mount: &SimulatedMount, location: &Location, expected: Errno) {
+    assert_eq!(mount.create_exclusively(location).await.err(), Some(expected.into()));
+}
+
+#[test]
+fn live_owner_drains_its_log_and_stays_the_owner() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (tree, location) = own_tree(scenario).await;
+        let replaced = a.write_file(&location, b"old").await.unwrap();
+        let (source, link) = (create_location(tree, "source"), create_location(tree, "link"));
+        let calls = async {
+            let file = a.create_exclusively(&source).await.unwrap();
+            a.rename(&source, &location, RenameMode::Replace).await.unwrap();
+            (file, a.make_node(&link, FileKind::Symlink).await.unwrap())
+        };
+        let (file, symlink) = calls.now_or_never().expect("calls without a message");
+        let shown = a.client.get_attributes(file.inode).await.unwrap().inode;
+        assert_eq!(b.get_attributes(replaced).await.unwrap().link_count, 0);
+        assert_eq!(b.get_attributes(file.inode).await.unwrap().ctime, shown.ctime);
+        assert_eq!(b.lookup(&location).await.unwrap(), Some(file.inode));
+        assert_eq!(b.lookup(&source).await.unwrap(), None);
+        assert_eq!(b.lookup(&link).await.unwrap(), Some(symlink));
+        for change in [OwnershipChange::Own, OwnershipChange::Release] {
+            assert_eq!(
+                b.client.change_ownership(location.0, change).await,
+                Err(Errno::Busy.into())
+            );
+        }
+        a.client.change_ownership(tree, OwnershipChange::Release).await.unwrap();
+        create_files(a, location.0, "file", 4).await;
+        assert!(a.create_exclusively(&source).now_or_never().is_none());
+        b.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    });
+}
+
+#[test]
+fn silent_owner_keeps_its_names_until_it_returns() {
+    run_default_scenario(async |scenario| {
+        let (tree, location) = own_tree(scenario).await;
+        let file = create_while_cut_off(scenario, &location);
+        assert_create_fails(&scenario.b, &location, Errno::Busy).await;
+        assert_eq!(scenario.b.lookup(&location).await, Err(Errno::Busy.into()));
+        // A takeover needs the path of the root.
+        assert_eq!(scenario.b.lookup(&create_location(ROOT, "tree")).await, Ok(Some(tree)));
+        scenario.b.get_attributes(tree).await.unwrap();
+        heal_network(scenario).await;
+        file.close().await.unwrap();
+        assert_create_fails(&scenario.b, &location, Errno::Exists).await;
+    });
+}
+
+#[test]
+fn takeover_fences_a_silent_owner() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (tree, location) = own_tree(scenario).await;
+        let file = create_while_cut_off(scenario, &location);
+        b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+        let inode = b.write_file(&location, b"b").await.unwrap();
+        heal_network(scenario).await;
+        assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
+        assert_eq!(a.lookup(&location).await.unwrap(), Some(inode));
+    });
+}
+
+#[test]
+fn owner_reclaims_its_tree_after_its_session_unless_it_has_lost_a_change() {
+    for has_lost_change in [false, true] {
+        run_default_scenario(async |scenario| {
+            let Scenario { cluster, a, b } = scenario;
+            let (tree, location) = own_tree(scenario).await;
+            cluster.get_world().get_network().isolate_machine(&a.machine);
+            let _file = has_lost_change.then(|| create_while_cut_off(scenario, &location));
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert_create_fails(b, &location, Errno::Busy).await;
+            heal_network(scenario).await;
+            if has_lost_change {
+                assert_create_fails(b, &location, Errno::Busy).await;
+                b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+            } else {
+                let result = b.client.change_ownership(tree, OwnershipChange::Own).await;
+                assert_eq!(result, Err(Errno::Busy.into()));
+            }
+            b.create_exclusively(&location).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn unmount_releases_the_tree() {
+    run_default_scenario(async |scenario| {
+        let (tree, _) = own_tree(scenario).await;
+        scenario.a.client.shut_down().await.unwrap();
+        scenario.b.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    });
+}

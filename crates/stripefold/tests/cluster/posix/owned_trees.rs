@@ -1,0 +1,78 @@
+//! `stripefold tree own`, `release` and `take-over`.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use super::support::*;
+use crate::harness::{TestCluster, create_directory, run_command, run_failing_command, wait_until};
+
+/// Without the cluster's configuration or credentials.
+fn build_tree_command(action: &str, path: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_stripefold"));
+    command.args(["tree", action]).arg(path);
+    command
+}
+
+#[test]
+fn o_excl_creates_are_written_back_only_in_an_owned_tree() {
+    let cluster = TestCluster::start();
+    let mounts = cluster.get_mounts();
+    let count_deferred = |name| cluster.read_metric(name, "stripefold_client_deferred_creates");
+    (0..2)
+        .for_each(|index| fs::create_dir_all(mounts[index].join(format!("{index}/sub"))).unwrap());
+    run_command(&mut build_tree_command("own", &mounts[0].join("0")));
+    let mut file_count = 0;
+    wait_until("mount-0 defers a create", || {
+        for (index, mount) in mounts.iter().enumerate() {
+            for _ in 0..20 {
+                file_count += 1;
+                File::create_new(mount.join(format!("{index}/sub/{file_count}"))).unwrap();
+            }
+        }
+        count_deferred("mount-0") > 0.0
+    });
+    assert_eq!(count_deferred("mount-1"), 0.0);
+    let _open_file = File::create_new(mounts[0].join("0/sub/lock")).unwrap();
+    assert_errno(File::create_new(mounts[1].join("0/sub/lock")), libc::EEXIST);
+    run_script(
+        &mounts[0],
+        "cd 0; echo old > name; echo new > sub/temporary; mv sub/temporary name; ln -s name link",
+    );
+    assert_eq!(fs::read_to_string(mounts[1].join("0/link")).unwrap(), "new\n");
+
+    let error = run_failing_command(&mut build_tree_command("own", &mounts[1].join("0")));
+    assert!(error.contains("another mount owns"), "{error}");
+    run_command(&mut build_tree_command("release", &mounts[0].join("0")));
+    run_command(&mut build_tree_command("own", &mounts[1].join("0")));
+}
+
+#[test]
+fn tree_of_a_silent_owner_is_busy_until_a_takeover() {
+    let cluster = TestCluster::configure().with_setting("lease_term=1s").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("workspace"));
+    fs::create_dir(&a).unwrap();
+    run_command(&mut build_tree_command("own", &a));
+    save_file(a.join("saved"), "saved").unwrap();
+    cluster.pause_process("mount-0");
+    wait_until("the tree is busy", || {
+        let result = File::create_new(b.join("lock")).and_then(|_| fs::remove_file(b.join("lock")));
+        result.is_err_and(|error| error.raw_os_error() == Some(libc::EBUSY))
+    });
+    run_command(&mut build_tree_command("take-over", &b));
+    assert_eq!(fs::read_to_string(b.join("saved")).unwrap(), "saved");
+    save_file(b.join("new"), "new").unwrap();
+    cluster.resume_process("mount-0");
+    wait_until("mount-0 sees the new file", || a.join("new").exists());
+    let error = run_failing_command(&mut build_tree_command("release", &a));
+    assert!(error.contains("another mount owns"), "{error}");
+}
+
+#[test]
+fn other_file_systems_are_refused_and_left_unchanged() {
+    let directory = create_directory();
+    let error = run_failing_command(&mut build_tree_command("own", directory.path()));
+    assert!(error.contains("is not on a Stripefold mount"), "{error}");
+    let value = rustix::fs::getxattr(directory.path(), "user.stripefold.tree", &mut [0; 16]);
+    assert!(value.is_err());
+}

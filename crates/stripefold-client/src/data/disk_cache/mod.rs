@@ -172,9 +172,11 @@ impl DiskCache {
             };
             parts.push(blocks);
         }
-        counter!("stripefold_client_disk_cache_hits_total").increment(1);
         let length: usize = parts.iter().map(Bytes::len).sum();
-        (length == numbers.len() * BLOCK_LENGTH).then(|| concatenate(parts))
+        (length == numbers.len() * BLOCK_LENGTH).then(|| {
+            counter!("stripefold_client_disk_cache_hits_total").increment(1);
+            concatenate(parts)
+        })
     }
 
     /// `None` while the disk is stalled, and `Some(None)` after an error.

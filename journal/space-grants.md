@@ -47,6 +47,18 @@ holds less than half its size.
 Following the fullest disk lets one stray file on one node stop the cluster. Following the majority lets a smaller node fall behind for
 good. Each node therefore reports two figures, with and without other programs' files.
 
+## Bursts of deletions
+
+Once unlinks arrived in batches, removing 8,400 inline files wedged a metadata node on 24 MiB in 4 of 8 runs. It held 9 MiB of
+tables. Within one checkpoint interval its log grew from 0.8 to 10 MiB, and the checkpoint added 4 MiB. The rest of the checkpoint
+did not fit, so the log stayed, so no compaction fitted.
+
+| Option | Result |
+|---|---|
+| Pause the log writer | Not built. Entries collect in memory and arrive in one batch, and removing a segment needs a write |
+| A budget for deletions in the space rounds | Not built. It does not bound a follower that catches up |
+| A window of accepted entries, and store writes that wait for the compaction | Chosen. 10 of 10 runs, with a log of at most 3.3 MiB and at least 2 MiB free. The two were not measured separately |
+
 ## Wrong guesses
 
 - Probing the storage nodes at mount time kept a session open on every mount, also on those that never write. The first write probes now.

@@ -9,9 +9,12 @@ use stripefold_protocol::Result;
 use tokio::sync::Notify;
 
 use crate::group::GroupCore;
+use crate::log_window::LogWindow;
 use crate::node::Node;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause while the log window waits for entries to be applied or replicated.
+const WINDOW_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A checkpoint stores the values that exist at its moment, and the store then compacts them, even
 /// those that live for half a second. So large overlays wait longer, if the log has the space.
 const LARGE_OVERLAY_SIZE: usize = 4 << 20;
@@ -48,9 +51,10 @@ impl CheckpointSignals {
         self.overlay_size.load(Ordering::Relaxed)
     }
 
-    async fn wait_for_size(&self, size: usize) {
+    /// Also returns when `window` needs a checkpoint.
+    async fn wait_for_size(&self, size: usize, window: &LogWindow) {
         self.awaited_size.store(size, Ordering::Relaxed);
-        while self.get_overlay_size() < size {
+        while self.get_overlay_size() < size && !window.needs_checkpoint() {
             self.oversized.notified().await;
         }
     }
@@ -71,19 +75,31 @@ impl CheckpointSignals {
     }
 }
 
+impl Node {
+    /// Counts entries of `size` bytes that a replica has accepted for its log.
+    pub fn record_accepted_entries(&self, size: usize) {
+        self.log_window.add_bytes(size as u64, &self.runtime);
+        if self.log_window.needs_checkpoint() {
+            self.checkpoints.changed.notify_one();
+            self.checkpoints.oversized.notify_one();
+        }
+    }
+}
+
 pub(crate) async fn run_checkpointer(node: Arc<Node>) -> Result<()> {
-    let signals = &node.checkpoints;
+    let (signals, window) = (&node.checkpoints, &node.log_window);
     loop {
         signals.changed.notified().await;
-        let wait_for_size =
-            |size, timeout| node.runtime.run_with_timeout(timeout, signals.wait_for_size(size));
+        let wait_for_size = |size, timeout| {
+            node.runtime.run_with_timeout(timeout, signals.wait_for_size(size, window))
+        };
         let _ = wait_for_size(EARLY_CHECKPOINT_SIZE, CHECKPOINT_INTERVAL).await;
         if signals.get_overlay_size() >= LARGE_OVERLAY_SIZE
             && node.log_limits.retention >= MIN_RETENTION_FOR_DELAY
         {
             let _ = wait_for_size(MAX_DELAYED_SIZE, LARGE_OVERLAY_DELAY).await;
         }
-        let start = node.runtime.now();
+        let (start, accepted_bytes) = (node.runtime.now(), window.get_used_bytes());
         let groups = node.list_groups();
         let indexes: Vec<u64> =
             groups.iter().map(|group| write_checkpoint(&node, group)).collect::<Result<_>>()?;
@@ -92,7 +108,14 @@ pub(crate) async fn run_checkpointer(node: Arc<Node>) -> Result<()> {
             group.replica.lock().record_synced_checkpoint(index);
         }
         histogram!("stripefold_raft_checkpoint_seconds").record(node.runtime.now() - start);
-        if !remove_old_segments(&node).await? {
+        let is_log_trimmed = remove_old_segments(&node).await?;
+        // The commit of the entries that keep a segment can depend on further appends.
+        if is_log_trimmed || start >= window.get_wait_start() + CHECKPOINT_INTERVAL {
+            window.release_bytes(accepted_bytes, node.runtime.now());
+        } else if window.needs_checkpoint() {
+            node.runtime.sleep(WINDOW_RETRY_DELAY).await;
+        }
+        if !is_log_trimmed {
             signals.changed.notify_one();
         }
     }

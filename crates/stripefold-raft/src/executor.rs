@@ -117,6 +117,7 @@ async fn run_executor<M: Executable>(
             {
                 return Ok(());
             }
+            group.node.log_window.wait_for_space().await;
             copy.prefetch(&group.node, &requests);
             if !copy.execute_batch(&group.node, &group.core, term, &mut requests)? {
                 break;

@@ -20,6 +20,7 @@ use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
 use crate::log_record::{ReplayedGroup, ReplayedLog};
+use crate::log_window::LogWindow;
 use crate::log_writer::{LogQueue, run_log_writer};
 
 use crate::node::{Counters, Node, Timing};
@@ -250,6 +251,7 @@ async fn recover_node(
         segments: log.get_segments().clone(),
         log_queue: LogQueue::new(runtime.generate_u64(), replayed.own_counter.unwrap_or(0)),
         apply_queues,
+        log_window: LogWindow::new(log_limits.window_size),
         checkpoints: Default::default(),
         tickets: Default::default(),
         witnesses: Mutex::new(WitnessTable::new(replayed.witnessed)),

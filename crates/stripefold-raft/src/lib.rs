@@ -18,6 +18,7 @@ mod host;
 mod invalid_input_tests;
 mod lifecycle;
 mod log_record;
+mod log_window;
 mod log_writer;
 mod members;
 mod message;

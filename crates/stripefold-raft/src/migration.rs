@@ -244,7 +244,11 @@ mod tests {
     fn get_options(version: u32) -> LogOptions {
         LogOptions {
             version,
-            ..get_log_options(LogLimits { retention: 4000, catch_up_retention: 4000 })
+            ..get_log_options(LogLimits {
+                retention: 4000,
+                catch_up_retention: 4000,
+                window_size: 4000,
+            })
         }
     }
 

@@ -18,6 +18,7 @@ use crate::apply::ApplyQueues;
 use crate::checkpoint::CheckpointSignals;
 use crate::group::{GroupCore, ProposalTotals};
 use crate::lifecycle::Lifecycle;
+use crate::log_window::LogWindow;
 use crate::log_writer::LogQueue;
 use crate::space::LogLimits;
 use crate::state_store::StateStore;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub store: Arc<StateStore>,
     pub segments: Segments,
     pub log_queue: LogQueue,
+    pub log_window: LogWindow,
     pub apply_queues: ApplyQueues,
     pub checkpoints: CheckpointSignals,
     pub tickets: TicketTable,

@@ -18,6 +18,8 @@ const MIN_RETENTION: u64 = 16 << 10;
 /// a share of the disk.
 const CATCH_UP_RETENTION_FACTOR: u64 = 8;
 const CATCH_UP_DIVISOR: u64 = 16;
+/// The size of the log window, as a share of the disk.
+const WINDOW_DIVISOR: u64 = 32;
 /// Each of the two reserves, for granted commits and for deletions: this share of the space that
 /// other programs leave, within limits.
 const RESERVE_DIVISOR: u64 = 32;
@@ -31,6 +33,7 @@ const FULL_DISK_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct LogLimits {
     pub retention: u64,
     pub catch_up_retention: u64,
+    pub window_size: u64,
 }
 
 impl LogLimits {
@@ -39,7 +42,7 @@ impl LogLimits {
         let retention = settings.raft_log_retention.as_u64().min(get_share(RETENTION_DIVISOR));
         let catch_up_retention =
             (retention * CATCH_UP_RETENTION_FACTOR).min(get_share(CATCH_UP_DIVISOR));
-        Self { retention, catch_up_retention }
+        Self { retention, catch_up_retention, window_size: get_share(WINDOW_DIVISOR) }
     }
 }
 

@@ -25,6 +25,8 @@ pub const MAX_COMPACTION_TABLE_COUNT: u64 = 64;
 /// Writes wait at this backlog of background work. Bulk writes wait earlier.
 const WRITE_LIMIT: Backlog = Backlog { memtable_count: 3, run_count: 30 };
 const BULK_WRITE_LIMIT: Backlog = Backlog { memtable_count: 2, run_count: 16 };
+/// While space is short, the upper levels hold at most this share of the tables, or one table.
+const UPPER_LEVEL_DIVISOR: u64 = 16;
 /// The longest sleep of a thread that waits for a change.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -55,6 +57,8 @@ pub struct Engine {
     table_writes: RwLock<()>,
     /// Whether the last attempt of each [`Job`] found the disk full.
     pub is_disk_full: [AtomicBool; 2],
+    /// Whether the last attempt to drain the upper levels made no progress.
+    pub is_drain_stalled: AtomicBool,
     failure: OnceLock<(ErrorKind, String)>,
     change_count: Mutex<u64>,
     changed: Condvar,
@@ -80,6 +84,7 @@ impl Engine {
             tree_path,
             table_writes: RwLock::default(),
             is_disk_full: Default::default(),
+            is_drain_stalled: AtomicBool::default(),
             failure: OnceLock::new(),
             change_count: Mutex::default(),
             changed: Condvar::new(),
@@ -103,6 +108,18 @@ impl Engine {
 
     pub fn measure_disk_space(&self) -> io::Result<DiskSpace> {
         measure_space(&self.tree_path).map_err(convert_error)
+    }
+
+    /// True if writes have taken the space of a compaction, and one can return it. A store that
+    /// exceeds a single compaction is exempt: it would stall its writes for many of them.
+    pub fn needs_drain(&self) -> io::Result<bool> {
+        let (view, table_bytes) = (self.get_view(), self.get_table_bytes());
+        let disk_bytes = view.get_disk_bytes();
+        let unflushed_bytes = view.measure_sealed_memtables();
+        Ok(disk_bytes <= MAX_COMPACTION_TABLE_COUNT * table_bytes
+            && view.get_upper_level_bytes() + unflushed_bytes
+                > table_bytes.max(disk_bytes / UPPER_LEVEL_DIVISOR)
+            && self.measure_disk_space()?.available_bytes < self.get_reserve_bytes())
     }
 
     pub fn write_batch(&self, batch: WriteBatch) -> io::Result<()> {
@@ -162,7 +179,13 @@ impl Engine {
             let job = match backlog {
                 _ if backlog.memtable_count >= limit.memtable_count => Job::Flush,
                 _ if backlog.run_count >= limit.run_count => Job::Compaction,
-                _ => return Ok(()),
+                _ if !self.needs_drain()? => return Ok(()),
+                _ if backlog.memtable_count > 0 => Job::Flush,
+                _ if self.is_drain_stalled.load(Ordering::Relaxed) => return Ok(()),
+                _ => {
+                    self.wait_for_change(change_count);
+                    continue;
+                }
             };
             if self.is_disk_full[job as usize].load(Ordering::Relaxed) {
                 return Err(ErrorKind::StorageFull.into());

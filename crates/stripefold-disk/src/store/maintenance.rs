@@ -65,20 +65,32 @@ struct Compactor<'a> {
 
 impl Compactor<'_> {
     fn run_step(&mut self) -> io::Result<()> {
-        self.plan_reclamation()?;
         let normal = Leveled::default().with_table_target_size(self.engine.get_table_bytes());
         // Without room in any level but the last, each step takes tables towards that level.
         let draining = normal.clone().with_l0_threshold(0);
+        if self.engine.needs_drain()? {
+            let result = self.drain_levels(draining.clone());
+            let has_progress = matches!(result, Ok(true));
+            // A pending flush has yet to provide the input.
+            let is_flushing = self.engine.get_view().get_backlog().memtable_count > 0;
+            self.engine.is_drain_stalled.store(!has_progress && !is_flushing, Ordering::Relaxed);
+            if result? {
+                return Ok(());
+            }
+        } else {
+            self.engine.is_drain_stalled.store(false, Ordering::Relaxed);
+        }
+        self.plan_reclamation()?;
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
-            self.is_reclaiming = self.engine.compact_tables(draining)? || self.divide_tables()?;
+            self.is_reclaiming = self.drain_levels(draining)?;
             return Ok(());
         }
         match self.engine.compact_tables(normal) {
             Ok(true) => Ok(()),
             Ok(false) => self.scrub_table(),
             // Its steps are smaller.
-            Err(error) if is_disk_full(&error) => match self.engine.compact_tables(draining)? {
+            Err(error) if is_disk_full(&error) => match self.drain_levels(draining)? {
                 true => Ok(()),
                 false => Err(error),
             },
@@ -86,11 +98,31 @@ impl Compactor<'_> {
         }
     }
 
+    /// Takes one step towards the last level, or divides the tables for which that step is too large.
+    /// Returns false if neither is possible.
+    fn drain_levels(&mut self, strategy: Leveled) -> io::Result<bool> {
+        match self.engine.compact_tables(strategy) {
+            Ok(true) => Ok(true),
+            Err(error) if !is_disk_full(&error) => Err(error),
+            result => {
+                if self.divide_tables()? {
+                    Ok(true)
+                } else {
+                    result
+                }
+            }
+        }
+    }
+
     /// Returns false once a division no longer helps.
     fn divide_tables(&mut self) -> io::Result<bool> {
         let wide_bytes = self.engine.measure_wide_tables();
+        if wide_bytes == 0 {
+            self.divided_bytes = u64::MAX;
+            return Ok(false);
+        }
         let previous_bytes = std::mem::replace(&mut self.divided_bytes, wide_bytes);
-        Ok((1..previous_bytes).contains(&wide_bytes) && self.engine.divide_wide_tables()?)
+        Ok(wide_bytes < previous_bytes && self.engine.divide_wide_tables()?)
     }
 
     /// A deletion frees space only when its tombstone meets the value. Leveled compaction alone

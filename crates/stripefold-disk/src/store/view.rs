@@ -43,6 +43,7 @@ struct Sources {
     version_id: u64,
     first_level_run_count: usize,
     disk_bytes: u64,
+    last_level_bytes: u64,
     /// A closure, because `lsm-tree` does not export the type of its versions.
     iterate_range: Box<RangeReader>,
 }
@@ -87,6 +88,7 @@ impl Sources {
             version_id: version.id(),
             first_level_run_count: version.l0().run_count(),
             disk_bytes: version.iter_tables().map(|table| table.metadata.file_size).sum(),
+            last_level_bytes: version.iter_levels().last().map_or(0, |level| level.size()),
             iterate_range: Box::new(move |range, sequence_number| {
                 let version = full_version.clone();
                 let create_range = Tree::create_internal_range::<&[u8], _>;
@@ -179,9 +181,18 @@ impl StoreView {
         Backlog { memtable_count, run_count: self.sources.first_level_run_count }
     }
 
+    pub fn measure_sealed_memtables(&self) -> u64 {
+        self.sources.memtables[1..].iter().map(|memtable| memtable.size()).sum()
+    }
+
     /// The size of the tables.
     pub fn get_disk_bytes(&self) -> u64 {
         self.sources.disk_bytes
+    }
+
+    /// The size of the tables above the last level.
+    pub fn get_upper_level_bytes(&self) -> u64 {
+        self.sources.disk_bytes.saturating_sub(self.sources.last_level_bytes)
     }
 
     pub fn get_from_tables(&self, key: &[u8]) -> io::Result<Option<Bytes>> {

@@ -1,7 +1,8 @@
 //! Divides tables that `lsm-tree` cannot take to the last level.
 //!
 //! It merges a table only with up to 50 of the next level. The tombstones of large values are so few
-//! that one table of them spans more, and their space would never return.
+//! that one table of them spans more, and their space would never return. On a nearly
+//! full disk, the same holds for a table that spans more than the free space.
 
 use std::io;
 
@@ -11,8 +12,8 @@ use lsm_tree::compaction::{Leveled, MoveDown, PullDown};
 use super::engine::{Engine, MAX_COMPACTION_TABLE_COUNT};
 
 const LAST_LEVEL: u8 = 6;
-/// The mean number of tables in the last level that a part spans.
-const TARGET_SPAN: u128 = 16;
+/// The mean number of tables in the last level that a part spans, if the disk has space for them.
+const TARGET_SPAN: u64 = 16;
 
 impl Engine {
     /// For a tree in which a reclamation has found nothing to compact.
@@ -23,13 +24,15 @@ impl Engine {
     /// Rewrites the tables above the last level as smaller ones. Returns false if they are too many
     /// for one compaction. No other compaction may run.
     pub fn divide_wide_tables(&self) -> io::Result<bool> {
-        let upper_bytes: u64 = (0..LAST_LEVEL).map(|level| self.measure_level(level)).sum();
-        let max_bytes = (MAX_COMPACTION_TABLE_COUNT * self.get_table_bytes())
-            .min(self.measure_disk_space()?.available_bytes / 2);
+        let upper_bytes = self.get_view().get_upper_level_bytes();
+        let available_bytes = self.measure_disk_space()?.available_bytes;
+        let max_bytes =
+            (MAX_COMPACTION_TABLE_COUNT * self.get_table_bytes()).min(available_bytes / 2);
         if upper_bytes > max_bytes {
             return Ok(false);
         }
-        let part_bytes = u128::from(upper_bytes) * TARGET_SPAN * u128::from(self.get_table_bytes())
+        let span_bytes = (TARGET_SPAN * self.get_table_bytes()).min(available_bytes / 4);
+        let part_bytes = u128::from(upper_bytes) * u128::from(span_bytes)
             / u128::from(self.measure_level(LAST_LEVEL).max(1));
         let part_bytes = part_bytes.clamp(1, self.get_table_bytes().into()) as u64;
 

@@ -20,7 +20,8 @@ use crate::entry::{EntryId, Payload, get_entry_size};
 use crate::node::Node;
 
 const MAX_PENDING_READ_COUNT: usize = 1 << 16;
-/// A leader whose log write takes this many election timeouts hands over to a follower.
+/// A leader hands over to a follower when a log write or a full log window lasts this many election
+/// timeouts.
 const STALLED_LOG_FACTOR: u32 = 10;
 
 /// Receives the outcome of a proposal.
@@ -207,6 +208,7 @@ impl Replica {
         let leader = self.leader.as_mut().filter(|_| is_appended);
         let leader = leader.expect("raft-rs has no size limit, and a leader admitted the entry");
         node.counters.proposals.increment(1);
+        node.record_accepted_entries(size);
         let index = self.raft.raft_log.last_index();
         leader.proposals.push_back(Proposal { index, size, complete });
         leader.proposal_size += size;
@@ -305,7 +307,12 @@ impl Replica {
             self.step_down(node, self.raft.term, "no quorum");
         } else if leader.transfer_deadline.is_some_and(|deadline| now >= deadline) {
             self.step_down(node, self.raft.term, "leadership transfer timed out");
-        } else if let Some(start) = node.log_queue.get_write_start()
+        } else if let Some(start) = node
+            .log_queue
+            .get_write_start()
+            .into_iter()
+            .chain(node.log_window.get_stall_start())
+            .min()
             && now - start > timeout * STALLED_LOG_FACTOR
         {
             let last_index = Some(self.raft.raft_log.last_index());

@@ -211,6 +211,7 @@ impl Replica {
                     && !self.is_empty()
                     && backlog < MAX_APPLY_BACKLOG
                     && !self.is_write_queue_full(node)
+                    && !node.log_window.is_full()
             }
             Body::RequestVote { kind, last, committed } => {
                 voter_commit = Some(committed);
@@ -235,9 +236,13 @@ impl Replica {
             return;
         }
         let (vote_before, role_before) = (self.get_vote(), self.raft.state);
+        let unwritten_size = self.raft.raft_log.unstable.entries_size;
         if let Err(error) = self.raft.step(message.into_raft(sender)) {
             tracing::debug!(group = %self.group, %sender, %error, "Raft refused a message");
         }
+        node.record_accepted_entries(
+            self.raft.raft_log.unstable.entries_size.saturating_sub(unwritten_size),
+        );
         // A vote can be the only message that shows that a membership change is committed.
         if let Some(id) = voter_commit.filter(|id| id.term > 0)
             && self.raft.state != StateRole::Leader

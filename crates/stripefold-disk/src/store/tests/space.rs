@@ -60,6 +60,46 @@ fn deletions_return_their_space_without_further_writes() {
 }
 
 #[test]
+fn overwrites_leave_the_space_that_their_compaction_needs() {
+    const BATCH_LENGTH: u32 = 400;
+    const BATCH_COUNT: u32 = 15;
+    let Some(disk) = SmallDisk::mount() else { return };
+    let random = &mut StdRng::seed_from_u64(8);
+    let store = disk.open_store();
+    let mut generate_interleaved_batch = |batch_index| -> WriteBatch {
+        let keys = (0..BATCH_LENGTH).map(|index| format_key(index * BATCH_COUNT + batch_index));
+        keys.map(|key| (key, generate_value(random, 1000))).collect()
+    };
+    let batches = Vec::from_iter((0..BATCH_COUNT).map(&mut generate_interleaved_batch));
+    for batch in batches.iter().cycle().take(5 * batches.len()) {
+        store.write(batch.clone()).unwrap();
+    }
+    for batch in batches {
+        store.write(batch.into_iter().map(|(key, _)| (key, None)).collect()).unwrap();
+    }
+    wait_until(|| disk.get_available_bytes() > 15 << 20);
+}
+
+#[test]
+fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space() {
+    const KEY_COUNT: u32 = 6000;
+    let Some(disk) = SmallDisk::mount() else { return };
+    let random = &mut StdRng::seed_from_u64(9);
+    let store = disk.open_store();
+    for start in (0..KEY_COUNT).step_by(200) {
+        let keys = (start..start + 200).map(format_key);
+        store.write(keys.map(|key| (key, generate_value(random, 1000))).collect()).unwrap();
+    }
+    let is_flushed = || store.engine.get_view().get_backlog().memtable_count == 0;
+    wait_until(|| is_flushed() && disk.get_available_bytes() > 9 << 20);
+    let filler = vec![0; disk.get_available_bytes() as usize - (3 << 20)];
+    std::fs::write(disk.0.path().join("filler"), filler).unwrap();
+    let deleted_numbers = (0..KEY_COUNT).step_by(4);
+    store.write(deleted_numbers.map(|number| (format_key(number), None)).collect()).unwrap();
+    wait_until(|| store.get_disk_bytes() < u64::from(KEY_COUNT) * 850);
+}
+
+#[test]
 fn few_tombstones_return_the_space_of_hundreds_of_tables() {
     const KEY_COUNT: u32 = 16_000;
     const VALUE_LENGTH: usize = 1000;

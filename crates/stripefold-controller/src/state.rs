@@ -266,3 +266,9 @@ impl StateMachine for ControllerMachine {
         Ok(is_current)
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("log-2", change: Change);
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", header: Header, node: Node, node_record: (NodeId, NodeRecord), placement_group: (PlacementGroup, u32));

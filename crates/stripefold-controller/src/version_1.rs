@@ -41,12 +41,12 @@ define_frozen_types! {
 
 #[test]
 fn every_value_and_command_of_format_1_is_convertible() {
+    use stripefold_golden::check_upgrade;
     use stripefold_protocol::version_1::ClusterMap;
-    use stripefold_sim_platform::samples::check_upgrade;
-    check_upgrade::<Change>(UPGRADE.command);
-    check_upgrade::<Header>(|value| upgrade_value(b"h", value));
-    check_upgrade::<Node>(|value| upgrade_value(b"n", value));
-    check_upgrade::<(u64, NodeRecord)>(|value| upgrade_value(b"r", value));
-    check_upgrade::<(PlacementGroup, u32)>(|value| upgrade_value(b"g", value));
-    check_upgrade::<ClusterMap>(upgrade_bytes::<ClusterMap, current::ClusterMap>);
+    check_upgrade::<Change, _>(UPGRADE.command);
+    check_upgrade::<Header, _>(|value| upgrade_value(b"h", value));
+    check_upgrade::<Node, _>(|value| upgrade_value(b"n", value));
+    check_upgrade::<(u64, NodeRecord), _>(|value| upgrade_value(b"r", value));
+    check_upgrade::<(PlacementGroup, u32), _>(|value| upgrade_value(b"g", value));
+    check_upgrade::<ClusterMap, _>(upgrade_bytes::<ClusterMap, current::ClusterMap>);
 }

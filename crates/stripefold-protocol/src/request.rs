@@ -32,7 +32,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ROLES: &'static [Role];
 }
 
-/// Implements [`Request`]: `define_request!(200, WriteFragment => (), Role::ANY);`
+/// Implements [`Request`], with a test of its golden bytes: `define_request!(200, WriteFragment => (), Role::ANY);`
 #[macro_export]
 macro_rules! define_request {
     ($method:literal, $request:ident => $response:ty, $roles:expr) => {
@@ -41,6 +41,14 @@ macro_rules! define_request {
             const METHOD: u16 = $method;
             const NAME: &'static str = stringify!($request);
             const ROLES: &'static [$crate::Role] = $roles;
+        }
+
+        #[cfg(test)]
+        stripefold_golden::paste! {
+            stripefold_golden::define_golden_tests!(
+                "wire-2",
+                [<method_ $method _ $request>]: ($request, $response)
+            );
         }
     };
 }

@@ -156,3 +156,6 @@ pub(crate) fn read_entries(
     }
     Ok(entries)
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("log-2", log_record: LogRecord);

@@ -220,3 +220,6 @@ impl StateStore {
         }));
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", checkpoint: Checkpoint);

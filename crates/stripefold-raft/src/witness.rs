@@ -113,3 +113,6 @@ impl WitnessTable {
         nodes.into_iter().filter_map(|node| Some((node, self.get_counter(node)?))).collect()
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", rollback: Rollback);

@@ -26,7 +26,6 @@ mod executor;
 mod machine;
 mod network;
 mod process;
-pub mod samples;
 mod world;
 
 pub use disk::{DiskSnapshot, SimulatedDisk};

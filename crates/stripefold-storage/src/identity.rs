@@ -70,3 +70,6 @@ pub async fn restore_identity(platform: &NodePlatform, cluster: ClusterId, node:
         }
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", identity: Identity);

@@ -104,3 +104,6 @@ impl Witness {
         Ok(())
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", progress: Progress);

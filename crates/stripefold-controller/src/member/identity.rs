@@ -144,3 +144,6 @@ impl Disk for IdentityDisk {
         self.disk.get_space()
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", identity: Identity);

@@ -99,3 +99,6 @@ pub fn install_update(cluster: &ClusterClient, update: ClusterMapUpdate) {
     map.apply_update(update);
     cluster.install_map(map);
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", cached_map: ClusterMap);

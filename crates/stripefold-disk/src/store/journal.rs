@@ -110,3 +110,6 @@ pub fn run_operation<T>(operation: impl Future<Output = Result<T>>) -> io::Resul
         error => io::Error::other(error),
     })
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", journal_record: BatchPart<WriteBatch>);

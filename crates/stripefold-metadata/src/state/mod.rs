@@ -33,6 +33,8 @@ mod workflows;
 #[cfg(test)]
 mod file_tests;
 #[cfg(test)]
+mod golden_tests;
+#[cfg(test)]
 mod limit_tests;
 #[cfg(test)]
 mod namespace_tests;

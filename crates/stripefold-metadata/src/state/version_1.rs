@@ -238,24 +238,24 @@ define_frozen_types! {
 
 #[test]
 fn every_value_and_command_of_format_1_is_convertible() {
-    use stripefold_sim_platform::samples::check_upgrade;
+    use stripefold_golden::check_upgrade;
     let select = |prefix: Prefix| {
         move |value: &[u8]| upgrade_value(&[prefix as u8], value).map(Option::unwrap)
     };
-    check_upgrade::<LogEntry>(|command| {
+    check_upgrade::<LogEntry, _>(|command| {
         decode_command(&(UPGRADE.command)(command)?).unwrap().map(|_| Vec::new())
     });
-    check_upgrade::<Header>(select(Prefix::Header));
-    check_upgrade::<InodeRecord>(select(Prefix::Inode));
-    check_upgrade::<Partition>(select(Prefix::Partition));
-    check_upgrade::<EntryRecord>(select(Prefix::Entry));
-    check_upgrade::<VersionedExtent>(select(Prefix::Extent));
-    check_upgrade::<Progress>(select(Prefix::MutationResult));
-    check_upgrade::<Stripe>(select(Prefix::RetainedStripes));
-    check_upgrade::<ExtentRange>(select(Prefix::HiddenExtents));
-    check_upgrade::<Session>(select(Prefix::Sessions));
-    check_upgrade::<Holder>(select(Prefix::Leases));
-    check_upgrade::<Transaction>(select(Prefix::Transactions));
-    check_upgrade::<Outcome>(select(Prefix::StepResults));
-    check_upgrade::<PartitionSummary>(select(Prefix::DirtyPartitions));
+    check_upgrade::<Header, _>(select(Prefix::Header));
+    check_upgrade::<InodeRecord, _>(select(Prefix::Inode));
+    check_upgrade::<Partition, _>(select(Prefix::Partition));
+    check_upgrade::<EntryRecord, _>(select(Prefix::Entry));
+    check_upgrade::<VersionedExtent, _>(select(Prefix::Extent));
+    check_upgrade::<Progress, _>(select(Prefix::MutationResult));
+    check_upgrade::<Stripe, _>(select(Prefix::RetainedStripes));
+    check_upgrade::<ExtentRange, _>(select(Prefix::HiddenExtents));
+    check_upgrade::<Session, _>(select(Prefix::Sessions));
+    check_upgrade::<Holder, _>(select(Prefix::Leases));
+    check_upgrade::<Transaction, _>(select(Prefix::Transactions));
+    check_upgrade::<Outcome, _>(select(Prefix::StepResults));
+    check_upgrade::<PartitionSummary, _>(select(Prefix::DirtyPartitions));
 }

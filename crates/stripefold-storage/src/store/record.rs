@@ -122,3 +122,9 @@ impl IndexEntry {
         LogPosition { offset: self.position.offset.saturating_add(1), ..self.position }
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("log-1", record: Record);
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", index_entry: IndexEntry);

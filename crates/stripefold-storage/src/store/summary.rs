@@ -166,3 +166,6 @@ impl Summary {
         self.changed_keys.insert(SummaryKey::Segment(entry.position.segment));
     }
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", summary: (SummaryKey, Cursors, SegmentUsage, SlotUsage, Fence));

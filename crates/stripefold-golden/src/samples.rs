@@ -9,7 +9,7 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, EnumAccess, IntoDeserializer, MapAccess, SeqAccess,
     VariantAccess, Visitor,
 };
-use serde::{Deserializer, Serialize, forward_to_deserialize_any};
+use serde::{Deserializer, forward_to_deserialize_any};
 
 /// The search ends after this many values without a new variant.
 const MAX_REDUNDANT_SAMPLE_COUNT: usize = 5000;
@@ -229,14 +229,5 @@ impl<'de> VariantAccess<'de> for Variant<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         self.source.visit_items(fields.len(), visitor)
-    }
-}
-
-/// Panics unless `convert` accepts the encoding of each sample of `Old`.
-pub fn check_upgrade<Old: Serialize + DeserializeOwned>(
-    convert: impl Fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>,
-) {
-    for sample in generate_samples::<Old>() {
-        convert(&stripefold_protocol::encode(&sample)).expect("each old value is convertible");
     }
 }

@@ -1,0 +1,27 @@
+//! The value of each key prefix that holds more than integers and byte strings. A table's key is
+//! paired with its value.
+
+use stripefold_protocol::metadata::{LeaseKey, Revocation};
+use stripefold_protocol::{CacheId, Stripe};
+
+use super::*;
+
+stripefold_golden::define_golden_tests!(
+    "disk-2",
+    header: Header,
+    inode: inodes::InodeRecord,
+    partition: directories::Partition,
+    entry: directories::EntryRecord,
+    extent: extents::VersionedExtent,
+    mutation_result: Progress,
+    garbage_stripe: Stripe,
+    hidden_extents: ExtentRange,
+    session: (SessionId, Session),
+    lease: ((LeaseKey, SessionId), leases::Holder),
+    revocation: ((SessionId, Revocation), CacheId),
+    lock_grant: ((InodeId, SessionId), file_locks::SessionLocks),
+    transaction: (u64, Transaction),
+    packer: (packs::PackSource, SessionId),
+    step_result: (StepId, Outcome),
+    dirty_partition: (InodeId, PartitionSummary),
+);

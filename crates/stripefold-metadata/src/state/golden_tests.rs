@@ -24,4 +24,5 @@ stripefold_golden::define_golden_tests!(
     packer: (packs::PackSource, SessionId),
     step_result: (StepId, Outcome),
     dirty_partition: (InodeId, PartitionSummary),
+    owned_tree: (InodeId, ownership::Owner),
 );

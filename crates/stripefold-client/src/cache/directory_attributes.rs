@@ -59,9 +59,9 @@ impl ShardCache {
         &mut self,
         id: InodeId,
     ) -> Option<(PartitionAttributes, Validity)> {
-        let (unit, unchanged_since) = self.find_leased_unit(LeaseKey::Contents(id))?;
+        let (scope, unchanged_since) = self.find_leased_scope(LeaseKey::Contents(id))?;
         let (_, attributes) =
-            unit.directory.attributes.filter(|(index, _)| *index >= unchanged_since)?;
+            scope.directory.attributes.filter(|(index, _)| *index >= unchanged_since)?;
         let validity = self.create_validity(LeaseKey::Contents(id));
         Some((self.overlay_partition(id, attributes), validity))
     }
@@ -74,7 +74,7 @@ impl ShardCache {
         index: u64,
     ) -> PartitionAttributes {
         let min_index = self.min_index;
-        let state = &mut self.ensure_unit(LeaseKey::Contents(id)).directory;
+        let state = &mut self.ensure_scope(LeaseKey::Contents(id)).directory;
         let cached_index = state.attributes.map_or(0, |(index, _)| index);
         if index >= min_index.max(state.min_index).max(cached_index) {
             state.attributes = Some((index, attributes));
@@ -87,9 +87,11 @@ impl ShardCache {
         id: InodeId,
         mut attributes: PartitionAttributes,
     ) -> PartitionAttributes {
-        let unit = self.units.get(&LeaseKey::Contents(id));
-        let own_times =
-            [unit.map(|unit| unit.directory.own_change_time), self.log.overlay.find_entry_time(id)];
+        let scope = self.scopes.get(&LeaseKey::Contents(id));
+        let own_times = [
+            scope.map(|scope| scope.directory.own_change_time),
+            self.log.overlay.find_entry_time(id),
+        ];
         attributes.change_time =
             own_times.into_iter().flatten().fold(attributes.change_time, Ord::max);
         attributes
@@ -97,7 +99,7 @@ impl ShardCache {
 
     /// Applies an own change of an entry in this shard's partition of a split directory.
     pub fn apply_partition_change(&mut self, change: &EntryChange, has_subdirectory_changes: bool) {
-        let state = &mut self.ensure_unit(LeaseKey::Contents(change.directory)).directory;
+        let state = &mut self.ensure_scope(LeaseKey::Contents(change.directory)).directory;
         state.own_change_time = state.own_change_time.max(change.time);
         if has_subdirectory_changes {
             state.min_index = state.min_index.max(change.index);
@@ -108,7 +110,7 @@ impl ShardCache {
     /// The valid mode and owner of a directory that many clients are changing.
     pub fn find_hot_directory(&mut self, id: InodeId) -> Option<Arc<Inode>> {
         let inode = self.find_inode(id)?;
-        let state = &mut self.units.get_mut(&LeaseKey::Attributes(id))?.directory;
+        let state = &mut self.scopes.get_mut(&LeaseKey::Attributes(id))?.directory;
         let age = Some(self.now - state.hot_time?).filter(|age| *age < HOT_PERIOD)?;
         if age >= HOT_REFRESH_AGE && !std::mem::replace(&mut state.is_refreshing, true) {
             self.requests.push(CacheRequest::RefreshDirectory(id));
@@ -119,7 +121,7 @@ impl ShardCache {
     /// Asks for the times and their leases in the background, so that the kernel can cache them again.
     pub fn refresh_directory(&mut self, id: InodeId) {
         let now = self.now;
-        let state = &mut self.ensure_unit(LeaseKey::Attributes(id)).directory;
+        let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
         if now >= state.next_refresh_time {
             state.next_refresh_time = now + HOT_REFRESH_AGE;
             self.requests.push(CacheRequest::RefreshDirectory(id));
@@ -128,7 +130,7 @@ impl ShardCache {
 
     /// `hot_time` is that of the request which found the directory hot, if it did.
     pub fn set_hot_time(&mut self, id: InodeId, hot_time: Option<Instant>) {
-        let state = &mut self.ensure_unit(LeaseKey::Attributes(id)).directory;
+        let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
         (state.hot_time, state.is_refreshing) = (hot_time, false);
     }
 }

@@ -23,8 +23,8 @@ pub(super) struct CachedInode {
     byte_count: usize,
 }
 
-/// The unit that stores `inode`. For a volatile inode that unit's lease does not cover it.
-fn get_unit_key(inode: &Inode) -> LeaseKey {
+/// The scope that stores `inode`. For a volatile inode that scope's lease does not cover it.
+fn get_scope_key(inode: &Inode) -> LeaseKey {
     inode.get_lease_key().unwrap_or(LeaseKey::Contents(inode.parent))
 }
 
@@ -58,7 +58,7 @@ impl CachedInode {
 impl ShardCache {
     pub(super) fn is_inode_covered(&mut self, id: InodeId, key: LeaseKey) -> bool {
         let Some(index) = self.inodes.get(&id).map(|cached| cached.index) else { return false };
-        self.find_leased_unit(key).is_some_and(|(_, min_index)| index >= min_index)
+        self.find_leased_scope(key).is_some_and(|(_, min_index)| index >= min_index)
     }
 
     /// The lease under which the cached inode is valid, except for the times and links of a directory.
@@ -71,7 +71,7 @@ impl ShardCache {
 
     pub fn find_inode(&mut self, id: InodeId) -> Option<Arc<Inode>> {
         if let Some(inode) = self.log.overlay.find_inode(id).cloned() {
-            return self.is_overlay_valid(get_unit_key(&inode).get_directory()).then_some(inode);
+            return self.is_overlay_valid(get_scope_key(&inode).get_directory()).then_some(inode);
         }
         self.find_coverage(id)?;
         Some(self.inodes.get(&id)?.inode.clone())
@@ -84,8 +84,8 @@ impl ShardCache {
 
     /// Up to `max_count` of the regular files under the valid lease of `directory`.
     pub fn list_cached_files(&mut self, directory: InodeId, max_count: usize) -> Vec<InodeId> {
-        let unit = self.find_leased_unit(LeaseKey::Contents(directory));
-        let ids = unit.iter().flat_map(|(unit, _)| &unit.inodes);
+        let scope = self.find_leased_scope(LeaseKey::Contents(directory));
+        let ids = scope.iter().flat_map(|(scope, _)| &scope.inodes);
         let mut ids: Vec<_> = ids.copied().take(max_count).collect();
         ids.retain(|id| self.find_kind(*id) == Some(FileKind::Regular));
         ids
@@ -108,7 +108,7 @@ impl ShardCache {
 
     /// Caches a state that was current at `index`. Returns it, or a newer cached state.
     pub fn insert_inode(&mut self, inode: Inode, index: u64) -> Arc<Inode> {
-        let (id, key) = (inode.id, get_unit_key(&inode));
+        let (id, key) = (inode.id, get_scope_key(&inode));
         self.set_partitions(id, &inode.partitions);
         match self.inodes.get_mut(&id) {
             Some(cached) if cached.inode.version >= inode.version => {
@@ -128,7 +128,7 @@ impl ShardCache {
             extent_pages: VecDeque::new(),
             byte_count: 0,
         };
-        self.ensure_unit(key).inodes.insert(id);
+        self.ensure_scope(key).inodes.insert(id);
         self.inodes.insert(id, cached);
         self.update_inode(id, |_| {});
         inode
@@ -136,18 +136,18 @@ impl ShardCache {
 
     fn remove_inode(&mut self, id: InodeId) {
         if let Some(cached) = self.inodes.remove(&id) {
-            let unit = self.ensure_unit(get_unit_key(&cached.inode));
-            unit.inodes.remove(&id);
-            unit.charge.adjust(cached.byte_count, 0);
+            let scope = self.ensure_scope(get_scope_key(&cached.inode));
+            scope.inodes.remove(&id);
+            scope.charge.adjust(cached.byte_count, 0);
         }
     }
 
     fn update_inode(&mut self, id: InodeId, update: impl FnOnce(&mut CachedInode)) {
         let Some(cached) = self.inodes.get_mut(&id) else { return };
         update(cached);
-        let (key, byte_count) = (get_unit_key(&cached.inode), cached.compute_byte_count());
+        let (key, byte_count) = (get_scope_key(&cached.inode), cached.compute_byte_count());
         let previous_byte_count = std::mem::replace(&mut cached.byte_count, byte_count);
-        self.ensure_unit(key).charge.adjust(previous_byte_count, byte_count);
+        self.ensure_scope(key).charge.adjust(previous_byte_count, byte_count);
     }
 
     pub fn apply_inode_change(&mut self, inode: &Inode) {

@@ -14,8 +14,8 @@ use crate::{LeaseId, Validity};
 impl ShardCache {
     /// Call it only while the lease of `key` is valid.
     pub(super) fn create_validity(&mut self, key: LeaseKey) -> Validity {
-        let Some(unit) = self.units.get_mut(&key) else { return Validity::default() };
-        let lease = unit.kernel_lease.get_or_insert_with(|| {
+        let Some(scope) = self.scopes.get_mut(&key) else { return Validity::default() };
+        let lease = scope.kernel_lease.get_or_insert_with(|| {
             let id = LeaseId(self.context.kernel_lease_count.fetch_add(1, Ordering::Relaxed));
             Arc::new(KernelLease { id, is_revoked: false.into() })
         });
@@ -37,7 +37,7 @@ impl ShardCache {
     }
 
     pub(super) fn revoke_kernel_lease(&mut self, key: LeaseKey) {
-        if let Some(lease) = self.units.get_mut(&key).and_then(|unit| unit.kernel_lease.take()) {
+        if let Some(lease) = self.scopes.get_mut(&key).and_then(|scope| scope.kernel_lease.take()) {
             lease.is_revoked.store(true, Ordering::SeqCst);
             self.context.kernel.get().into_iter().for_each(|kernel| kernel.revoke_lease(lease.id));
         }
@@ -46,7 +46,7 @@ impl ShardCache {
     /// The kernel counts a timeout from when a thread applies the reply, so it can outlast the term.
     pub fn revoke_lapsed_kernel_leases(&mut self) {
         if self.now >= self.term_end && std::mem::take(&mut self.has_kernel_leases) {
-            for key in self.units.keys().copied().collect::<Vec<_>>() {
+            for key in self.scopes.keys().copied().collect::<Vec<_>>() {
                 self.revoke_kernel_lease(key);
             }
         }

@@ -24,14 +24,14 @@ impl ShardCache {
     /// Queues the acquisition of `key`, unless it is held, in flight or recently refused.
     pub fn request_lease(&mut self, key: LeaseKey) {
         let is_needless =
-            self.units.get(&key).is_some_and(|unit| unit.grant.is_some() || unit.is_requested);
+            self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some() || scope.is_requested);
         if is_needless
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
             || !self.record_unleased_read(key) && self.is_backing_off(key)
         {
             return;
         }
-        self.ensure_unit(key).is_requested = true;
+        self.ensure_scope(key).is_requested = true;
         self.keys_to_acquire.push(key);
         self.start_sending_leases();
     }
@@ -40,7 +40,7 @@ impl ShardCache {
     /// likely to follow.
     pub fn request_urgent_lease(&mut self, key: LeaseKey) {
         if !self.has_lease(key) {
-            self.ensure_unit(key).names.unleased_read_count = URGENT_READ_COUNT;
+            self.ensure_scope(key).names.unleased_read_count = URGENT_READ_COUNT;
             self.request_lease(key);
         }
     }
@@ -51,25 +51,25 @@ impl ShardCache {
 
     /// Returns true if the lease of `key` has become urgent.
     fn record_unleased_read(&mut self, key: LeaseKey) -> bool {
-        let (LeaseKey::Contents(_), Some(unit)) = (key, self.units.get_mut(&key)) else {
+        let (LeaseKey::Contents(_), Some(scope)) = (key, self.scopes.get_mut(&key)) else {
             return false;
         };
-        unit.names.unleased_read_count = unit.names.unleased_read_count.saturating_add(1);
-        unit.names.unleased_read_count >= URGENT_READ_COUNT
+        scope.names.unleased_read_count = scope.names.unleased_read_count.saturating_add(1);
+        scope.names.unleased_read_count >= URGENT_READ_COUNT
     }
 
     /// Returns true if the lease of `key` is urgent, and restarts its count then.
     fn take_urgency(&mut self, key: LeaseKey) -> bool {
-        let count = self.units.get_mut(&key).map(|unit| &mut unit.names.unleased_read_count);
+        let count = self.scopes.get_mut(&key).map(|scope| &mut scope.names.unleased_read_count);
         count.filter(|count| **count >= URGENT_READ_COUNT).map(std::mem::take).is_some()
     }
 
     pub fn is_lease_requested(&self, key: LeaseKey) -> bool {
-        self.units.get(&key).is_some_and(|unit| unit.is_requested)
+        self.scopes.get(&key).is_some_and(|scope| scope.is_requested)
     }
 
     pub fn has_lease(&self, key: LeaseKey) -> bool {
-        self.units.get(&key).is_some_and(|unit| unit.grant.is_some())
+        self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some())
     }
 
     pub fn has_leases(&self) -> bool {
@@ -105,19 +105,19 @@ impl ShardCache {
     /// Ends the request for `key` that was sent in `generation`.
     pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
         let is_current = generation == Some(self.generation);
-        let unit = self.ensure_unit(key);
-        unit.is_requested = false;
+        let scope = self.ensure_scope(key);
+        scope.is_requested = false;
         match grant {
             None => self.context.refusals.record_refusal(key, self.now),
             // The revocation has overtaken the grant.
-            Some(grant) if grant.index < unit.revoked_index => {}
+            Some(grant) if grant.index < scope.revoked_index => {}
             Some(grant) if is_current => {
-                unit.abandoned_grant_index = None;
-                let is_new = unit.grant.replace(grant).is_none();
+                scope.abandoned_grant_index = None;
+                let is_new = scope.grant.replace(grant).is_none();
                 self.grant_count += usize::from(is_new);
                 self.consider_listing_fetch(key);
             }
-            Some(grant) => unit.abandoned_grant_index = Some(grant.index),
+            Some(grant) => scope.abandoned_grant_index = Some(grant.index),
         }
     }
 
@@ -125,7 +125,7 @@ impl ShardCache {
     pub fn set_session(&mut self, session: Option<SessionId>, term_end: Instant) {
         self.discard_log(&Error::SessionExpired);
         self.abandon_all_leases();
-        self.units.values_mut().for_each(|unit| unit.abandoned_grant_index = None);
+        self.scopes.values_mut().for_each(|scope| scope.abandoned_grant_index = None);
         self.leases_to_release.clear();
         self.unacknowledged.clear();
         self.session = session;
@@ -157,14 +157,14 @@ impl ShardCache {
             let Revocation { index, key } = revocation;
             self.last_revocation_index = self.last_revocation_index.max(index);
             self.write_leases.is_recalled |= matches!(key, LeaseKey::Exclusive(_));
-            if let Some(unit) = self.units.get_mut(&key) {
-                unit.revoked_index = unit.revoked_index.max(index);
-                if unit.grant.is_some_and(|grant| grant.index < index) {
+            if let Some(scope) = self.scopes.get_mut(&key) {
+                scope.revoked_index = scope.revoked_index.max(index);
+                if scope.grant.is_some_and(|grant| grant.index < index) {
                     self.abandon_lease(key);
                     self.drop_items(key);
                 }
-                let unit = self.ensure_unit(key);
-                unit.abandoned_grant_index.take_if(|grant_index| *grant_index < index);
+                let scope = self.ensure_scope(key);
+                scope.abandoned_grant_index.take_if(|grant_index| *grant_index < index);
             }
             acknowledgements.push(revocation);
         }
@@ -180,9 +180,9 @@ impl ShardCache {
 
     /// Stops using the lease of `key` and invalidates the kernel. A later sweep releases it.
     pub fn abandon_lease(&mut self, key: LeaseKey) {
-        let Some(unit) = self.units.get_mut(&key) else { return };
-        let Some(grant) = unit.grant.take() else { return };
-        unit.abandoned_grant_index = Some(grant.index);
+        let Some(scope) = self.scopes.get_mut(&key) else { return };
+        let Some(grant) = scope.grant.take() else { return };
+        scope.abandoned_grant_index = Some(grant.index);
         self.grant_count -= 1;
         self.next_sweep = Instant::default();
         self.revoke_kernel_lease(key);
@@ -190,7 +190,7 @@ impl ShardCache {
 
     pub fn abandon_all_leases(&mut self) {
         self.generation += 1;
-        for key in self.units.keys().copied().collect::<Vec<_>>() {
+        for key in self.scopes.keys().copied().collect::<Vec<_>>() {
             self.abandon_lease(key);
         }
     }

@@ -95,7 +95,7 @@ pub(crate) struct ShardCache {
     term_end: Instant,
     /// Raised when all leases are dropped, which voids the grants in flight.
     generation: u64,
-    units: FxHashMap<LeaseKey, Unit>,
+    scopes: FxHashMap<LeaseKey, LeaseScope>,
     inodes: FxHashMap<InodeId, CachedInode>,
     /// Counts the own mutations in flight per name. Other clients can already build on their
     /// result, and no revocation tells this cache, so it does not answer for these names.
@@ -106,7 +106,7 @@ pub(crate) struct ShardCache {
     write_leases: WriteLeases,
     owned_trees: ownership::OwnedTrees,
     last_revocation_index: u64,
-    /// The partitions of the latest split directories. A full cache can evict their unit at once,
+    /// The partitions of the latest split directories. A full cache can evict their scope at once,
     /// and a redirected request would then never reach the right shard.
     recent_splits: FxHashMap<InodeId, Arc<[ShardId]>>,
     /// The log index of the newest own mutation.
@@ -125,7 +125,7 @@ pub(crate) struct ShardCache {
 }
 
 /// One lease key: its lease, and the items that the lease covers or would cover.
-struct Unit {
+struct LeaseScope {
     grant: Option<Grant>,
     /// A grant that is no longer used, but that the shard still records.
     abandoned_grant_index: Option<u64>,
@@ -142,14 +142,14 @@ struct Unit {
     directory: DirectoryState,
 }
 
-/// A unit's share of the cache's memory.
+/// A scope's share of the cache's memory.
 struct Charge {
     total: Arc<AtomicUsize>,
     byte_count: usize,
 }
 
-/// The memory of a unit without items, with slack in its hash table.
-const UNIT_BYTES: usize = 2 * size_of::<Unit>();
+/// The memory of a scope without items, with slack in its hash table.
+const UNIT_BYTES: usize = 2 * size_of::<LeaseScope>();
 
 impl Charge {
     fn adjust(&mut self, removed_bytes: usize, added_bytes: usize) {
@@ -175,7 +175,7 @@ impl ShardCache {
             session: None,
             term_end: Instant::default(),
             generation: 0,
-            units: FxHashMap::default(),
+            scopes: FxHashMap::default(),
             inodes: FxHashMap::default(),
             changing_names: FxHashMap::default(),
             changing_inodes: FxHashMap::default(),
@@ -204,12 +204,12 @@ impl ShardCache {
         (result, std::mem::take(&mut self.requests))
     }
 
-    fn ensure_unit(&mut self, key: LeaseKey) -> &mut Unit {
+    fn ensure_scope(&mut self, key: LeaseKey) -> &mut LeaseScope {
         self.next_sweep = Instant::default();
-        let unit = self.units.entry(key).or_insert_with(|| {
+        let scope = self.scopes.entry(key).or_insert_with(|| {
             let mut charge = Charge { total: self.context.byte_count.clone(), byte_count: 0 };
             charge.adjust(0, UNIT_BYTES);
-            Unit {
+            LeaseScope {
                 grant: None,
                 abandoned_grant_index: None,
                 revoked_index: 0,
@@ -223,27 +223,27 @@ impl ShardCache {
                 directory: DirectoryState::default(),
             }
         });
-        unit.last_used = self.now;
-        unit
+        scope.last_used = self.now;
+        scope
     }
 
-    /// The unit of `key` and the smallest valid item index, if its lease is valid.
-    fn find_leased_unit(&mut self, key: LeaseKey) -> Option<(&mut Unit, u64)> {
-        let unit = self.units.get_mut(&key).filter(|_| self.now < self.term_end)?;
-        let unchanged_since = unit.grant?.unchanged_since;
-        unit.last_used = self.now;
+    /// The scope of `key` and the smallest valid item index, if its lease is valid.
+    fn find_leased_scope(&mut self, key: LeaseKey) -> Option<(&mut LeaseScope, u64)> {
+        let scope = self.scopes.get_mut(&key).filter(|_| self.now < self.term_end)?;
+        let unchanged_since = scope.grant?.unchanged_since;
+        scope.last_used = self.now;
         self.next_sweep = Instant::default();
-        Some((unit, unchanged_since))
+        Some((scope, unchanged_since))
     }
 
     fn drop_items(&mut self, key: LeaseKey) {
         let has_items = !matches!(key, LeaseKey::Exclusive(_));
-        let Some(unit) = self.units.get_mut(&key).filter(|_| has_items) else { return };
+        let Some(scope) = self.scopes.get_mut(&key).filter(|_| has_items) else { return };
         self.min_index = self.own_index;
-        unit.names.clear(self.own_index);
-        for inode in std::mem::take(&mut unit.inodes) {
+        scope.names.clear(self.own_index);
+        for inode in std::mem::take(&mut scope.inodes) {
             self.inodes.remove(&inode);
         }
-        unit.charge.adjust(unit.charge.byte_count, UNIT_BYTES);
+        scope.charge.adjust(scope.charge.byte_count, UNIT_BYTES);
     }
 }

@@ -116,16 +116,17 @@ impl Names {
 impl ShardCache {
     /// Call it on the cache of the directory's home shard.
     pub fn get_partitions(&self, directory: InodeId) -> Option<Arc<[ShardId]>> {
-        let unit = self.units.get(&LeaseKey::Attributes(directory));
-        unit.and_then(|unit| unit.partitions.as_ref())
+        let scope = self.scopes.get(&LeaseKey::Attributes(directory));
+        scope
+            .and_then(|scope| scope.partitions.as_ref())
             .or_else(|| self.recent_splits.get(&directory))
             .cloned()
     }
 
     pub fn set_partitions(&mut self, directory: InodeId, partitions: &[ShardId]) {
         if !partitions.is_empty() {
-            let unit = self.ensure_unit(LeaseKey::Attributes(directory));
-            let partitions = unit.partitions.get_or_insert_with(|| partitions.into()).clone();
+            let scope = self.ensure_scope(LeaseKey::Attributes(directory));
+            let partitions = scope.partitions.get_or_insert_with(|| partitions.into()).clone();
             if self.recent_splits.len() >= MAX_RECENT_SPLIT_COUNT {
                 self.recent_splits.clear();
             }
@@ -142,27 +143,27 @@ impl ShardCache {
             return self.is_overlay_valid(partition.directory).then_some(entry);
         }
         let key = LeaseKey::Contents(partition.directory);
-        let (unit, unchanged_since) = self.find_leased_unit(key)?;
-        match unit.names.items.get(&create_item_key(partition.directory, name)) {
+        let (scope, unchanged_since) = self.find_leased_scope(key)?;
+        match scope.names.items.get(&create_item_key(partition.directory, name)) {
             Some(item) => (item.index >= unchanged_since).then_some(item.entry),
-            None => unit.names.is_complete(partition, unchanged_since).then_some(None),
+            None => scope.names.is_complete(partition, unchanged_since).then_some(None),
         }
     }
 
     /// The last known target of `name`, whether or not it is valid.
-    pub fn guess_entry(&self, directory: InodeId, name: &Name) -> Option<Entry> {
+    pub fn get_last_known_entry(&self, directory: InodeId, name: &Name) -> Option<Entry> {
         if let Some(entry) = self.log.overlay.find_name(directory, name) {
             return entry;
         }
-        let unit = self.units.get(&LeaseKey::Contents(directory))?;
-        unit.names.items.get(&create_item_key(directory, name))?.entry
+        let scope = self.scopes.get(&LeaseKey::Contents(directory))?;
+        scope.names.items.get(&create_item_key(directory, name))?.entry
     }
 
     /// All entries in readdir order, if the listing is valid.
     pub fn find_listing(&mut self, partition: Partition) -> Option<Vec<(Name, Entry)>> {
         let key = LeaseKey::Contents(partition.directory);
-        let (unit, unchanged_since) = self.find_leased_unit(key)?;
-        let names = &unit.names;
+        let (scope, unchanged_since) = self.find_leased_scope(key)?;
+        let names = &scope.names;
         let is_usable = names.is_complete(partition, unchanged_since)
             && names.items.len() as u64 <= 4 * MAX_LISTING_LENGTH;
         let directory = partition.directory;
@@ -170,10 +171,11 @@ impl ShardCache {
             return None;
         }
         let overlay = &self.log.overlay;
-        let committed = self.units.get(&key)?.names.items.iter().filter_map(|((_, name), item)| {
-            let entry = item.entry.filter(|_| overlay.find_name(directory, name).is_none())?;
-            Some((name.clone(), entry))
-        });
+        let committed =
+            self.scopes.get(&key)?.names.items.iter().filter_map(|((_, name), item)| {
+                let entry = item.entry.filter(|_| overlay.find_name(directory, name).is_none())?;
+                Some((name.clone(), entry))
+            });
         let mut entries: Vec<_> = committed.collect();
         let committed_count = entries.len();
         entries.extend(
@@ -187,15 +189,15 @@ impl ShardCache {
 
     /// The last known entries of `directory`, whether or not they are valid.
     pub(super) fn list_cached_entries(&self, directory: InodeId) -> impl Iterator<Item = Entry> {
-        let unit = self.units.get(&LeaseKey::Contents(directory));
-        unit.into_iter().flat_map(|unit| unit.names.items.values()).filter_map(|item| item.entry)
+        let scope = self.scopes.get(&LeaseKey::Contents(directory));
+        scope.into_iter().flat_map(|scope| scope.names.items.values()).filter_map(|item| item.entry)
     }
 
     /// Call it on the cache of the directory's home shard.
     pub fn is_worth_reading_ahead(&mut self, directory: InodeId) -> bool {
         let key = LeaseKey::Contents(directory);
-        let is_listed = self.find_leased_unit(key).is_some_and(|(unit, unchanged_since)| {
-            unit.names.listing.is_some_and(|listing| listing.index >= unchanged_since)
+        let is_listed = self.find_leased_scope(key).is_some_and(|(scope, unchanged_since)| {
+            scope.names.listing.is_some_and(|listing| listing.index >= unchanged_since)
         });
         !is_listed && !self.is_backing_off(key) && self.get_partitions(directory).is_none()
     }
@@ -213,7 +215,7 @@ impl ShardCache {
     fn record_misses(&mut self, partition: Partition, new_count: u64) {
         let key = LeaseKey::Contents(partition.directory);
         self.request_lease(key);
-        let names = &mut self.ensure_unit(key).names;
+        let names = &mut self.ensure_scope(key).names;
         names.misses = Some((partition, names.misses.map_or(0, |(_, count)| count) + new_count));
         self.consider_listing_fetch(key);
     }
@@ -221,12 +223,12 @@ impl ShardCache {
     /// Misses pay for each fetch in advance, so a lease that keeps being revoked, or a partition
     /// that is too long, costs a constant factor at most.
     pub(super) fn consider_listing_fetch(&mut self, key: LeaseKey) {
-        let Some((unit, unchanged_since)) = self.find_leased_unit(key) else { return };
-        let names = &mut unit.names;
+        let Some((scope, unchanged_since)) = self.find_leased_scope(key) else { return };
+        let names = &mut scope.names;
         let Some((partition, miss_count)) = names.misses else { return };
         // A split directory is large or has many clients, most of which use few of its names.
         // Listing it at their first miss would cost clients times entries (journal/scale.md).
-        let granted_count = unit.grant.map_or(0, |grant| grant.entry_count);
+        let granted_count = scope.grant.map_or(0, |grant| grant.entry_count);
         let is_prepaid = partition.is_split || granted_count > MAX_LISTING_LENGTH;
         let required_miss_count =
             match names.last_entry_count.max(if is_prepaid { granted_count } else { 0 }) {
@@ -234,7 +236,7 @@ impl ShardCache {
                 count => count,
             };
         // A single lookup must not read a whole directory from the disk (journal/key-value-store.md).
-        let is_old = unit.grant.is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE);
+        let is_old = scope.grant.is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE);
         let old_miss_count = if is_old { OLD_DIRECTORY_MISS_COUNT } else { 0 };
         let required_miss_count =
             required_miss_count.max(old_miss_count.min(granted_count / ENTRIES_PER_MISS));
@@ -247,7 +249,7 @@ impl ShardCache {
     }
 
     pub fn end_listing_fetch(&mut self, directory: InodeId, entry_count: Option<u64>) {
-        let names = &mut self.ensure_unit(LeaseKey::Contents(directory)).names;
+        let names = &mut self.ensure_scope(LeaseKey::Contents(directory)).names;
         names.is_fetching = false;
         names.misses = None;
         names.last_entry_count = entry_count.unwrap_or(names.last_entry_count);
@@ -260,9 +262,9 @@ impl ShardCache {
         entry: Option<Entry>,
         index: u64,
     ) {
-        let unit = self.ensure_unit(LeaseKey::Contents(directory));
+        let scope = self.ensure_scope(LeaseKey::Contents(directory));
         let item = CachedName { index, entry };
-        unit.names.insert(create_item_key(directory, name), item, &mut unit.charge);
+        scope.names.insert(create_item_key(directory, name), item, &mut scope.charge);
     }
 
     /// Counts an own mutation of the inode `id`, or of its entry `name`, while `is_in_flight`.
@@ -271,31 +273,31 @@ impl ShardCache {
         if let Some(name) = name {
             update_count(&mut self.changing_names, (id, name.clone()), is_in_flight);
             // The write lease counts as used.
-            self.find_leased_unit(LeaseKey::Exclusive(id));
+            self.find_leased_scope(LeaseKey::Exclusive(id));
         }
         self.record_own_change();
     }
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
-        self.ensure_unit(LeaseKey::Contents(change.directory)).names.unleased_read_count = 0;
+        self.ensure_scope(LeaseKey::Contents(change.directory)).names.unleased_read_count = 0;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 
     /// Caches a whole partition, none of whose pages was read before `index`.
     pub fn insert_listing(&mut self, partition: Partition, entries: &[(Name, Entry)], index: u64) {
-        let unit = self.ensure_unit(LeaseKey::Contents(partition.directory));
-        if index < unit.names.min_index {
+        let scope = self.ensure_scope(LeaseKey::Contents(partition.directory));
+        if index < scope.names.min_index {
             return;
         }
-        unit.names.min_index = index;
-        unit.names.listing = Some(Listing { index, is_split: partition.is_split });
-        for ((_, name), _) in unit.names.items.extract_if(.., |_, item| item.index < index) {
-            unit.charge.adjust(get_name_bytes(&name), 0);
+        scope.names.min_index = index;
+        scope.names.listing = Some(Listing { index, is_split: partition.is_split });
+        for ((_, name), _) in scope.names.items.extract_if(.., |_, item| item.index < index) {
+            scope.charge.adjust(get_name_bytes(&name), 0);
         }
         for (name, entry) in entries {
             let item = CachedName { index, entry: Some(*entry) };
-            unit.names.insert(create_item_key(partition.directory, name), item, &mut unit.charge);
+            scope.names.insert(create_item_key(partition.directory, name), item, &mut scope.charge);
         }
     }
 }

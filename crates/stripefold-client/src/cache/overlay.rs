@@ -114,7 +114,7 @@ impl Overlay {
 impl ShardCache {
     pub(super) fn find_read_grants(&mut self, directory: InodeId) -> ReadGrants {
         [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)]
-            .map(|key| Some(self.find_leased_unit(key)?.0.grant?.index))
+            .map(|key| Some(self.find_leased_scope(key)?.0.grant?.index))
     }
 
     /// False if another client can have replaced the unconfirmed changes in `directory`.

@@ -9,7 +9,7 @@ use super::{ShardCache, UNIT_BYTES};
 
 /// How long an unused lease and its items are kept.
 const LEASE_IDLE_TIMEOUT: Duration = Duration::from_secs(1800);
-/// How long an unused unit without a lease keeps its hints.
+/// How long an unused scope without a lease keeps its hints.
 const UNLEASED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Above this count the least recently used leases are released.
 const LEASE_COUNT_TARGET: usize = MAX_LEASES_PER_SESSION / 4 * 3;
@@ -22,28 +22,28 @@ pub(crate) struct EvictionCandidate {
 
 impl ShardCache {
     pub fn list_eviction_candidates(&self) -> Vec<EvictionCandidate> {
-        let candidates = self.units.iter().map(|(&key, unit)| EvictionCandidate {
+        let candidates = self.scopes.iter().map(|(&key, scope)| EvictionCandidate {
             key,
-            last_used: unit.last_used,
-            byte_count: unit.charge.byte_count,
+            last_used: scope.last_used,
+            byte_count: scope.charge.byte_count,
         });
         candidates.collect()
     }
 
-    /// Drops the items of `key` now, and its unit as soon as that is safe.
-    pub fn evict_unit(&mut self, key: LeaseKey) {
+    /// Drops the items of `key` now, and its scope as soon as that is safe.
+    pub fn evict_scope(&mut self, key: LeaseKey) {
         self.drop_items(key);
         self.revoke_kernel_lease(key);
         let is_in_use = matches!(key, LeaseKey::Exclusive(directory) if self.log.overlay.has_directory(directory));
-        let Some(unit) = self.units.get_mut(&key) else { return };
-        if unit.is_requested || is_in_use {
-            unit.last_used = Instant::default();
+        let Some(scope) = self.scopes.get_mut(&key) else { return };
+        if scope.is_requested || is_in_use {
+            scope.last_used = Instant::default();
             self.next_sweep = Instant::default();
             return;
         }
-        self.grant_count -= usize::from(unit.grant.is_some());
-        let grant_index = unit.grant.map(|grant| grant.index).or(unit.abandoned_grant_index);
-        self.units.remove(&key);
+        self.grant_count -= usize::from(scope.grant.is_some());
+        let grant_index = scope.grant.map(|grant| grant.index).or(scope.abandoned_grant_index);
+        self.scopes.remove(&key);
         if let Some(grant_index) = grant_index {
             self.leases_to_release.push((key, grant_index));
             self.start_sending_leases();
@@ -58,15 +58,15 @@ impl ShardCache {
         }
         let mut next_sweep = now + LEASE_IDLE_TIMEOUT;
         let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());
-        for (&key, unit) in &self.units {
+        for (&key, scope) in &self.scopes {
             let idle_timeout =
-                if unit.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
-            let expiry_time = unit.last_used + idle_timeout;
-            let has_useless_items = unit.grant.is_none()
-                && !unit.is_requested
+                if scope.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
+            let expiry_time = scope.last_used + idle_timeout;
+            let has_useless_items = scope.grant.is_none()
+                && !scope.is_requested
                 && matches!(key, LeaseKey::Contents(_))
-                && unit.charge.byte_count > UNIT_BYTES;
-            if unit.last_used == Instant::default() || expiry_time <= now {
+                && scope.charge.byte_count > UNIT_BYTES;
+            if scope.last_used == Instant::default() || expiry_time <= now {
                 unused_keys.push(key);
             } else if has_useless_items {
                 unleased_keys.push(key);
@@ -75,14 +75,15 @@ impl ShardCache {
         }
         self.next_sweep = next_sweep;
         unleased_keys.into_iter().for_each(|key| self.drop_items(key));
-        unused_keys.into_iter().for_each(|key| self.evict_unit(key));
+        unused_keys.into_iter().for_each(|key| self.evict_scope(key));
 
         if self.grant_count > LEASE_COUNT_TARGET {
-            let leased_units = self.units.iter().filter(|(_, unit)| unit.grant.is_some());
-            let mut keys: Vec<_> = leased_units.map(|(key, unit)| (unit.last_used, *key)).collect();
+            let leased_scopes = self.scopes.iter().filter(|(_, scope)| scope.grant.is_some());
+            let mut keys: Vec<_> =
+                leased_scopes.map(|(key, scope)| (scope.last_used, *key)).collect();
             keys.sort_unstable();
             keys.truncate(self.grant_count - LEASE_COUNT_TARGET);
-            keys.into_iter().for_each(|(_, key)| self.evict_unit(key));
+            keys.into_iter().for_each(|(_, key)| self.evict_scope(key));
         }
     }
 }

@@ -142,7 +142,7 @@ fn older_reply_is_not_cached_after_an_own_mutation_was_evicted() {
     run_test(|cache, name| {
         apply_own_create(cache, name, 12);
         cache.apply_inode_change(&create_inode(12));
-        cache.evict_unit(KEY);
+        cache.evict_scope(KEY);
         install_grant(cache, 10, 0);
         cache.insert_name(DIRECTORY, name, None, 11);
         cache.insert_listing(PARTITION, &[], 11);
@@ -202,7 +202,7 @@ fn eviction_returns_the_memory_and_releases_the_lease() {
         cache.insert_listing(PARTITION, &[(name.clone(), ENTRY)], 10);
         cache.insert_inode(create_inode(3), 10);
         assert!(cache.context.get_byte_count() > UNIT_BYTES);
-        cache.evict_unit(KEY);
+        cache.evict_scope(KEY);
         assert_eq!(cache.context.get_byte_count(), 0);
         assert_eq!(cache.take_lease_batch().unwrap().leases_to_release, [(KEY, 10)]);
     });
@@ -213,7 +213,7 @@ fn redirect_to_a_partition_survives_eviction() {
     run_test(|cache, _| {
         let partitions = [ShardId(0), ShardId(1)];
         cache.set_partitions(DIRECTORY, &partitions);
-        cache.evict_unit(LeaseKey::Attributes(DIRECTORY));
+        cache.evict_scope(LeaseKey::Attributes(DIRECTORY));
         assert_eq!(cache.get_partitions(DIRECTORY).as_deref(), Some(&partitions[..]));
     });
 }

@@ -20,7 +20,7 @@ impl ShardCache {
     ) -> Option<(u64, u64)> {
         let (mut grant_index, mut is_owned) = (0, true);
         for &directory in directories {
-            let grant = self.find_leased_unit(LeaseKey::Exclusive(directory))?.0.grant?;
+            let grant = self.find_leased_scope(LeaseKey::Exclusive(directory))?.0.grant?;
             grant_index = grant_index.max(grant.index);
             is_owned &= self.is_owned_grant(grant);
             self.is_overlay_valid(directory).then_some(())?;

@@ -48,7 +48,7 @@ impl ShardCache {
         self.request_owned_lease(directory);
         let (key, now) = (LeaseKey::Contents(directory), self.now);
         if self.has_lease(key) || self.is_lease_requested(key) {
-            let previous_time = self.ensure_unit(key).names.change_time.replace(now);
+            let previous_time = self.ensure_scope(key).names.change_time.replace(now);
             if previous_time.is_some_and(|time| now - time < BURST_INTERVAL) {
                 self.request_write_lease(directory);
             }
@@ -76,7 +76,7 @@ impl ShardCache {
 
     /// Continues a recursive command in the subdirectories that a listing has found.
     pub fn record_listing(&mut self, directory: InodeId) {
-        self.ensure_unit(LeaseKey::Contents(directory)).names.listing_time = Some(self.now);
+        self.ensure_scope(LeaseKey::Contents(directory)).names.listing_time = Some(self.now);
         let is_leased = |id| self.write_leases.directories.contains(&id);
         if self.is_removing()
             && (is_leased(directory) || self.find_parent(directory).is_some_and(is_leased))
@@ -90,8 +90,8 @@ impl ShardCache {
     }
 
     fn is_traversed(&self, directory: InodeId) -> bool {
-        let unit = self.units.get(&LeaseKey::Contents(directory));
-        let time = unit.and_then(|unit| unit.names.listing_time);
+        let scope = self.scopes.get(&LeaseKey::Contents(directory));
+        let time = scope.and_then(|scope| scope.names.listing_time);
         time.is_some_and(|time| self.now - time < TRAVERSAL_PERIOD)
     }
 
@@ -157,7 +157,7 @@ impl ShardCache {
     ) {
         for &(key, grant) in grants {
             if !self.has_lease(key) && !self.is_lease_requested(key) {
-                // No unit has recorded a revocation that has overtaken the reply.
+                // No scope has recorded a revocation that has overtaken the reply.
                 let generation = generation.filter(|_| self.last_revocation_index < grant.index);
                 self.install_grant(key, Some(grant), generation);
             }
@@ -200,16 +200,16 @@ impl ShardCache {
         let mut directories = std::mem::take(&mut self.write_leases.directories);
         directories.retain(|directory| {
             let key = LeaseKey::Exclusive(*directory);
-            if self.units.get(&key).is_some_and(|unit| {
-                let is_owned = unit.grant.is_some_and(|grant| grant.owned_tree.is_some());
+            if self.scopes.get(&key).is_some_and(|scope| {
+                let is_owned = scope.grant.is_some_and(|grant| grant.owned_tree.is_some());
                 let is_kept = (is_in_burst || is_owned) && !is_recalled;
                 let idle_timeout = if is_kept { MAX_IDLE_DURATION } else { BURST_INTERVAL };
-                !unit.is_requested
-                    && (unit.grant.is_none() || self.now - unit.last_used >= idle_timeout)
+                !scope.is_requested
+                    && (scope.grant.is_none() || self.now - scope.last_used >= idle_timeout)
             }) {
-                self.evict_unit(key);
+                self.evict_scope(key);
             }
-            self.units.contains_key(&key)
+            self.scopes.contains_key(&key)
         });
         self.write_leases.is_maintained = !directories.is_empty() || !self.log.is_empty();
         self.write_leases.directories = directories;

@@ -18,8 +18,9 @@ impl Client {
         let metadata = &self.0.metadata;
         let source_shard = metadata.locate_name(source_directory, source_name).shard;
         // A file that is renamed before it is closed appears under its new name with its data.
-        let guess = metadata
-            .access_cache(source_shard, |cache| cache.guess_entry(source_directory, source_name));
+        let guess = metadata.access_cache(source_shard, |cache| {
+            cache.get_last_known_entry(source_directory, source_name)
+        });
         OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
             .await
             .transpose()?;

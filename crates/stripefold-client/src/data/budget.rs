@@ -37,17 +37,17 @@ impl WriteBudget {
         Arc::new(Semaphore::new(self.file_limit))
     }
 
-    /// Calls `relieve_pressure` before it waits for other files.
+    /// Calls `seal_batches` before it waits for other files.
     pub async fn charge(
         &self,
         file_budget: &Arc<Semaphore>,
         length: usize,
-        relieve_pressure: impl FnOnce(),
+        seal_batches: impl FnOnce(),
     ) -> Charge {
         let count = length.clamp(MIN_CHARGE, self.batch_capacity) as u32;
         let file_permit = file_budget.clone().acquire_many_owned(count).await;
         if self.permits.available_permits() < count as usize {
-            relieve_pressure();
+            seal_batches();
         }
         let permit = self.permits.clone().acquire_many_owned(count).await;
         Charge(Some([file_permit, permit].map(|permit| permit.expect("a budget is never closed"))))

@@ -70,9 +70,9 @@ impl ExtentView {
 
 /// Recent pages of an open file. They need no lease, because an open revalidates the inode.
 #[derive(Default)]
-pub(super) struct PageCache(VecDeque<ExtentView>);
+pub(super) struct ExtentCache(VecDeque<ExtentView>);
 
-impl PageCache {
+impl ExtentCache {
     fn find(&self, inode: &Inode, offset: u64) -> Option<&ExtentView> {
         self.0.iter().find(|view| view.get_range().contains(&offset) && view.is_current(inode))
     }

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Context;
 use super::batch::Batch;
-use super::extents::PageCache;
+use super::extents::ExtentCache;
 use super::readahead::StreamDetector;
 use crate::cache::DeferredCreate;
 use crate::metadata::Session;
@@ -40,7 +40,7 @@ pub(super) struct FileState {
     /// How often acknowledged changes were lost, and the latest cause.
     pub failure_count: u64,
     pub last_failure: Option<Error>,
-    pub pages: PageCache,
+    pub pages: ExtentCache,
     pub streams: StreamDetector,
 }
 
@@ -67,7 +67,7 @@ impl File {
                 fence: None,
                 failure_count: 0,
                 last_failure: None,
-                pages: PageCache::default(),
+                pages: ExtentCache::default(),
                 streams: StreamDetector::default(),
             }),
             context,

@@ -163,8 +163,8 @@ impl OpenFile {
     async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
         let file = &self.file;
         let budget = &file.context.write_budget;
-        let relieve_pressure = || file.context.relieve_write_pressure();
-        let charge = budget.charge(&file.budget, data.len(), relieve_pressure).await;
+        let seal_batches = || file.context.seal_batches_if_over_budget();
+        let charge = budget.charge(&file.budget, data.len(), seal_batches).await;
         let (space, settings) = (&file.context.space, file.context.get_settings());
         let demand = Demand::for_data(data.len(), 1, settings);
         let reservation =

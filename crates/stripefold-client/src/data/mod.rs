@@ -182,7 +182,7 @@ impl Context {
     }
 
     /// Seals the open batches if they hold so much of the write budget that no upload starts.
-    fn relieve_write_pressure(&self) {
+    fn seal_batches_if_over_budget(&self) {
         let files = self.list_files();
         let get_open_length = |file: &Arc<File>| {
             let state = file.state.lock();

@@ -64,7 +64,7 @@ impl Metadata {
         };
         let Some((shard, directory, name)) = changed_name else { return };
         self.access_cache(shard, |cache| {
-            if cache.guess_entry(directory, name).is_some() != is_present {
+            if cache.get_last_known_entry(directory, name).is_some() != is_present {
                 cache.abandon_lease(LeaseKey::Contents(directory));
             }
         });

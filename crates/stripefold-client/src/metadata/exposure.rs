@@ -49,8 +49,10 @@ impl Metadata {
             (shard, directory) == (rename.target_shard, rename.target_directory);
         is_within_partition
             && rename.mode != RenameMode::Exchange
-            && (self.access_cache(shard, |cache| cache.guess_entry(directory, &rename.source_name)))
-                .is_some_and(|entry| self.is_file_within_lease(shard, directory, entry.inode))
+            && (self.access_cache(shard, |cache| {
+                cache.get_last_known_entry(directory, &rename.source_name)
+            }))
+            .is_some_and(|entry| self.is_file_within_lease(shard, directory, entry.inode))
     }
 
     /// True if `id` is a regular file under the lease of the partition of `directory` in `shard`.

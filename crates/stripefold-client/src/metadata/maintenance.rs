@@ -80,7 +80,7 @@ impl Metadata {
             if self.get_cache_bytes() <= capacity / 4 * 3 {
                 break;
             }
-            self.access_cache(shard, |cache| cache.evict_unit(key));
+            self.access_cache(shard, |cache| cache.evict_scope(key));
         }
     }
 }

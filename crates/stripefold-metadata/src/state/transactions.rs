@@ -58,7 +58,7 @@ pub enum Stop {
     Fatal(Error),
 }
 
-pub type Flow<T = ()> = std::result::Result<T, Stop>;
+pub type WorkflowResult<T = ()> = std::result::Result<T, Stop>;
 
 impl From<Errno> for Stop {
     fn from(errno: Errno) -> Self {
@@ -80,11 +80,11 @@ impl Execution<'_, '_> {
         self.applier.state.id
     }
 
-    pub fn run_step(&mut self, shard: ShardId, step: Step) -> Flow<StepValue> {
+    pub fn run_step(&mut self, shard: ShardId, step: Step) -> WorkflowResult<StepValue> {
         Ok(self.run_steps(vec![(shard, step)])?.pop().unwrap_or(StepValue::None))
     }
 
-    pub fn run_steps(&mut self, steps: Vec<(ShardId, Step)>) -> Flow<Vec<StepValue>> {
+    pub fn run_steps(&mut self, steps: Vec<(ShardId, Step)>) -> WorkflowResult<Vec<StepValue>> {
         self.run_round(|_| Ok(steps))
     }
 
@@ -93,7 +93,7 @@ impl Execution<'_, '_> {
     pub fn run_round(
         &mut self,
         build_steps: impl FnOnce(Reader<'_>) -> Result<Vec<(ShardId, Step)>>,
-    ) -> Flow<Vec<StepValue>> {
+    ) -> WorkflowResult<Vec<StepValue>> {
         if self.next_round == self.transaction.rounds.len() {
             let mut results = Vec::new();
             for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
@@ -126,7 +126,7 @@ impl Execution<'_, '_> {
         }
     }
 
-    fn run_workflow(&mut self) -> Flow {
+    fn run_workflow(&mut self) -> WorkflowResult {
         match self.transaction.workflow.clone().run(self) {
             Err(Stop::Failed(error)) => {
                 let undo_steps = take(&mut self.undo_steps);

@@ -11,7 +11,7 @@ use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId};
 
 use super::directories::is_directory;
 use super::splits::list_shards;
-use super::transactions::{Execution, Flow};
+use super::transactions::{Execution, WorkflowResult};
 use super::{Step, StepValue};
 
 /// Bounds the cycle check of a rename. A path of `PATH_MAX` bytes has at most this many components.
@@ -71,7 +71,7 @@ impl Location {
 }
 
 impl Workflow {
-    pub fn run(self, execution: &mut Execution<'_, '_>) -> Flow {
+    pub fn run(self, execution: &mut Execution<'_, '_>) -> WorkflowResult {
         let shard = execution.get_local_shard();
         let locate = |directory, name| Location { shard, directory, name };
         match self {
@@ -135,18 +135,22 @@ impl Workflow {
 
 impl Execution<'_, '_> {
     /// Runs the steps after the point of no return.
-    fn finish(&mut self, steps: Vec<(ShardId, Step)>) -> Flow {
+    fn finish(&mut self, steps: Vec<(ShardId, Step)>) -> WorkflowResult {
         self.undo_steps.clear();
         self.run_steps(steps).map(drop)
     }
 
     /// Ends a workflow that turned out to change nothing.
-    fn release_locks(&mut self) -> Flow {
+    fn release_locks(&mut self) -> WorkflowResult {
         let steps = std::mem::take(&mut self.undo_steps);
         self.finish(steps)
     }
 
-    fn lock_entry(&mut self, location: &Location, must_exist: Option<bool>) -> Flow<Option<Entry>> {
+    fn lock_entry(
+        &mut self,
+        location: &Location,
+        must_exist: Option<bool>,
+    ) -> WorkflowResult<Option<Entry>> {
         let Location { shard, directory, name } = location.clone();
         let entry =
             self.run_step(shard, Step::LockEntry { directory, name, must_exist })?.to_entry();
@@ -155,7 +159,7 @@ impl Execution<'_, '_> {
     }
 
     /// Seals all partitions of a directory whose entry is locked. Returns the steps that remove it.
-    fn seal_directory(&mut self, entry: Entry) -> Flow<Vec<(ShardId, Step)>> {
+    fn seal_directory(&mut self, entry: Entry) -> WorkflowResult<Vec<(ShardId, Step)>> {
         if entry.kind != FileKind::Directory {
             return Err(Errno::NotDirectory.into());
         }
@@ -178,7 +182,7 @@ impl Execution<'_, '_> {
         target: &Location,
         mode: RenameMode,
         is_within_split_directory: bool,
-    ) -> Flow {
+    ) -> WorkflowResult {
         let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
         let must_exist = match mode {
             RenameMode::Replace => None,
@@ -226,7 +230,7 @@ impl Execution<'_, '_> {
         target: &Location,
         entry: Entry,
         must_exist: Option<bool>,
-    ) -> Flow {
+    ) -> WorkflowResult {
         let target_entry = self.lock_entry(target, must_exist)?;
         if target_entry == Some(entry) {
             return self.release_locks();
@@ -266,7 +270,7 @@ impl Execution<'_, '_> {
     }
 
     /// Fails if moving `moved` into `directory` would create a cycle.
-    fn check_not_ancestor(&mut self, moved: InodeId, mut directory: InodeId) -> Flow {
+    fn check_not_ancestor(&mut self, moved: InodeId, mut directory: InodeId) -> WorkflowResult {
         for _ in 0..MAX_DIRECTORY_DEPTH {
             if directory == moved {
                 return Err(Errno::InvalidArgument.into());
@@ -283,7 +287,7 @@ impl Execution<'_, '_> {
         Err(Errno::NameTooLong.into())
     }
 
-    fn split(&mut self, directory: InodeId, shard_count: u16) -> Flow {
+    fn split(&mut self, directory: InodeId, shard_count: u16) -> WorkflowResult {
         let home_shard = self.get_local_shard();
         self.run_round(|reader| {
             let shards = list_shards(shard_count);

@@ -88,11 +88,14 @@ impl Coherence {
 
     /// A change has taken effect after the kernel was told that it failed.
     pub fn invalidate_change(&self, change: &Change) {
+        change.list_directories().for_each(|directory| self.invalidate_directory(directory));
+    }
+
+    /// This mount has changed `directory` without the kernel's knowledge.
+    pub fn invalidate_directory(&self, directory: KernelId) {
         self.update_state(|state| {
-            for directory in change.list_directories() {
-                state.ensure_directory(directory).change_end = state.create_sequence();
-                state.revoke_directory(directory);
-            }
+            state.ensure_directory(directory).change_end = state.create_sequence();
+            state.revoke_directory(directory);
         });
     }
 }

@@ -13,13 +13,16 @@ use stripefold_client::{
 };
 use stripefold_coherence::{Coherence, Location, Request};
 use stripefold_protocol::metadata::{AttributeChanges, NewInode};
-use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
+use stripefold_protocol::{
+    Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
+};
 
 use crate::MountOptions;
+use crate::commands::CommandServer;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::invalidation::Invalidator;
-use crate::procfs::{self, ProcessTable};
+use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 
@@ -29,6 +32,8 @@ const SETID_FILTER_WORDS: usize = 1024;
 pub struct Adapter {
     pub client: Client,
     pub coherence: Coherence,
+    pub commands: CommandServer,
+    pub processes: Arc<ProcessTable>,
     pub invalidator: Invalidator,
     pub interrupts: Interrupts,
     pub readers: Arc<Readers>,
@@ -53,31 +58,21 @@ fn compute_unprivileged_mode(inode: &Inode) -> Option<u16> {
     (mode != inode.mode && inode.kind != FileKind::Directory).then_some(mode)
 }
 
-/// True only if the kernel would let `caller`, with the ids of `owner`, open `inode` with `flags`.
-fn is_open_permitted(inode: &Inode, caller: Caller, owner: &NewInode, flags: OpenFlags) -> bool {
-    let required_bits = match flags.acc_mode() {
-        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
-        OpenAccMode::O_WRONLY => 0o2,
-        _ => 0o6,
-    };
-    let granted_bits = match owner.uid {
-        0 => 0o6,
-        uid if uid == inode.uid => inode.mode >> 6,
-        _ if owner.gid == inode.gid => inode.mode >> 3,
-        _ => match procfs::read_groups(caller.thread_id) {
-            Some(groups) if groups.contains(&inode.gid) => inode.mode >> 3,
-            Some(_) => inode.mode,
-            None => inode.mode >> 3 & inode.mode,
-        },
-    };
-    required_bits & !granted_bits == 0
+fn get_required_access(flags: OpenFlags) -> u16 {
+    match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
+        OpenAccMode::O_WRONLY => WRITE_ACCESS,
+        _ => READ_ACCESS | WRITE_ACCESS,
+    }
 }
 
 impl Adapter {
     pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
         let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open()));
         Self {
-            coherence: Coherence::start(client.clone(), kernel, threads),
+            coherence: Coherence::start(client.clone(), kernel, threads.clone()),
+            commands: CommandServer::new(),
+            processes: threads,
             client,
             invalidator,
             interrupts: Interrupts::default(),
@@ -190,9 +185,11 @@ impl Adapter {
             // ESTALE, but that one repetition may have been used.
             let existing = entry.attributes.inode.clone();
             let has_setid_bits = existing.mode & 0o6000 != 0;
+            let user = self.processes.read_credentials(caller.thread_id, inode.uid, inode.gid);
+            let permission =
+                user.check_access(&existing.get_access_rules(), get_required_access(flags));
             match existing.kind {
-                FileKind::Regular
-                    if !has_setid_bits && is_open_permitted(&existing, caller, &inode, flags) => {}
+                FileKind::Regular if !has_setid_bits && permission.is_ok() => {}
                 FileKind::Directory => return Err(Errno::IsDirectory.into()),
                 _ => break,
             }

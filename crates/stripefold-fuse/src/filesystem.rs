@@ -12,12 +12,11 @@ use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_coherence::{Change, KernelId};
-use stripefold_protocol::metadata::{
-    FileLock, LockClass, NewInode, OwnershipChange, XattrCondition,
-};
+use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::adapter::Adapter;
+use crate::commands::CommandServer;
 use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
@@ -26,9 +25,6 @@ use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 
 /// The kernel's default limit for one READ or WRITE.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
-/// Setting it on a directory runs a `stripefold tree` command. As for any attribute of this namespace,
-/// the kernel requires write permission.
-pub const TREE_XATTR_NAME: &str = "user.stripefold.tree";
 /// Limits concurrent readahead, page write-back and RELEASE requests.
 const MAX_BACKGROUND_REQUESTS: u16 = 256;
 const MIN_READDIR_ENTRY_BYTES: usize = 32;
@@ -143,18 +139,6 @@ impl RequestHandler {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (inode, name) = (call.inode, name.to_owned());
-        if name == TREE_XATTR_NAME {
-            let change = match value.as_deref() {
-                Some(b"own") => OwnershipChange::Own,
-                Some(b"release") => OwnershipChange::Release,
-                Some(b"take-over") => OwnershipChange::TakeOver,
-                _ => return reply.error(Errno::EINVAL),
-            };
-            return respond!(call, reply, |adapter| adapter
-                .client
-                .change_ownership(inode, change)
-                .await);
-        }
         respond!(call, reply, |adapter| {
             adapter.client.set_xattr(inode, name.as_bytes(), value.as_deref(), condition).await
         });
@@ -422,6 +406,7 @@ impl Filesystem for RequestHandler {
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
+        self.0.commands.close_channel(handle.0);
         self.0.client.release_directory(DirectoryHandle(handle.0));
         self.0.readers.run_handler(|| reply.ok());
     }
@@ -443,6 +428,10 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
+        if name == CommandServer::WRITE_PROOF_XATTR_NAME {
+            validate!(reply, self.0.commands.record_write_proof(self.get_inode_id(inode), value));
+            return self.0.readers.run_handler(|| reply.ok());
+        }
         let condition = validate!(reply, to_xattr_condition(flags));
         Self::change_xattr(self.begin(request, inode), name, Some(value.into()), condition, reply);
     }
@@ -525,11 +514,18 @@ impl Filesystem for RequestHandler {
         reply.error(Errno::ENOSYS);
     }
 
-    /// `isatty` arrives here, and fuser's default would log each call.
     fn ioctl(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
-        reply: ReplyIoctl,
+        &self, request: &Request, inode: INodeNo, handle: FileHandle, flags: IoctlFlags, opcode: u32,
+        frame: &[u8], _: u32, reply: ReplyIoctl,
     ) {
-        reply.error(Errno::ENOTTY);
+        if opcode != CommandServer::OPCODE || !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+            return reply.error(Errno::ENOTTY);
+        }
+        let (ids, thread_id, frame) = (request.uid().zip(request.gid()), request.pid(), frame.to_vec());
+        respond!(self.begin(request, inode), reply, |adapter| {
+            let (uid, gid) = ids.ok_or(stripefold_protocol::Errno::AccessDenied)?;
+            let read_credentials = || adapter.processes.read_credentials(thread_id, uid, gid);
+            adapter.handle_command_frame(KernelId(inode.0), handle.0, &frame, read_credentials).await
+        });
     }
 }

@@ -1,6 +1,8 @@
 //! FUSE adapter for the client library. docs/design/fuse.md describes the kernel behavior that it
 //! depends on.
 
+pub mod commands;
+
 mod adapter;
 mod convert;
 mod dispatch;
@@ -15,5 +17,4 @@ mod request_barrier;
 mod response;
 mod suspend;
 
-pub use filesystem::TREE_XATTR_NAME;
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

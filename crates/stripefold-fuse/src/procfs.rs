@@ -5,6 +5,7 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use stripefold_coherence::{SystemCall, ThreadId, Threads};
+use stripefold_protocol::UserCredentials;
 
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
@@ -55,6 +56,27 @@ impl ProcessTable {
             std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
         scope.trim().parse().unwrap_or(0)
             <= if rustix::process::geteuid().is_root() { 2 } else { 0 }
+    }
+
+    /// `uid` and `gid` are those in the request in which the thread waits. A thread that `/proc` does
+    /// not show has unknown groups and no capabilities.
+    pub fn read_credentials(&self, thread_id: ThreadId, uid: u32, gid: u32) -> UserCredentials {
+        let has_ids = |status: &String| {
+            let get_file_system_id =
+                |key| find_field(status, key)?.rsplit('\t').next()?.parse().ok();
+            [get_file_system_id("Uid:"), get_file_system_id("Gid:")] == [Some(uid), Some(gid)]
+        };
+        let status = self.read_file(thread_id, "status").filter(has_ids).unwrap_or_default();
+        let groups = find_field(&status, "Groups:")
+            .and_then(|ids| ids.split_whitespace().map(|id| id.parse().ok()).collect());
+        // Any user has all capabilities in a user namespace of their own.
+        let read_namespace = |process: &str| std::fs::read_link(format!("/proc/{process}/ns/user"));
+        let is_in_own_namespace = read_namespace(&thread_id.to_string())
+            .is_ok_and(|namespace| read_namespace("self").is_ok_and(|own| own == namespace));
+        let capabilities = find_field(&status, "CapEff:")
+            .and_then(|mask| u64::from_str_radix(mask, 16).ok())
+            .filter(|_| is_in_own_namespace);
+        UserCredentials { uid, gid, groups, capabilities: capabilities.unwrap_or(0) }
     }
 
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {
@@ -145,12 +167,6 @@ fn parse_fatal_signals(status: &str) -> Option<u64> {
     let handled = get_mask("SigBlk:")? | get_mask("SigIgn:")? | get_mask("SigCgt:")?;
     let nonfatal: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
     Some(pending & !handled & !nonfatal)
-}
-
-/// The supplementary groups.
-pub fn read_groups(thread_id: u32) -> Option<Vec<u32>> {
-    let status = read_thread_file(thread_id, "status")?;
-    find_field(&status, "Groups:")?.split_whitespace().map(|group| group.parse().ok()).collect()
 }
 
 #[cfg(test)]

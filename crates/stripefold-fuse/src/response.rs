@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     FileAttr, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek,
-    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use stripefold_client::{
     AttributeReply, DirectoryEntry, EntryReply, FileHandle, FileSystemStatistics, LookupReply,
@@ -46,7 +46,7 @@ macro_rules! implement_error_reply {
 
 implement_error_reply!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus);
 implement_error_reply!(ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs);
-implement_error_reply!(ReplyWrite, ReplyXattr);
+implement_error_reply!(ReplyIoctl, ReplyWrite, ReplyXattr);
 
 /// The result of a successful request.
 pub trait Response<R>: Send + Sized + 'static {
@@ -87,6 +87,12 @@ impl Response<ReplyEmpty> for () {
 impl Response<ReplyData> for Bytes {
     fn send(&self, reply: ReplyData, _: &Call) {
         reply.data(self);
+    }
+}
+
+impl Response<ReplyIoctl> for Bytes {
+    fn send(&self, reply: ReplyIoctl, _: &Call) {
+        reply.ioctl(0, self);
     }
 }
 

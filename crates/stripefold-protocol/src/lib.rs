@@ -12,6 +12,7 @@ pub mod storage;
 pub mod version_1;
 
 mod cluster_map;
+mod credentials;
 mod error;
 mod ids;
 mod inode;
@@ -23,6 +24,7 @@ mod stripe;
 mod versions;
 
 pub use cluster_map::*;
+pub use credentials::*;
 pub use error::*;
 pub use ids::*;
 pub use inode::*;

@@ -13,6 +13,7 @@ pub mod demo;
 pub mod local;
 pub mod monitoring;
 pub mod status;
+pub mod tree;
 
 mod admin;
 mod bench;
@@ -28,7 +29,6 @@ mod log_filter;
 mod mount;
 mod mount_helper;
 mod node;
-mod tree;
 mod wait;
 
 use anyhow::Result;

@@ -1,11 +1,11 @@
 //! `stripefold tree`: commands that take a path on a mount and need no credentials.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{XattrFlags, setxattr};
-use rustix::io::Errno;
-use stripefold_fuse::TREE_XATTR_NAME;
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use stripefold_fuse::commands::{ChangeOwnership, CommandChannel, Progress};
+use stripefold_protocol::metadata::OwnershipChange;
 
 #[derive(clap::Subcommand)]
 pub enum TreeCommand {
@@ -19,20 +19,31 @@ pub enum TreeCommand {
 
 impl TreeCommand {
     pub fn run(self) -> Result<()> {
-        let (action, path) = match self {
-            Self::Own { path } => ("own", path),
-            Self::Release { path } => ("release", path),
-            Self::TakeOver { path } => ("take-over", path),
-        };
-        let metadata = path.metadata().with_context(|| format!("cannot access {path:?}"))?;
-        ensure!(metadata.is_dir(), "{path:?} is not a directory");
-        // With REPLACE, any other file system refuses the attribute instead of storing it.
-        match setxattr(&path, TREE_XATTR_NAME, action.as_bytes(), XattrFlags::REPLACE) {
-            Err(Errno::NODATA | Errno::NOTSUP) => bail!("{path:?} is not on a Stripefold mount"),
-            Err(Errno::BUSY) => bail!(
-                "another mount owns {path:?} or a directory above it; run `stripefold tree take-over` on that directory"
-            ),
-            result => result.with_context(|| format!("tree {action} failed for {path:?}")),
+        match self {
+            Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
+            Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
+            Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
         }
+    }
+}
+
+fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
+    let result = CommandChannel::open_directory(path)?.run_command(&ChangeOwnership(change), drop);
+    result.with_context(|| format!("cannot change the ownership of {path:?}"))
+}
+
+/// Draws a command's progress on a terminal from its first report on, until it is dropped.
+pub fn create_progress_reporter(unit: &'static str) -> impl FnMut(Progress) {
+    let bar = ProgressBar::no_length().with_message(unit).with_finish(ProgressFinish::AndClear);
+    move |Progress { completed_count, total_count }| {
+        let template = match total_count {
+            Some(_) => "{wide_bar} {human_pos}/{human_len} {msg}, {eta} remaining",
+            None => "{spinner} {human_pos} {msg}, {elapsed}",
+        };
+        bar.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
+        bar.update(|state| {
+            state.set_pos(completed_count);
+            state.set_len(total_count.unwrap_or(u64::MAX));
+        });
     }
 }

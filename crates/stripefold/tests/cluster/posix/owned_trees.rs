@@ -69,10 +69,8 @@ fn tree_of_a_silent_owner_is_busy_until_a_takeover() {
 }
 
 #[test]
-fn other_file_systems_are_refused_and_left_unchanged() {
+fn other_file_systems_are_refused() {
     let directory = create_directory();
     let error = run_failing_command(&mut build_tree_command("own", directory.path()));
     assert!(error.contains("is not on a Stripefold mount"), "{error}");
-    let value = rustix::fs::getxattr(directory.path(), "user.stripefold.tree", &mut [0; 16]);
-    assert!(value.is_err());
 }

@@ -1,0 +1,57 @@
+//! What a running command knows about its caller.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::future::{Either, select};
+use stripefold_client::Client;
+use stripefold_protocol::{Errno, Inode, InodeId, Result, UserCredentials};
+use tokio::sync::{Mutex, mpsc, watch};
+
+use super::{DirectoryToken, Progress};
+use crate::adapter::Adapter;
+
+pub struct CommandContext {
+    pub client: Client,
+    pub credentials: UserCredentials,
+    /// The directory on which the caller has opened the channel.
+    pub directory: InodeId,
+    pub(super) adapter: Arc<Adapter>,
+    /// Closed when the caller closes the directory.
+    pub(super) progress: watch::Sender<Progress>,
+    /// `None` is the end that the caller has sent.
+    pub(super) input: Mutex<mpsc::Receiver<Option<Bytes>>>,
+}
+
+impl CommandContext {
+    /// Returns the attributes of `inode` if the caller has the `*_ACCESS` bits in `access`.
+    pub async fn check_access(&self, inode: InodeId, access: u16) -> Result<Arc<Inode>> {
+        let inode = self.client.get_attributes(inode).await?.inode;
+        self.credentials.check_access(&inode.get_access_rules(), access).map(|()| inode)
+    }
+
+    /// Another directory that the caller has opened, and so was allowed to reach and read.
+    pub fn resolve_token(&self, token: DirectoryToken) -> anyhow::Result<InodeId> {
+        self.adapter.commands.find_directory(token).context("the paths are on different mounts")
+    }
+
+    pub fn report_progress(&self, completed_count: u64, total_count: Option<u64>) {
+        self.progress.send_replace(Progress { completed_count, total_count });
+    }
+
+    /// Drops `future` and fails with `EINTR` if the caller closes the channel or dies. Not for the
+    /// step that changes a name, since the kernel's caches are dropped when the command ends.
+    pub async fn run_until_cancelled<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        match select(pin!(self.progress.closed()), pin!(future)).await {
+            Either::Left(_) => Err(Errno::Interrupted.into()),
+            Either::Right((output, _)) => Ok(output),
+        }
+    }
+
+    /// The next chunk of the caller's input. Fails with `EINTR` if the caller is gone before its end.
+    pub async fn read_input(&self) -> Result<Option<Bytes>> {
+        self.input.lock().await.recv().await.ok_or(Errno::Interrupted.into())
+    }
+}

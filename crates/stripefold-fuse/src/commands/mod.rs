@@ -1,0 +1,38 @@
+//! Commands that any user sends to a mount through an open directory, without cluster credentials.
+//! docs/design/fuse.md describes the channel.
+
+mod channel;
+mod context;
+mod messages;
+mod ownership;
+mod server;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::channel::CommandChannel;
+pub use self::context::CommandContext;
+pub use self::messages::{DirectoryToken, Progress};
+pub use self::ownership::ChangeOwnership;
+pub(crate) use self::server::CommandServer;
+
+/// The mount trusts no field of a command: any local process can send any value.
+pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
+    type Reply: Serialize + DeserializeOwned;
+    /// Identifies the command and its encoding. Change it together with the fields.
+    const NAME: &'static str;
+    /// Such a command is refused through a read-only mount. When it ends, the kernel drops the names
+    /// and attributes that it has cached for the command's directory.
+    const IS_MUTATING: bool;
+
+    /// Must check the caller's permissions: the kernel has checked only that the caller could open
+    /// the directory. It runs to its end, except within [`CommandContext::run_until_cancelled`].
+    fn execute(
+        self,
+        context: &CommandContext,
+    ) -> impl Future<Output = anyhow::Result<Self::Reply>> + Send;
+}
+
+fn register_commands(server: &mut CommandServer) {
+    server.register_command::<ChangeOwnership>();
+}

@@ -1,0 +1,190 @@
+//! The mount's end of the command channel.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_coherence::KernelId;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::{Errno, InodeId, Result, UserCredentials, decode, encode};
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use super::messages::*;
+use super::{CommandContext, MountCommand};
+use crate::adapter::Adapter;
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_RUNNING_COMMANDS: usize = 256;
+const MAX_QUEUED_INPUT_CHUNKS: usize = 64;
+
+/// Returns the encoding of `Ok(reply)`.
+type Handler = for<'a> fn(Bytes, &'a CommandContext) -> BoxFuture<'a, anyhow::Result<Vec<u8>>>;
+
+pub struct CommandServer {
+    /// With [`MountCommand::IS_MUTATING`].
+    handlers: FxHashMap<&'static str, (Handler, bool)>,
+    /// By directory handle.
+    channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
+    command_permits: Semaphore,
+}
+
+struct Channel {
+    directory: InodeId,
+    token: DirectoryToken,
+    is_writable: AtomicBool,
+    command: tokio::sync::Mutex<Option<RunningCommand>>,
+}
+
+struct RunningCommand {
+    input: Option<mpsc::Sender<Option<Bytes>>>,
+    progress: watch::Receiver<Progress>,
+    completion: oneshot::Receiver<Bytes>,
+    unsent_output: Option<Bytes>,
+}
+
+impl CommandServer {
+    pub const OPCODE: u32 = COMMAND_OPCODE;
+    pub const WRITE_PROOF_XATTR_NAME: &str = WRITE_PROOF_XATTR_NAME;
+
+    pub fn new() -> Self {
+        let (handlers, channels) = Default::default();
+        let command_permits = Semaphore::new(MAX_RUNNING_COMMANDS);
+        let mut server = Self { handlers, channels, command_permits };
+        super::register_commands(&mut server);
+        server
+    }
+
+    pub(super) fn register_command<C: MountCommand>(&mut self) {
+        let handler: Handler = |arguments, context| {
+            Box::pin(async move {
+                let reply = decode::<C>(&arguments)?.execute(context).await?;
+                Ok(encode(&Ok::<_, String>(reply)))
+            })
+        };
+        self.handlers.insert(C::NAME, (handler, C::IS_MUTATING));
+    }
+
+    fn find_channel(&self, token: &[u8]) -> Option<Arc<Channel>> {
+        self.channels.lock().values().find(|channel| channel.token.0 == token).cloned()
+    }
+
+    pub(super) fn find_directory(&self, token: DirectoryToken) -> Option<InodeId> {
+        self.find_channel(&token.0).map(|channel| channel.directory)
+    }
+
+    /// The kernel has let the holder of `token` set an attribute of `directory`.
+    pub fn record_write_proof(&self, directory: InodeId, token: &[u8]) -> Result<()> {
+        let channel = self.find_channel(token).filter(|channel| channel.directory == directory);
+        channel.ok_or(Errno::InvalidArgument)?.is_writable.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub fn close_channel(&self, handle: u64) {
+        let _channel = self.channels.lock().remove(&handle);
+    }
+}
+
+impl Adapter {
+    /// Answers one ioctl on the open directory `handle`. The calling thread is blocked in it, so
+    /// `read_credentials` finds those with which it was sent.
+    pub async fn handle_command_frame(
+        self: &Arc<Self>,
+        kernel_id: KernelId,
+        handle: u64,
+        frame: &[u8],
+        read_credentials: impl FnOnce() -> UserCredentials,
+    ) -> Result<Bytes> {
+        let message = decode_frame(frame)?;
+        let directory = self.coherence.get_inode_id(kernel_id);
+        let create_channel = || {
+            let (is_writable, command) = Default::default();
+            let token = DirectoryToken(rand::random());
+            Arc::new(Channel { directory, token, is_writable, command })
+        };
+        let channel =
+            self.commands.channels.lock().entry(handle).or_insert_with(create_channel).clone();
+        let mut command = channel.command.lock().await;
+        let status = match (message, &mut *command) {
+            (Message::Open, _) => Status::Opened(channel.token),
+            (Message::Start { name, arguments }, None) => {
+                let credentials = read_credentials();
+                *command =
+                    Some(self.start_command(&channel, kernel_id, credentials, name, arguments));
+                Status::Running(Progress::default())
+            }
+            (Message::Input(chunk), Some(RunningCommand { input: Some(input), progress, .. })) => {
+                input.send(Some(chunk)).await.map_err(|_| Errno::BadFileHandle)?;
+                Status::Running(*progress.borrow())
+            }
+            (Message::Poll, Some(command)) => self.poll_command(command).await?,
+            _ => return Err(Errno::InvalidArgument.into()),
+        };
+        encode_frame(&status).map(Bytes::from)
+    }
+
+    fn start_command(
+        self: &Arc<Self>,
+        channel: &Channel,
+        kernel_id: KernelId,
+        credentials: UserCredentials,
+        name: String,
+        arguments: Bytes,
+    ) -> RunningCommand {
+        let (input, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_CHUNKS);
+        let (progress_sender, progress) = watch::channel(Progress::default());
+        let (completion_sender, completion) = oneshot::channel();
+        let context = CommandContext {
+            client: self.client.clone(),
+            credentials,
+            directory: channel.directory,
+            adapter: self.clone(),
+            progress: progress_sender,
+            input: input_receiver.into(),
+        };
+        let is_writable = channel.is_writable.load(Relaxed);
+        let execution = async move {
+            let Self { commands, coherence, .. } = &*context.adapter;
+            let (handler, is_mutating) = *commands.handlers.get(&*name).with_context(|| {
+                format!(
+                    "the mount has no command {name:?}; use the binary that it was started with"
+                )
+            })?;
+            ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
+            let _permit = context.run_until_cancelled(commands.command_permits.acquire()).await?;
+            let result = handler(arguments, &context).await;
+            if is_mutating {
+                coherence.invalidate_directory(kernel_id);
+            }
+            result
+        };
+        self.client.get_runtime().spawn(async move {
+            let encode_error = |error| encode(&Err::<(), _>(format!("{error:#}")));
+            drop(completion_sender.send(execution.await.unwrap_or_else(encode_error).into()));
+        });
+        RunningCommand { input: Some(input), progress, completion, unsent_output: None }
+    }
+
+    async fn poll_command(&self, command: &mut RunningCommand) -> Result<Status> {
+        if let Some(input) = command.input.take() {
+            // This fails if the command has ended.
+            drop(input.send(None).await);
+        }
+        let output = match &mut command.unsent_output {
+            Some(output) => output,
+            output => {
+                let runtime = self.client.get_runtime();
+                match runtime.run_with_timeout(POLL_TIMEOUT, &mut command.completion).await {
+                    Ok(result) => output.insert(result.map_err(|_| Errno::Io)?),
+                    Err(_) => return Ok(Status::Running(*command.progress.borrow())),
+                }
+            }
+        };
+        let chunk = output.split_to(output.len().min(MAX_CHUNK_BYTES));
+        Ok(Status::Output { chunk, is_last: output.is_empty() })
+    }
+}

@@ -4,10 +4,12 @@
 //! part that needs clocks and the network, and runs only on the shard's leader.
 
 mod clock;
+mod guard;
 mod leader;
 mod node;
 mod requests;
 mod routes;
+mod scope_routes;
 mod shard_metrics;
 mod space;
 mod state;

@@ -15,8 +15,10 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::clock::NodeClock;
+use crate::guard::Guard;
 use crate::leader::{Leader, MAX_COLD_READ_COUNT, StagingBudget};
 use crate::routes::add_routes;
+use crate::scope_routes::add_scope_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::space::DiskSpaces;
 use crate::state::ShardState;
@@ -42,6 +44,7 @@ impl MetadataNode {
 
 pub struct Shards {
     pub member: Member<ShardState>,
+    pub guard: Arc<Guard>,
     pub clock: Arc<NodeClock>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
@@ -61,7 +64,8 @@ pub async fn start_metadata_node(
 ) -> Result<MetadataNode> {
     let mut shards = None;
     let member = Member::start(platform.clone(), cluster, node, |member, router| {
-        let created = Shards {
+        let created = Arc::new_cyclic(|shards| Shards {
+            guard: Arc::new(Guard::new(shards.clone(), member.get_cluster().clone())),
             member: member.clone(),
             clock: NodeClock::new(member.get_cluster().clone()),
             leaders: RwLock::default(),
@@ -71,8 +75,9 @@ pub async fn start_metadata_node(
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
             pack_store: Arc::new(PackStore::new(member.get_cluster().clone())),
             staging_budget: Arc::default(),
-        };
-        add_routes(shards.insert(Arc::new(created)), router);
+        });
+        add_scope_routes(&created, router);
+        add_routes(shards.insert(created), router);
     })
     .await?;
     let shards = shards.expect("a started member has added its routes");

@@ -28,6 +28,13 @@ pub struct PushSummaries {
 }
 define_request!(151, PushSummaries => (), Role::NODE);
 
+/// Reads an inode without recalling a write lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCommittedInode {
+    pub inode: InodeId,
+}
+define_request!(623, ReadCommittedInode => Option<stripefold_protocol::Inode>, Role::NODE);
+
 /// Answered by any metadata node that has a replica of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMetadataSpace;

@@ -12,6 +12,7 @@ use stripefold_rpc::Router;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries};
+use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 use crate::stripe_states::read_stripe_states;
 
@@ -105,6 +106,9 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             check_length("keys", request.keys.len(), MAX_BATCH_LENGTH)?;
             leader.authorize(request.session.id, peer.certificate_id).await?;
             leader.prefetch(|| Prefetch::list_for_grants(&request.keys)).await;
+            if peer.scope.is_restricted() {
+                return Box::pin(grant_permitted_leases(leader, peer.scope, request)).await;
+            }
             leader.grant_leases(request).await
         },
     );
@@ -290,9 +294,9 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &ReadTree| request.shard,
-        |leader, _, request| async move {
+        |leader, peer, request| async move {
             check_length("directories", request.directories.len(), MAX_BATCH_LENGTH)?;
-            leader.read_tree(request).await
+            leader.read_tree(peer.scope, request).await
         },
     );
     routes.add(

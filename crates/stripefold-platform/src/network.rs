@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use stripefold_protocol::Peer;
+use stripefold_protocol::{Peer, Scope};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub struct Connection {
@@ -23,6 +23,11 @@ pub trait Network: Send + Sync + 'static {
     /// Returns once `connect` would not wait for a lookup of the host name in `address`.
     fn resolve_address(&self, _address: &str) -> BoxFuture<'static, io::Result<()>> {
         Box::pin(std::future::ready(Ok(())))
+    }
+
+    /// The scope of the process's own certificate.
+    fn get_scope(&self) -> Scope {
+        Scope::UNRESTRICTED
     }
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;

@@ -80,6 +80,7 @@ pub enum Errno {
     Stale = 116,
     AccessDenied = 13,
     Busy = 16,
+    ReadOnly = 30,
 }
 
 impl Error {

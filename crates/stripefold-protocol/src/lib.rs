@@ -3,6 +3,7 @@
 //! Types are encoded with postcard, on the wire and on disk. That encoding depends on the order of
 //! fields and variants, so a reordering is a format change.
 
+pub mod access;
 pub mod acknowledgement;
 pub mod controller;
 pub mod history;
@@ -18,6 +19,7 @@ mod ids;
 mod inode;
 mod name;
 mod request;
+mod scope;
 mod settings;
 mod shared_settings;
 mod stripe;
@@ -30,6 +32,7 @@ pub use ids::*;
 pub use inode::*;
 pub use name::*;
 pub use request::*;
+pub use scope::*;
 pub use settings::*;
 pub use shared_settings::*;
 pub use stripe::*;

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Scope};
 
 /// The role in a peer's certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Response: Serialize + DeserializeOwned + Send + 'static;
     const METHOD: u16;
     const NAME: &'static str;
-    /// The roles that may call the method.
+    /// The roles that may call the method. A restricted client also needs [`crate::access::list_accesses`].
     const ROLES: &'static [Role];
 }
 
@@ -74,4 +74,5 @@ pub struct Peer {
     pub role: Role,
     /// The certificate's serial number.
     pub certificate_id: u64,
+    pub scope: Scope,
 }

@@ -43,6 +43,23 @@ impl ReadFragment {
     }
 }
 
+/// Response payload: exactly `range` of the stripe's user data, which the node has verified. The
+/// range lies within one fragment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStripeRange {
+    pub stripe: Stripe,
+    pub range: Range<u32>,
+}
+define_request!(621, ReadStripeRange => (), Role::ANY);
+
+/// Like [`ReadStripeRange`], but to a metadata node, which decodes the range if necessary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecodeStripeRange {
+    pub stripe: Stripe,
+    pub range: Range<u32>,
+}
+define_request!(622, DecodeStripeRange => bytes::Bytes, Role::ANY);
+
 /// The latency of a client's last request to any storage node. It controls the rate of rebuilds,
 /// because a node cannot see the queues in the network.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -65,6 +65,19 @@ impl Stripe {
         self.get_fragment_length().div_ceil(BLOCK_SIZE)
     }
 
+    /// The data fragment that holds all of `range` of the user data, and the range's offset in it.
+    pub fn locate_range(&self, range: &std::ops::Range<u32>) -> Result<(u8, u32)> {
+        self.validate()?;
+        let fragment_length = self.get_fragment_length();
+        let index = range.start / fragment_length;
+        if range.is_empty() || range.end > self.length.min((index + 1) * fragment_length) {
+            return Err(Error::Invalid(format!(
+                "range {range:?} is not in one fragment of {self:?}"
+            )));
+        }
+        Ok((index as u8, range.start % fragment_length))
+    }
+
     /// The slots of the fragments, in order of fragment index.
     pub fn iterate_slots(&self) -> impl Iterator<Item = usize> + use<> {
         let slot_mask = self.slot_mask;

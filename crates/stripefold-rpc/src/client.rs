@@ -8,8 +8,9 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Instant, Network, Runtime};
-use stripefold_protocol::{Address, ClusterId, Error, Request, Result, decode};
+use stripefold_protocol::{Address, ClusterId, Error, Request, Result, Scope, decode};
 
+use crate::CapabilityTable;
 use crate::client_connection::{ClientConnection, PendingCall};
 use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
@@ -42,6 +43,7 @@ impl RpcClient {
         let (revoked_certificates, is_own_certificate_revoked, connections) = Default::default();
         Self::from_dialer(Arc::new(Dialer {
             runtime,
+            capabilities: network.get_scope().needs_capabilities().then(Default::default),
             network,
             cluster_id,
             revoked_certificates,
@@ -83,14 +85,42 @@ impl RpcClient {
         let (metrics, start) = (self.get_metrics::<R>(), runtime.now());
         metrics.record_start();
         let call = async {
-            let frame = OutgoingFrame::encode(request, payload)?;
+            let frame = self.encode_request(request, payload)?;
             let mut call = self.start_call(address, R::METHOD, frame)?;
             let (message, payload) = runtime.run_until(start + timeout, call.receive()).await??;
-            Ok((decode::<Result<R::Response, Error>>(&message)??, payload))
+            Ok((self.decode_response::<R>(&message)?, payload))
         };
         let result = call.await;
         metrics.record_end(&result, runtime.now() - start);
         result
+    }
+
+    pub fn get_scope(&self) -> Scope {
+        self.0.dialer.network.get_scope()
+    }
+
+    pub fn get_capabilities(&self) -> Option<&CapabilityTable> {
+        self.0.dialer.capabilities.as_ref()
+    }
+
+    pub(crate) fn encode_request(
+        &self,
+        request: &impl Request,
+        payload: Vec<Bytes>,
+    ) -> Result<OutgoingFrame> {
+        match self.get_capabilities() {
+            Some(table) => {
+                OutgoingFrame::encode(&(request, table.select_capabilities(request)), payload)
+            }
+            None => OutgoingFrame::encode(request, payload),
+        }
+    }
+
+    pub(crate) fn decode_response<R: Request>(&self, message: &[u8]) -> Result<R::Response> {
+        match self.get_capabilities() {
+            Some(table) => table.decode_response::<R>(message),
+            None => decode(message)?,
+        }
     }
 
     /// True if a connection to `address` failed within the last second, or if `address` leaves a

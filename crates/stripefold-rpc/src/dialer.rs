@@ -17,6 +17,8 @@ use crate::handshake::{
 pub(crate) struct Dialer {
     pub runtime: Runtime,
     pub network: Arc<dyn Network>,
+    /// Present if the scope of the process needs capabilities.
+    pub capabilities: Option<crate::CapabilityTable>,
     pub cluster_id: ClusterId,
     pub revoked_certificates: RwLock<Vec<u64>>,
     pub is_own_certificate_revoked: AtomicBool,

@@ -2,7 +2,9 @@
 
 pub mod pki;
 
+mod authorizer;
 mod buffered_socket;
+mod capabilities;
 mod client;
 mod client_connection;
 mod clock;
@@ -17,12 +19,15 @@ mod outage;
 mod quorum;
 mod relay;
 mod resolver;
+mod restricted_request;
 mod router;
 mod server;
 mod server_connection;
 mod settings_history;
 mod tls;
 
+pub use authorizer::{Authorizer, NamespaceGuard};
+pub use capabilities::{Capability, CapabilityTable};
 pub use client::RpcClient;
 pub use clock::ClusterClock;
 pub use cluster::ClusterClient;

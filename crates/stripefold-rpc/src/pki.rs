@@ -135,6 +135,7 @@ pub(crate) fn parse_identity(certificate: &[u8]) -> io::Result<Peer> {
         Some(Peer {
             role: Role::ANY.iter().copied().find(has_role)?,
             certificate_id: u64::from_be_bytes(certificate.raw_serial().try_into().ok()?),
+            scope: stripefold_protocol::Scope::UNRESTRICTED,
         })
     };
     parse().ok_or_else(|| create_protocol_error("certificate was not issued by Stripefold"))

@@ -89,6 +89,8 @@ impl ClusterClient {
         let route = self.get_route(group);
         let is_worthwhile = call_count < MAX_CONCURRENT_CALL_COUNT
             && self.is_leader_distant(group)
+            // An early reply would bypass the authorizer.
+            && !self.get_rpc().get_scope().is_restricted()
             && route.ticket_backoff.admit_call();
         let ticket = is_worthwhile.then(|| Ticket(self.get_runtime().generate_u64()));
         let request = build_request(ticket);

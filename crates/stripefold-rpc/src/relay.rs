@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::{
-    Address, Error, NodeId, NodeKind, Peer, Request, Result, Role, decode, define_request, encode,
+    Address, Error, NodeId, NodeKind, Peer, Request, Result, Role, define_request,
 };
 
 use crate::client_connection::PING_DELAY;
@@ -23,7 +23,7 @@ const DELEGATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Asks a metadata node to forward a request. Returns the encoded result.
 #[derive(Serialize, Deserialize)]
-struct Relay {
+pub(crate) struct Relay {
     target: NodeId,
     method: u16,
     message: Bytes,
@@ -61,12 +61,13 @@ impl ClusterClient {
         let Some(relay) = self.find_relay(node) else {
             return self.get_rpc().call(&self.get_address(node)?, request, timeout).await;
         };
-        let request = Relay { target: node, method: R::METHOD, message: encode(request).into() };
+        let message = self.get_rpc().encode_request(request, Vec::new())?.into_message();
+        let request = Relay { target: node, method: R::METHOD, message };
         let result = self.get_rpc().call(&self.get_address(relay)?, &request, timeout).await;
         if let Err(Error::Unreachable(_)) = result {
             self.state.relays.lock().0.remove(&node);
         }
-        decode::<Result<R::Response>>(&result?)?
+        self.get_rpc().decode_response::<R>(&result?)
     }
 
     /// Like [`crate::RpcClient::is_suspected`], for the route that [`Self::call_node`] takes.

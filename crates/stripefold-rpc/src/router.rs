@@ -9,11 +9,14 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Runtime;
 use stripefold_protocol::{Error, Peer, Request, Result, decode};
 
+use crate::Authorizer;
 use crate::frame::OutgoingFrame;
 use crate::method_metrics::MethodMetrics;
+use crate::restricted_request::RestrictedRequest;
 
 type PendingResponse = BoxFuture<'static, OutgoingFrame>;
-type Handler = Arc<dyn Fn(&Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
+type Handler =
+    Arc<dyn Fn(&Router, &Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
 
 /// Handlers run on their connection's task and start in arrival order, so one that blocks or
 /// computes for long delays that connection. A started handler runs to completion even if the
@@ -21,6 +24,7 @@ type Handler = Arc<dyn Fn(&Runtime, Peer, &[u8], Bytes) -> Result<PendingRespons
 #[derive(Clone, Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
+    authorizer: Option<Arc<Authorizer>>,
 }
 
 fn refuse_request(error: Error) -> PendingResponse {
@@ -30,6 +34,11 @@ fn refuse_request(error: Error) -> PendingResponse {
 impl Router {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Without one, every access that needs a capability is refused.
+    pub fn set_authorizer(&mut self, authorizer: Authorizer) {
+        self.authorizer = Some(Arc::new(authorizer));
     }
 
     /// Call as `router.route(move |peer, request: Lookup| async move { .. })`.
@@ -50,7 +59,8 @@ impl Router {
         F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
     {
         let metrics = Arc::new(MethodMetrics::register("server", R::NAME));
-        let handler: Handler = Arc::new(move |runtime, peer, message, payload| {
+        let handler = Arc::new(handler);
+        let handler: Handler = Arc::new(move |router, runtime, peer, message, payload| {
             if !R::ROLES.contains(&peer.role) {
                 tracing::warn!(method = R::NAME, ?peer, "refused a request of another role");
                 let reason = format!("role {:?} cannot call {}", peer.role, R::NAME);
@@ -58,6 +68,16 @@ impl Router {
             }
             let (runtime, metrics, start) = (runtime.clone(), metrics.clone(), runtime.now());
             metrics.record_start();
+            if peer.scope.is_restricted() {
+                let request =
+                    RestrictedRequest::<R>::decode(router.authorizer.clone(), peer, message)?;
+                let handler = handler.clone();
+                return Ok(Box::pin(async move {
+                    let result = request.serve(|request| handler(peer, request, payload)).await;
+                    metrics.record_end(&result, runtime.now() - start);
+                    result.unwrap_or_else(OutgoingFrame::encode_error)
+                }));
+            }
             let response = handler(peer, decode(message)?, payload);
             Ok(Box::pin(async move {
                 let result = response.await;
@@ -83,7 +103,7 @@ impl Router {
         payload: Bytes,
     ) -> Result<PendingResponse> {
         match self.handlers.get(&method) {
-            Some(handler) => handler(runtime, peer, message, payload),
+            Some(handler) => handler(self, runtime, peer, message, payload),
             None => Ok(refuse_request(Error::Invalid(format!("node has no method {method}")))),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use stripefold_platform::NodePlatform;
-use stripefold_protocol::{Peer, Role};
+use stripefold_protocol::{Peer, Role, Scope};
 
 use crate::executor::Executor;
 use crate::process::{Clock, Process};
@@ -74,6 +74,10 @@ impl Machine {
 
     /// Starts a process with a certificate of `role`, after killing the running one.
     pub fn start(&self, role: Role) -> NodePlatform {
+        self.start_with_scope(role, Scope::UNRESTRICTED)
+    }
+
+    pub fn start_with_scope(&self, role: Role, scope: Scope) -> NodePlatform {
         self.kill();
         let state = &self.0;
         let process = Arc::new(Process {
@@ -81,7 +85,7 @@ impl Machine {
             machine: Arc::downgrade(state),
             machine_name: state.name.clone(),
             clock: state.clock.clone(),
-            identity: Peer { role, certificate_id: state.certificate_id },
+            identity: Peer { role, certificate_id: state.certificate_id, scope },
             alive: true.into(),
             paused: false.into(),
         });

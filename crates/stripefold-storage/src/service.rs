@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
-use stripefold_erasure::BlockLayout;
+use stripefold_erasure::{BlockLayout, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::storage::{
-    DeleteStripes, LatencySample, ProbeStorage, ReadFragment, RepairFragment, WriteFragment,
+    DeleteStripes, LatencySample, ProbeStorage, ReadFragment, ReadStripeRange, RepairFragment,
+    WriteFragment,
 };
-use stripefold_protocol::{ClusterMap, Error, PlacementGroup, PlacementGroupId, Request, Result};
-use stripefold_rpc::Router;
+use stripefold_protocol::{
+    BLOCK_SIZE, ClusterMap, Error, PlacementGroup, PlacementGroupId, Request, Result,
+};
+use stripefold_rpc::{Authorizer, Router};
 
 use crate::node::{MAP_TIMEOUT, Node, find_slot};
 use crate::store::{ClientWrite, Fragment, measure_parts};
@@ -47,6 +50,8 @@ pub fn create_router(node: &Arc<Node>) -> Router {
         read_metrics: RequestMetrics::new("read"),
     });
     let mut router = Router::new();
+    router.set_authorizer(Authorizer::new(node.cluster.clone(), None));
+    add_route(&mut router, &service, |service, request, _| service.read_stripe_range(request));
     add_route(&mut router, &service, Service::write_fragment);
     add_route(&mut router, &service, |service, request, _| service.read_fragment(request));
     add_route(&mut router, node, |node, request: DeleteStripes, _| async move {
@@ -180,6 +185,21 @@ impl Service {
             request.latency_sample,
         );
         Ok(((), parts))
+    }
+
+    async fn read_stripe_range(
+        self: Arc<Self>,
+        ReadStripeRange { stripe, range }: ReadStripeRange,
+    ) -> Result<((), Vec<Bytes>)> {
+        let (index, offset) = stripe.locate_range(&range)?;
+        let blocks = offset / BLOCK_SIZE..(offset + range.len() as u32).div_ceil(BLOCK_SIZE);
+        let request = ReadFragment::new(stripe, index, blocks.clone());
+        let ((), parts) = self.clone().read_fragment(request).await?;
+        let blocks = FragmentBlocks::parse(&stripe, index, blocks, parts.concat().into())?;
+        let key = Fragment { stripe, index }.get_key();
+        blocks.verify().inspect_err(|_| self.node.damage.add_suspect(key))?;
+        let start = (offset % BLOCK_SIZE) as usize;
+        Ok(((), vec![blocks.get_data().slice(start..start + range.len())]))
     }
 
     fn record_request(

@@ -16,6 +16,7 @@ mod outage;
 mod overlay;
 mod pack_store;
 mod placement;
+mod range_reader;
 mod read;
 mod readahead;
 mod sibling_files;

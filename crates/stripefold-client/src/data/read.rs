@@ -179,7 +179,8 @@ impl Context {
     ) -> impl Future<Output = Result<Bytes>> + use<> {
         let (nodes, disk_cache) = (self.nodes.clone(), self.disk_cache.get().cloned());
         async move {
-            match disk_cache {
+            // The cache holds whole blocks.
+            match disk_cache.filter(|_| nodes.find_partial_access(&piece.stripe).is_none()) {
                 Some(cache) => Box::pin(cache.read_piece(&nodes, piece, deadline)).await,
                 None => read_piece(&nodes, piece, deadline).await,
             }

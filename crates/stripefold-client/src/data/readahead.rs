@@ -111,7 +111,7 @@ pub(super) struct Span {
 }
 
 /// Takes pieces with their file offsets. Returns the spans in file order.
-fn merge_pieces(mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
+fn merge_pieces(mut pieces: Vec<(u64, Piece)>, max_gap_length: u32) -> Vec<Span> {
     let get_fragment = |piece: &Piece| (piece.stripe.id, piece.get_fragment_index());
     pieces.sort_by_key(|(_, piece)| (piece.stripe.id, piece.start));
     let mut spans: Vec<Span> = Vec::new();
@@ -120,7 +120,7 @@ fn merge_pieces(mut pieces: Vec<(u64, Piece)>) -> Vec<Span> {
         match spans.last_mut() {
             Some(span)
                 if get_fragment(&span.range) == get_fragment(&piece)
-                    && piece.start <= span.range.end + MAX_GAP_LENGTH =>
+                    && piece.start <= span.range.end + max_gap_length =>
             {
                 span.range.end = span.range.end.max(piece.end);
                 span.file_offset = span.file_offset.min(file_offset);
@@ -220,7 +220,9 @@ impl Context {
             entries.find(piece).map(|(_, entry)| entry.add_piece(piece)).is_none()
         });
         drop(entries);
-        merge_pieces(pieces)
+        // A gap can be outside the scope of the certificate.
+        let can_read_gaps = self.nodes.cluster.get_rpc().get_capabilities().is_none();
+        merge_pieces(pieces, if can_read_gaps { MAX_GAP_LENGTH } else { 0 })
     }
 
     /// Returns false if `span` would exceed `read_ahead_size`.

@@ -16,6 +16,7 @@ use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe
 
 use super::hedge::RequestClass;
 use super::nodes::{Call, Health, StorageNodes};
+use super::range_reader::read_permitted_ranges;
 
 /// A non-empty range of a stripe's user data that lies within one data fragment.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +81,9 @@ pub(super) async fn read_piece(
     deadline: Instant,
 ) -> Result<Bytes> {
     let stripe = piece.stripe;
+    if let Some(table) = nodes.find_partial_access(&stripe) {
+        return Box::pin(read_permitted_ranges(nodes, table, piece, deadline)).await;
+    }
     let target = piece.get_fragment_index();
     let start = piece.start % stripe.get_fragment_length();
     let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);
@@ -168,6 +172,16 @@ async fn read_blocks(
     request.latency_sample = nodes.take_latency_sample(call.class);
     let payload = nodes.call(call, &request, Vec::new(), report_late).await?;
     FragmentBlocks::parse(&stripe, fragment_index, blocks, payload)
+}
+
+/// `None` if decoding is preferable to asking a holder of fragment `target`.
+pub(super) fn find_preferred_holder(
+    nodes: &Arc<StorageNodes>,
+    stripe: &Stripe,
+    target: u8,
+) -> Option<Arc<Node>> {
+    let source = list_sources(nodes, stripe, target).into_iter().next()?;
+    (source.fragment_index == target).then_some(source.node)
 }
 
 /// In order of preference: healthy nodes first, and among those the holders of `target`.

@@ -192,7 +192,7 @@ pub(super) async fn store_stripes<R>(
                 tracing::debug!(%node, %error, "fragment write failed");
                 attempts.retain(|attempt| attempt.id != id);
                 match &error {
-                    Error::Invalid(_) | Error::Unauthorized(_) => return Err(error),
+                    Error::Invalid(_) | Error::Unauthorized(_) | Error::Posix(Errno::ReadOnly) => return Err(error),
                     Error::StaleEpoch(group) => {
                         nodes.cluster.update_placement_group((**group).clone());
                     }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use stripefold_protocol::metadata::{
     DIRECTORY_WEIGHT, LeaseKey, MAX_TREE_WEIGHT, ReadTree, TreeDirectory, TreeItem, Versioned,
 };
-use stripefold_protocol::{CacheId, InodeId, Result};
+use stripefold_protocol::{CacheId, InodeId, Permission, Result, Scope};
 
 use super::Leader;
 
@@ -15,13 +15,18 @@ use super::Leader;
 const MAX_CONCURRENT_QUERIES: usize = 16;
 
 impl Leader {
-    pub async fn read_tree(self: Arc<Self>, request: ReadTree) -> Result<Versioned<Vec<TreeItem>>> {
+    pub async fn read_tree(
+        self: Arc<Self>,
+        scope: Scope,
+        request: ReadTree,
+    ) -> Result<Versioned<Vec<TreeItem>>> {
         let ReadTree { directories, max_weight, cache, .. } = request;
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
         while remaining_weight > 0 && !queue.is_empty() {
             let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
-            let queries = batch.iter().map(|directory| self.read_tree_item(*directory, cache));
+            let queries =
+                batch.iter().map(|directory| self.read_tree_item(scope, *directory, cache));
             for item in try_join_all(queries).await? {
                 if remaining_weight == 0 {
                     break;
@@ -44,10 +49,16 @@ impl Leader {
         Ok(Versioned { index: index.unwrap_or_default(), value: items })
     }
 
-    async fn read_tree_item(self: &Arc<Self>, id: InodeId, cache: CacheId) -> Result<TreeItem> {
+    async fn read_tree_item(
+        self: &Arc<Self>,
+        scope: Scope,
+        id: InodeId,
+        cache: CacheId,
+    ) -> Result<TreeItem> {
+        let is_permitted = self.guard.is_directory_permitted(scope, id, Permission::Read).await?;
         let is_contended =
             self.contention.lock().is_contended(self.runtime.now(), LeaseKey::Contents(id), cache);
-        let query = self.query_in_pool(move |reader| match is_contended {
+        let query = self.query_in_pool(move |reader| match is_contended || !is_permitted {
             true => Ok(None),
             false => reader.read_idle_directory(id, cache),
         });

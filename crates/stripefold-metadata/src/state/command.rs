@@ -80,6 +80,7 @@ pub enum Command {
         is_disk_full: bool,
         request: ApplyLog,
     },
+    InitializeCapabilityKey([u8; 32]),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

@@ -36,6 +36,7 @@ pub enum Prefix {
     SparsePacks = 73,
     OwnedTrees = 90,
     OwnedLeases = 91,
+    CapabilityKey = 160,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -1,5 +1,6 @@
 //! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
 
+mod capability_key;
 mod command;
 mod commits;
 mod directories;
@@ -70,7 +71,7 @@ pub use self::steps::{Step, StepId, StepOutput, StepValue};
 use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
-pub use self::workflows::is_outcome_decided;
+pub use self::workflows::{MAX_DIRECTORY_DEPTH, is_outcome_decided};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Header {
@@ -320,6 +321,7 @@ impl Applier<'_> {
             Command::ChangeLocks { session, inode, change } => {
                 return self.change_locks(session, inode, change).map(Reply::LockGrant);
             }
+            Command::InitializeCapabilityKey(secret) => self.initialize_capability_key(secret)?,
             Command::SkipInodeNumbers => self.skip_inode_numbers(),
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,

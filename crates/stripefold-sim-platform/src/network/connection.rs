@@ -97,6 +97,10 @@ impl ProcessNetwork {
 }
 
 impl Network for ProcessNetwork {
+    fn get_scope(&self) -> stripefold_protocol::Scope {
+        self.process.identity.scope
+    }
+
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         Box::pin(self.clone().open_connection(address.to_owned()))
     }

@@ -86,5 +86,12 @@ fn parse_index_line(line: &str) -> Option<(Peer, &str)> {
     let (id, rest) = line.split_once(' ')?;
     let (role_name, name) = rest.split_once(' ')?;
     let role = *Role::ANY.iter().find(|role| get_role_name(**role) == role_name)?;
-    Some((Peer { role, certificate_id: u64::from_str_radix(id, 16).ok()? }, name))
+    Some((
+        Peer {
+            role,
+            certificate_id: u64::from_str_radix(id, 16).ok()?,
+            scope: stripefold_protocol::Scope::UNRESTRICTED,
+        },
+        name,
+    ))
 }

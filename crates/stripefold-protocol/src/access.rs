@@ -1,0 +1,311 @@
+//! What each request needs from a restricted certificate, and what its response discloses.
+//!
+//! A request that [`list_accesses`] does not name is refused to every restricted client.
+
+use std::any::Any;
+
+use serde::{Deserialize, Serialize};
+
+use crate::controller::{GetClusterMap, GetClusterStatus};
+use crate::history::{DescribeReplicas, FindLeader};
+use crate::metadata::*;
+use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
+use crate::storage::*;
+use crate::{
+    Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
+    StripeId, define_request,
+};
+
+/// Returns the secret that authenticates capabilities, from the root directory's shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCapabilityKey;
+define_request!(620, GetCapabilityKey => [u8; 32], Role::NODE);
+
+#[derive(Clone, Debug)]
+pub enum Access {
+    Inode(InodeId, Permission),
+    /// Removes or replaces a name of a directory.
+    Removal(InodeId, Name),
+    Superuser,
+    /// Reads a range of a stripe's user data.
+    StripeRead(StripeId, std::ops::Range<u32>),
+    StripeWrite(StripeId),
+}
+
+/// What a capability gives access to: the numbers `start..=last` of `domain`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resource {
+    pub domain: Domain,
+    pub start: u64,
+    pub last: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Domain {
+    /// The ids of inodes other than directories.
+    Files,
+    /// The offsets in a stripe's user data.
+    StripeBytes(StripeId),
+    /// The sequences of a session's stripes, to write and to read them.
+    SessionStripes(SessionHandle),
+}
+
+impl Resource {
+    pub fn from_file(inode: InodeId) -> Self {
+        Self { domain: Domain::Files, start: inode.0, last: inode.0 }
+    }
+
+    pub fn from_session(session: SessionHandle) -> Self {
+        Self { domain: Domain::SessionStripes(session), start: 0, last: u64::MAX }
+    }
+
+    pub fn from_stripe_range(stripe: StripeId, start: u32, end: u32) -> Self {
+        let last = end.saturating_sub(1).max(start).into();
+        Self { domain: Domain::StripeBytes(stripe), start: start.into(), last }
+    }
+
+    pub fn contains_resource(&self, other: &Self) -> bool {
+        self.domain == other.domain && self.start <= other.start && other.last <= self.last
+    }
+}
+
+impl Access {
+    /// A capability for any one of these proves the access.
+    pub fn list_resources(&self) -> impl Iterator<Item = Resource> {
+        let get_session = |stripe: &StripeId| {
+            Some(Resource::from_session(SessionHandle { shard: stripe.shard, id: stripe.session }))
+        };
+        let resources = match self {
+            Self::Inode(inode, _) => [Some(Resource::from_file(*inode)), None],
+            Self::StripeRead(stripe, range) => {
+                let bytes = Resource::from_stripe_range(*stripe, range.start, range.end);
+                [Some(bytes), get_session(stripe)]
+            }
+            Self::StripeWrite(stripe) => [get_session(stripe), None],
+            Self::Removal(..) | Self::Superuser => [None, None],
+        };
+        resources.into_iter().flatten()
+    }
+}
+
+/// Selects an arm by the type of `$value`, at compile time once the caller is monomorphized.
+macro_rules! match_type {
+    ($value:ident.$downcast:ident { $($($type:ty)|+ => $arm:expr,)+ } else $default:expr) => {
+        $($(if let Some($value) = $value.$downcast::<$type>() {
+            let _ = &$value;
+            $arm
+        } else)+)+ { $default }
+    };
+}
+
+/// Returns `None` for a request that no restricted client may send.
+pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
+    use Access::Inode;
+    use Permission::*;
+    let request: &dyn Any = request;
+    Some(match_type!(request.downcast_ref {
+        // These name no file.
+        GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
+        | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
+        // These affect only a session, which belongs to one certificate.
+        CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
+        | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | ReturnLocks
+        | PollLockRecalls | AcknowledgeLockRecall => vec![],
+        // Their handlers authorize each directory, so that one refusal does not fail the batch.
+        AcquireLeases | ReadTree => vec![],
+        Lookup => vec![Inode(request.directory, Search)],
+        ReadDirectory => vec![Inode(request.directory, Read)],
+        WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
+        GetInodes => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
+        GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
+        ClaimMappedRange => vec![Inode(request.inode, Write)],
+        Mutate => list_operation_accesses(&request.operation)?,
+        ApplyLog => {
+            let mut accesses: Vec<_> =
+                request.operations.iter().flat_map(list_logged_accesses).collect();
+            if let Some(mutation) = &request.mutation {
+                accesses.extend(list_operation_accesses(&mutation.operation)?);
+            }
+            accesses
+        },
+        WriteFragment => vec![Access::StripeWrite(request.stripe.id)],
+        // Checksums and parity depend on all bytes of the stripe.
+        ReadFragment | RepairFragment => {
+            vec![Access::StripeRead(request.stripe.id, 0..request.stripe.length)]
+        },
+        ReadStripeRange | DecodeStripeRange => {
+            vec![Access::StripeRead(request.stripe.id, request.range.clone())]
+        },
+    } else return None))
+}
+
+/// Returns `None` for an operation that no restricted client may send. Add no wildcard arm.
+fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
+    use Access::{Inode, Removal};
+    use Permission::*;
+    Some(match operation {
+        Operation::Create { directory, inode, .. }
+        | Operation::MakeDirectory { directory, inode, .. } => {
+            list_creation_accesses(*directory, inode)
+        }
+        Operation::Link { directory, target, .. } => {
+            vec![Inode(*directory, Write), Inode(target.inode, Write)]
+        }
+        Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
+            vec![Removal(*directory, name.clone())]
+        }
+        Operation::Rename(rename) => vec![
+            Removal(rename.source_directory, rename.source_name.clone()),
+            Removal(rename.target_directory, rename.target_name.clone()),
+        ],
+        Operation::Commit { inode, changes, attributes } => {
+            let mut accesses = list_attribute_accesses(*inode, attributes);
+            accesses.extend((!changes.is_empty()).then_some(Inode(*inode, Write)));
+            changes.iter().all(is_own_data).then_some(accesses)?
+        }
+        Operation::Compact { inode, changes, .. } => {
+            changes.iter().all(is_own_data).then_some(vec![Inode(*inode, Write)])?
+        }
+        Operation::SetXattr { inode, name, .. } => match name {
+            _ if name.starts_with(b"user.") => vec![Inode(*inode, Write)],
+            _ if name.starts_with(b"system.") => vec![Inode(*inode, Own)],
+            _ => vec![Inode(*inode, Own), Access::Superuser],
+        },
+        Operation::SetPinned { inodes, is_pinned: true } => {
+            inodes.iter().map(|inode| Inode(*inode, Inspect)).collect()
+        }
+        Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
+        Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
+        Operation::CreateAndCommit { .. } => return None,
+    })
+}
+
+/// True if the shard accepts only inline bytes or the session's own stripes in `change`.
+fn is_own_data(change: &FileChange) -> bool {
+    match change {
+        FileChange::Write { .. }
+        | FileChange::Append { .. }
+        | FileChange::SetSize { .. }
+        | FileChange::Extend { .. }
+        | FileChange::PunchHole { .. } => true,
+    }
+}
+
+fn list_logged_accesses(operation: &LoggedOperation) -> Vec<Access> {
+    let mut accesses = match &operation.change {
+        LoggedChange::Create { directory, inode, .. } => list_creation_accesses(*directory, inode),
+        LoggedChange::SetAttributes(changes) => list_attribute_accesses(operation.inode, changes),
+        // A write lease needs `Own`, so the sticky bit does not apply.
+        LoggedChange::Remove { .. } | LoggedChange::Rename { .. } => {
+            let names = operation.list_names();
+            names.map(|(directory, _)| Access::Inode(directory, Permission::Own)).collect()
+        }
+    };
+    // The response reports these inodes.
+    accesses.extend(operation.list_inodes().map(|inode| Access::Inode(inode, Permission::Inspect)));
+    accesses
+}
+
+fn list_creation_accesses(directory: InodeId, inode: &NewInode) -> Vec<Access> {
+    let superuser = inode.needs_superuser().then_some(Access::Superuser);
+    [Access::Inode(directory, Permission::Write)].into_iter().chain(superuser).collect()
+}
+
+fn list_attribute_accesses(inode: InodeId, changes: &AttributeChanges) -> Vec<Access> {
+    let superuser = changes.needs_superuser().then_some(Access::Superuser);
+    [Access::Inode(inode, changes.get_permission())].into_iter().chain(superuser).collect()
+}
+
+/// Removes the file data that `scope` cannot read from `response`, and returns the files and stripe
+/// ranges that it names. The client gets a capability for each.
+pub fn disclose_response<R: Request>(
+    scope: Scope,
+    request: &R,
+    response: &mut R::Response,
+) -> Vec<Resource> {
+    let (request, response): (&dyn Any, &mut dyn Any) = (request, response);
+    let mut disclosure = Disclosure { scope, resources: Vec::new() };
+    match_type!(response.downcast_mut {
+        SessionTerms => disclosure.resources.push(Resource::from_session(response.session)),
+        std::ops::Range<u64> => if let Some(ReserveInodeNumbers { session }) = request.downcast_ref() {
+            let get_id = |number| InodeId::new(session.shard, number).0;
+            let (start, last) = (get_id(response.start), get_id(response.end - 1));
+            disclosure.resources.push(Resource { domain: Domain::Files, start, last });
+        },
+        Versioned<Option<FoundEntry>> => disclosure.add_found_entries(response.value.iter_mut()),
+        Versioned<Vec<Option<Inode>>> => disclosure.add_inodes(response.value.iter_mut().flatten()),
+        Versioned<PartitionReport> => disclosure.add_inodes(&mut response.value.inode),
+        Versioned<DirectoryPage> => {
+            disclosure.add_found_entries(response.value.entries.iter_mut().map(|(_, found)| found))
+        },
+        Versioned<Vec<TreeItem>> => {
+            let directories = response.value.iter_mut().flat_map(|item| &mut item.content);
+            let entries = directories.flat_map(|directory| &mut directory.entries);
+            disclosure.add_found_entries(entries.map(|(_, found)| found))
+        },
+        Versioned<ExtentPage> => {
+            disclosure.add_inodes([&mut response.value.inode]);
+            disclosure.add_extents(&response.value.extents)
+        },
+        Effects => disclosure.add_effects(response),
+        LogReply => {
+            disclosure.add_effects(&mut response.report);
+            if let Some(Ok(effects)) = &mut response.mutation_result {
+                disclosure.add_effects(effects);
+            }
+        },
+    } else ());
+    disclosure.resources
+}
+
+struct Disclosure {
+    scope: Scope,
+    resources: Vec<Resource>,
+}
+
+impl Disclosure {
+    fn add_entry(&mut self, entry: Entry) {
+        let resource = Resource::from_file(entry.inode);
+        if entry.kind != FileKind::Directory && self.resources.last() != Some(&resource) {
+            self.resources.push(resource);
+        }
+    }
+
+    fn add_found_entries<'a>(&mut self, entries: impl Iterator<Item = &'a mut FoundEntry>) {
+        for found in entries {
+            self.add_entry(found.entry);
+            self.add_inodes(&mut found.inode);
+        }
+    }
+
+    fn add_inodes<'a>(&mut self, inodes: impl IntoIterator<Item = &'a mut Inode>) {
+        for inode in inodes {
+            self.add_entry(Entry { inode: inode.id, kind: inode.kind });
+            if self.scope.check_permission(inode, Permission::Read).is_err() {
+                inode.extents = None;
+            }
+            self.add_extents(inode.extents.as_deref().unwrap_or_default());
+        }
+    }
+
+    fn add_extents(&mut self, extents: &[Extent]) {
+        for extent in extents {
+            if let ExtentData::Stripe { stripe, offset, length } = extent.data {
+                self.resources.push(Resource::from_stripe_range(
+                    stripe.id,
+                    offset,
+                    offset + length,
+                ));
+            }
+        }
+    }
+
+    fn add_effects(&mut self, effects: &mut Effects) {
+        self.add_inodes(&mut effects.inodes);
+        effects
+            .entries
+            .iter()
+            .flat_map(|change| change.entry)
+            .for_each(|entry| self.add_entry(entry));
+    }
+}

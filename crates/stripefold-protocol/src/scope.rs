@@ -1,0 +1,130 @@
+//! The restrictions in a client's certificate. See docs/design/authorization.md.
+
+use serde::{Deserialize, Serialize};
+
+use crate::metadata::{AttributeChanges, NewInode};
+use crate::{Errno, FileKind, Inode, InodeId, Result};
+
+/// The user and the group that replace root.
+pub const NOBODY_ID: u32 = 65_534;
+const SETUID_BIT: u16 = 0o4000;
+const SETGID_BIT: u16 = 0o2000;
+const STICKY_BIT: u16 = 0o1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The top directory of the accessible subtree.
+    pub root: InodeId,
+    pub is_read_only: bool,
+    /// The client can act as any user and group except 0.
+    pub is_root_squashed: bool,
+}
+
+/// What a request does to an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    /// Reads attributes, or holds a pin.
+    Inspect,
+    Search,
+    /// Reads data, or lists a directory.
+    Read,
+    /// Changes data, times or entries.
+    Write,
+    /// Does what only the owner may do.
+    Own,
+    /// Like `Own`, and sets the setgid bit while the group stays.
+    SetGroupBit,
+}
+
+impl Scope {
+    pub const UNRESTRICTED: Self =
+        Self { root: InodeId::ROOT, is_read_only: false, is_root_squashed: false };
+
+    pub fn is_restricted(self) -> bool {
+        self != Self::UNRESTRICTED
+    }
+
+    /// True if some inodes and stripes are inaccessible, so that the others need capabilities.
+    pub fn needs_capabilities(self) -> bool {
+        self.root != InodeId::ROOT || self.is_root_squashed
+    }
+
+    pub fn check_writable(self) -> Result<()> {
+        if self.is_read_only { Err(Errno::ReadOnly.into()) } else { Ok(()) }
+    }
+
+    pub fn check_superuser(self) -> Result<()> {
+        if self.is_root_squashed { Err(Errno::NotPermitted.into()) } else { Ok(()) }
+    }
+
+    /// For an inode within the subtree. A squashed client can claim to be the owner of any inode that
+    /// root does not own, and a member of any group but root's.
+    pub fn check_permission(self, inode: &Inode, permission: Permission) -> Result<()> {
+        if permission.is_change() {
+            self.check_writable()?;
+        }
+        if !self.is_root_squashed {
+            return Ok(());
+        }
+        let is_directory = inode.kind == FileKind::Directory;
+        let granted_bits = match (inode.uid, inode.gid) {
+            (0, 0) => inode.mode,
+            (0, _) => inode.mode | inode.mode >> 3,
+            _ => 0o7,
+        };
+        let has_bits = |bits: u16| (bits | u16::from(is_directory)) & !granted_bits == 0;
+        let runs_as_root = !is_directory
+            && (inode.uid == 0 && inode.mode & SETUID_BIT != 0
+                || inode.gid == 0 && inode.mode & SETGID_BIT != 0);
+        let (is_permitted, errno) = match permission {
+            Permission::Inspect => return Ok(()),
+            Permission::Search => (has_bits(0o1), Errno::AccessDenied),
+            Permission::Read => (has_bits(0o4), Errno::AccessDenied),
+            Permission::Write => (has_bits(0o2) && !runs_as_root, Errno::AccessDenied),
+            Permission::Own => (inode.uid != 0, Errno::NotPermitted),
+            Permission::SetGroupBit => {
+                (inode.uid != 0 && (inode.gid != 0 || is_directory), Errno::NotPermitted)
+            }
+        };
+        if is_permitted { Ok(()) } else { Err(errno.into()) }
+    }
+
+    /// True if removing an entry of `directory` needs [`Permission::Own`] of the entry's inode.
+    pub fn is_removal_restricted(self, directory: &Inode) -> bool {
+        self.is_root_squashed && directory.uid == 0 && directory.mode & STICKY_BIT != 0
+    }
+
+    /// The owner or group of what `id` creates.
+    pub fn map_id(self, id: u32) -> u32 {
+        if self.is_root_squashed && id == 0 { NOBODY_ID } else { id }
+    }
+}
+
+impl Permission {
+    pub fn is_change(self) -> bool {
+        !matches!(self, Self::Inspect | Self::Search | Self::Read)
+    }
+}
+
+impl NewInode {
+    pub fn needs_superuser(&self) -> bool {
+        // Any user can create a whiteout, which is character device 0.
+        let is_device = self.kind == FileKind::BlockDevice
+            || self.kind == FileKind::CharacterDevice && self.device != 0;
+        self.uid == 0 || self.gid == 0 || is_device
+    }
+}
+
+impl AttributeChanges {
+    pub fn needs_superuser(&self) -> bool {
+        self.uid == Some(0) || self.gid == Some(0)
+    }
+
+    pub fn get_permission(&self) -> Permission {
+        match (self.mode, self.uid, self.gid) {
+            (None, None, None) => Permission::Write,
+            (Some(mode), _, None) if mode & SETGID_BIT != 0 => Permission::SetGroupBit,
+            _ => Permission::Own,
+        }
+    }
+}

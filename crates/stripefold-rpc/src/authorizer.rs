@@ -1,0 +1,141 @@
+//! Enforces the scope of restricted certificates. See docs/design/authorization.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use ring::hmac;
+use stripefold_platform::Instant;
+use stripefold_protocol::access::{Access, GetCapabilityKey, Resource};
+use stripefold_protocol::{Errno, Error, InodeId, Name, Peer, Permission, Result, Scope, encode};
+
+use crate::ClusterClient;
+use crate::capabilities::Capability;
+
+const KEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A wrong tag makes a node fetch a key of this age again, since a restored shard can have another.
+const MIN_KEY_REFRESH_AGE: Duration = Duration::from_secs(10);
+
+/// The checks that need the namespace. Only a metadata node has them.
+pub trait NamespaceGuard: Send + Sync {
+    /// Without a capability, `inode` has to be a directory in the subtree.
+    fn check_inode(
+        &self,
+        scope: Scope,
+        inode: InodeId,
+        permission: Permission,
+        has_capability: bool,
+    ) -> BoxFuture<'_, Result<()>>;
+
+    fn check_removal(
+        &self,
+        scope: Scope,
+        directory: InodeId,
+        name: Name,
+    ) -> BoxFuture<'_, Result<()>>;
+}
+
+pub struct Authorizer {
+    cluster: ClusterClient,
+    namespace: Option<Arc<dyn NamespaceGuard>>,
+    /// With the time of the last attempt to fetch it.
+    key: RwLock<Option<(hmac::Key, Instant)>>,
+    key_fetch: tokio::sync::Mutex<()>,
+}
+
+/// The checks that need only the certificate.
+pub(crate) fn check_scope(scope: Scope, access: &Access) -> Result<()> {
+    match access {
+        Access::Inode(_, permission) if !permission.is_change() => Ok(()),
+        Access::StripeRead(..) => Ok(()),
+        Access::Inode(..) | Access::Removal(..) | Access::StripeWrite(_) => scope.check_writable(),
+        Access::Superuser => scope.check_superuser(),
+    }
+}
+
+/// 64 bits suffice, because each guess costs a request.
+fn compute_tag(key: &hmac::Key, peer: Peer, resource: &Resource) -> u64 {
+    let tag = hmac::sign(key, &encode(&(peer.certificate_id, resource)));
+    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+impl Authorizer {
+    pub fn new(cluster: ClusterClient, namespace: Option<Arc<dyn NamespaceGuard>>) -> Self {
+        Self { cluster, namespace, key: RwLock::default(), key_fetch: Default::default() }
+    }
+
+    pub fn generate_key() -> [u8; 32] {
+        rand::random()
+    }
+
+    pub(crate) async fn check_access(
+        &self,
+        peer: Peer,
+        access: Access,
+        capability: Option<Capability>,
+    ) -> Result<()> {
+        let capability = capability.filter(|capability| {
+            access.list_resources().any(|required| capability.resource.contains_resource(&required))
+        });
+        let has_capability = match capability {
+            Some(capability) => self.verify_capability(peer, capability).await?,
+            None => false,
+        };
+        match (access, &self.namespace) {
+            (Access::Inode(inode, permission), Some(namespace)) => {
+                namespace.check_inode(peer.scope, inode, permission, has_capability).await
+            }
+            (Access::Removal(directory, name), Some(namespace)) => {
+                namespace.check_removal(peer.scope, directory, name).await
+            }
+            (Access::StripeRead(..) | Access::StripeWrite(_), _) if has_capability => Ok(()),
+            (Access::Superuser, _) => peer.scope.check_superuser(),
+            _ => Err(Errno::AccessDenied.into()),
+        }
+    }
+
+    pub(crate) async fn issue_capabilities(
+        &self,
+        peer: Peer,
+        resources: Vec<Resource>,
+    ) -> Result<Vec<Capability>> {
+        if resources.is_empty() {
+            return Ok(Vec::new());
+        }
+        let key = self.get_key(Duration::MAX).await?;
+        let sign = |resource| Capability { tag: compute_tag(&key, peer, &resource), resource };
+        Ok(resources.into_iter().map(sign).collect())
+    }
+
+    async fn verify_capability(&self, peer: Peer, capability: Capability) -> Result<bool> {
+        for max_age in [Duration::MAX, MIN_KEY_REFRESH_AGE] {
+            let key = self.get_key(max_age).await?;
+            if compute_tag(&key, peer, &capability.resource) == capability.tag {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails with `Busy`, so that the client repeats a mutation that has taken effect.
+    async fn get_key(&self, max_age: Duration) -> Result<hmac::Key> {
+        let now = self.cluster.get_runtime().now();
+        let find_key = || {
+            Some(self.key.read().clone().filter(|(_, time)| now.max(*time) - *time < max_age)?.0)
+        };
+        if let Some(key) = find_key() {
+            return Ok(key);
+        }
+        let _fetch = self.key_fetch.lock().await;
+        if let Some(key) = find_key() {
+            return Ok(key);
+        }
+        self.key.write().iter_mut().for_each(|(_, time)| *time = now);
+        let shard = InodeId::ROOT.get_shard();
+        let secret = self.cluster.call_leader(shard, &GetCapabilityKey, now + KEY_TIMEOUT).await;
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.map_err(|_| Error::Busy)?);
+        *self.key.write() = Some((key.clone(), now));
+        Ok(key)
+    }
+}

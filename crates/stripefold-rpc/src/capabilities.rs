@@ -1,0 +1,122 @@
+//! The capabilities that a restricted client has received, and their transport.
+//!
+//! They follow the encoded request or result, so the messages of other clients have no extra byte.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::access::{Access, Domain, Resource, list_accesses};
+use stripefold_protocol::{Error, Request, Result, decode, encode};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A table has two generations of this many capabilities, of about 50 bytes each.
+const GENERATION_LENGTH: usize = 1 << 20;
+/// Bounds the search among the overlapping ranges of one stripe.
+const MAX_CANDIDATE_COUNT: usize = 64;
+
+/// Proves to any node that a shard has disclosed `resource` to the certificate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capability {
+    pub resource: Resource,
+    pub tag: u64,
+}
+
+/// The hash of the domain, and the range.
+type Key = (u64, u64, u64);
+
+/// Drops what was neither received nor used during a whole generation.
+#[derive(Default)]
+struct Generations {
+    current: BTreeMap<Key, u64>,
+    previous: BTreeMap<Key, u64>,
+}
+
+#[derive(Default)]
+pub struct CapabilityTable {
+    /// Sessions and reserved inode numbers are not disclosed again, so files must not displace them.
+    reservations: Mutex<Generations>,
+    contents: Mutex<Generations>,
+    /// Signals that the capabilities received so far last for only one more generation, unless used.
+    pub generation_ended: Notify,
+}
+
+fn hash_domain(domain: &Domain) -> u64 {
+    xxh3_64(&encode(domain))
+}
+
+impl CapabilityTable {
+    pub fn insert_capability(&self, Capability { resource, tag }: Capability) {
+        let is_reservation = match resource.domain {
+            Domain::Files => resource.start != resource.last,
+            Domain::StripeBytes(_) => false,
+            Domain::SessionStripes(_) => true,
+        };
+        let mut table = if is_reservation { &self.reservations } else { &self.contents }.lock();
+        if table.current.len() >= GENERATION_LENGTH {
+            table.previous = std::mem::take(&mut table.current);
+            self.generation_ended.notify_one();
+        }
+        table.current.insert((hash_domain(&resource.domain), resource.start, resource.last), tag);
+    }
+
+    /// Also keeps the result for another generation.
+    pub fn find_capability(&self, access: &Access) -> Option<Capability> {
+        let capability = access.list_resources().find_map(|required| {
+            let hash = hash_domain(&required.domain);
+            let search = |generation: &BTreeMap<Key, u64>| {
+                let candidates = generation.range((hash, 0, 0)..=(hash, required.start, u64::MAX));
+                let mut candidates = candidates.rev().take(MAX_CANDIDATE_COUNT);
+                let (&(_, start, last), &tag) =
+                    candidates.find(|(key, _)| key.2 >= required.last)?;
+                Some(Capability { resource: Resource { start, last, ..required }, tag })
+            };
+            [&self.contents, &self.reservations].into_iter().find_map(|table| {
+                let table = table.lock();
+                search(&table.current).or_else(|| search(&table.previous))
+            })
+        });
+        capability.inspect(|capability| self.insert_capability(*capability))
+    }
+
+    /// One for each access of `request`.
+    pub(crate) fn select_capabilities(&self, request: &impl Request) -> Vec<Option<Capability>> {
+        let accesses = list_accesses(request).unwrap_or_default();
+        accesses.iter().map(|access| self.find_capability(access)).collect()
+    }
+
+    pub(crate) fn decode_response<R: Request>(&self, message: &[u8]) -> Result<R::Response> {
+        let (response, capabilities): (_, Vec<Capability>) = decode::<Result<_, Error>>(message)??;
+        capabilities.into_iter().for_each(|capability| self.insert_capability(capability));
+        Ok(response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use stripefold_protocol::{InodeId, Permission};
+
+    use super::*;
+
+    #[test]
+    fn table_keeps_used_capabilities_and_reservations() {
+        let table = CapabilityTable::default();
+        let insert_files = |start, last| {
+            let resource = Resource { domain: Domain::Files, start, last };
+            table.insert_capability(Capability { resource, tag: start });
+        };
+        let find_tag =
+            |id| Some(table.find_capability(&Access::Inode(InodeId(id), Permission::Read))?.tag);
+        insert_files(1, 9);
+        for id in 10..20 + 2 * GENERATION_LENGTH as u64 {
+            insert_files(id, id);
+            if id.is_multiple_of(100_000) {
+                assert_eq!(find_tag(10), Some(10));
+            }
+        }
+        assert_eq!([0, 5, 10, 11].map(find_tag), [None, Some(1), Some(10), None]);
+        assert!(table.generation_ended.notified().now_or_never().is_some());
+    }
+}

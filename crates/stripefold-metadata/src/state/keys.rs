@@ -30,6 +30,7 @@ pub enum Prefix {
     RecentStripes = 42,
     LockGrants = 50,
     MiscountedStripeCount = 60,
+    IncreaseMarkers = 110,
     StagedWindows = 70,
     Packers = 71,
     PackMembers = 72,

@@ -130,19 +130,7 @@ impl ShardState {
         is_format_1: bool,
     ) -> Result<Output> {
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier {
-            time: self.header.clock,
-            entry_time: self.header.clock,
-            state: self,
-            store,
-            index,
-            is_format_1,
-            cache: CacheId::default(),
-            effects: Effects::default(),
-            lease_keys: Vec::new(),
-            events: Events::default(),
-            split_directories: BTreeSet::new(),
-        };
+        let mut applier = Applier { is_format_1, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         let events = applier.events;
@@ -283,7 +271,23 @@ impl Executable for ShardState {
     }
 }
 
-impl Applier<'_> {
+impl<'a> Applier<'a> {
+    fn new(state: &'a mut ShardState, store: &'a mut GroupStore, index: u64) -> Self {
+        Self {
+            time: state.header.clock,
+            entry_time: state.header.clock,
+            state,
+            store,
+            index,
+            is_format_1: false,
+            cache: CacheId::default(),
+            effects: Effects::default(),
+            lease_keys: Vec::new(),
+            events: Events::default(),
+            split_directories: BTreeSet::new(),
+        }
+    }
+
     fn apply(&mut self, command: Command) -> Result<Reply> {
         match command {
             Command::Configure(configuration) => self.configure(configuration),

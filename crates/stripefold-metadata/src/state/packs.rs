@@ -1,6 +1,6 @@
 //! Packs: stripes that hold ranges of many files. See docs/design/small-files.md.
 //!
-//! A pack gets all its references in the entry that commits it, so its count only falls.
+//! Compaction moves only the ranges that the pack was committed with. Later references keep it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -77,7 +77,7 @@ impl Reader<'_> {
             for (_, range) in members {
                 self.scan_extents(&record, range.start, range.end, |row| {
                     if find_stripe(&row.extent).is_some_and(|stripe| stripe.id == pack) {
-                        file.extents.push(row.extent);
+                        file.extents.extend(row.extent.intersect(range.start, range.end));
                     }
                     true
                 })?;

@@ -2,11 +2,49 @@
 
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
+use stripefold_raft::{GroupStore, StateMachine};
 
 use super::file_tests::{SHARD, build_data, build_stripe_id, commit, create_file, unlink_file};
 use super::keys::{Prefix, build_key, build_stripe_key};
-use super::stripes::encode_count;
-use super::{Command, GarbageQueue};
+use super::stripes::{ReferenceChanges, encode_count};
+use super::{Applier, Command, GarbageQueue, Reader, RecordStore, ShardState};
+
+#[test]
+fn a_follower_keeps_a_stripe_whose_leader_has_lost_an_increase() {
+    let ExtentData::Stripe { stripe, .. } = build_data(0, 100) else { unreachable!() };
+    // The leader's store loses the whole entry at `lost_position`.
+    for (byte_counts, lost_position, expected) in [
+        (&[100, 30, 30, -60, -100][..], None, StripeState::Unreferenced),
+        (&[100, 30, -100], Some(1), StripeState::Committed),
+        (&[100, 30, 30, 30, -160], Some(2), StripeState::Committed),
+    ] {
+        let [mut leader, mut follower] = [(); 2].map(|()| GroupStore::new_in_memory());
+        let mut state = ShardState::load(SHARD.into(), 0, &leader).unwrap();
+        for (byte_count, position) in byte_counts.iter().zip(0..) {
+            let mut references = ReferenceChanges::default();
+            if position == 0 {
+                references.declare_stripe(stripe);
+            }
+            references.add_bytes(stripe, *byte_count);
+            let previous_store = leader.copy_for_execution();
+            let ((), write_set) = leader.record_write_set(|store| {
+                let mut applier = Applier::new(&mut state, store, position + 10);
+                applier.apply_references(references, GarbageQueue::RetainedStripes).unwrap();
+            });
+            follower.apply_write_set(&write_set, |_, _| Ok(())).unwrap();
+            if lost_position == Some(position) {
+                leader = previous_store;
+            }
+        }
+        let [leader, follower] = [&leader, &follower].map(|store| Reader {
+            state: &state,
+            store: RecordStore::new(store),
+            index: 20,
+        });
+        assert_eq!(leader.check_stripe_referenced(stripe.id), Err(Errno::Stale.into()));
+        assert_eq!(follower.get_stripe_state(stripe.id), Ok(expected), "{byte_counts:?}");
+    }
+}
 
 #[test]
 fn a_stripe_with_a_wrong_reference_count_is_kept_and_reported() {

@@ -1,14 +1,21 @@
 //! The ownership of stripes: their reference counts, and the states that follow from them (I5).
 //!
 //! A count is the number of bytes that extents refer to. Only this module reads or writes counts.
+//!
+//! A count that a damaged store has kept from before an increase is too low, yet passes its checksum.
+//! So each increase replaces a *marker* key that contains its log index, and the count names that
+//! index. A leader with a stale count deletes the wrong marker, and no replica that has a marker
+//! confirms the stripe as garbage (I10).
 
 use std::collections::BTreeMap;
 
 use stripefold_protocol::metadata::StripeState;
-use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId, encode};
+use stripefold_protocol::{
+    Errno, Error, Extent, ExtentData, Result, Stripe, StripeId, decode, encode,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::keys::build_stripe_key;
+use super::keys::{Prefix, build_key, build_stripe_key};
 use super::packs::build_members_key;
 use super::{Applier, GarbageQueue, Reader};
 
@@ -24,6 +31,14 @@ fn add_checksum(key: &[u8], count: u64) -> u64 {
 
 pub(super) fn encode_count(key: &[u8], count: u64) -> Vec<u8> {
     encode(&add_checksum(key, count))
+}
+
+fn build_marker_key(stripe: StripeId, index: u64) -> Vec<u8> {
+    build_key(
+        Prefix::IncreaseMarkers,
+        &[],
+        &[&stripe.to_bytes()[..], &index.to_be_bytes()].concat(),
+    )
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,24 +69,53 @@ impl ReferenceChanges {
 
     pub fn add_extent(&mut self, extent: &Extent, sign: i64) {
         if let ExtentData::Stripe { stripe, length, .. } = extent.data {
-            let change = ReferenceChange { stripe, is_new: false, byte_count: 0 };
-            self.0.entry(stripe.id).or_insert(change).byte_count += sign * i64::from(length);
+            self.add_bytes(stripe, sign * i64::from(length));
         }
+    }
+
+    /// A net increase needs a stripe that is declared or passes [`Reader::check_stripe_referenced`].
+    pub fn add_bytes(&mut self, stripe: Stripe, byte_count: i64) {
+        let change = ReferenceChange { stripe, is_new: false, byte_count: 0 };
+        self.0.entry(stripe.id).or_insert(change).byte_count += byte_count;
     }
 }
 
 impl Reader<'_> {
-    fn read_count(&self, stripe: StripeId) -> Result<StoredCount> {
+    /// Also returns the index of the count's marker.
+    fn read_count(&self, stripe: StripeId) -> Result<(StoredCount, Option<u64>)> {
         let key = build_stripe_key(stripe);
-        let Some(value) = self.store.get_record::<u64>(&key)? else {
-            return Ok(StoredCount::Absent);
+        let Some(bytes) = self.store.store.get_or_record(&key, self.store.misses)? else {
+            return Ok((StoredCount::Absent, None));
         };
+        // A varint ends with its first byte below 0x80.
+        let length = bytes.iter().position(|byte| *byte < 0x80).map_or(0, |position| position + 1);
+        let (value, marker_index) = bytes.split_at(length);
+        let value: u64 = decode(value)?;
         let count = value >> CHECKSUM_BITS;
-        Ok(if add_checksum(&key, count) == value {
-            StoredCount::Bytes(count)
-        } else {
-            StoredCount::Damaged
-        })
+        let is_intact = add_checksum(&key, count) == value;
+        Ok((
+            if is_intact { StoredCount::Bytes(count) } else { StoredCount::Damaged },
+            (!marker_index.is_empty()).then(|| decode(marker_index)).transpose()?,
+        ))
+    }
+
+    fn has_marker(&self, stripe: StripeId) -> Result<bool> {
+        let (start, end) = (build_marker_key(stripe, 0), build_marker_key(stripe, u64::MAX));
+        let mut has_marker = false;
+        self.store.scan_records(&start, &end, |_, ()| {
+            has_marker = true;
+            Ok(false)
+        })?;
+        Ok(has_marker)
+    }
+
+    /// Fails with `Stale` unless `stripe` can get further references. Garbage stays garbage (I5).
+    #[allow(dead_code)]
+    pub fn check_stripe_referenced(&self, stripe: StripeId) -> Result<()> {
+        match self.read_count(stripe)?.0 {
+            StoredCount::Bytes(1..) | StoredCount::Damaged => Ok(()),
+            StoredCount::Bytes(0) | StoredCount::Absent => Err(Errno::Stale.into()),
+        }
     }
 
     /// This replica's view. A garbage state needs a majority before anyone acts on it (I10).
@@ -87,8 +131,9 @@ impl Reader<'_> {
         let can_commit = stripe.session.0 > self.index
             || self.state.packers.values().any(|session| *session == stripe.session)
             || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
-        Ok(match self.read_count(stripe)? {
+        Ok(match self.read_count(stripe)?.0 {
             StoredCount::Bytes(1..) | StoredCount::Damaged => StripeState::Committed,
+            StoredCount::Bytes(0) if self.has_marker(stripe)? => StripeState::Committed,
             // The deletion can have passed the asking node already, so that node has to ask again.
             StoredCount::Bytes(0) => StripeState::Unreferenced,
             StoredCount::Absent if can_commit => StripeState::Pending,
@@ -109,8 +154,8 @@ impl Applier<'_> {
         queue: GarbageQueue,
     ) -> Result<()> {
         for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
-            let previous = if is_new {
-                StoredCount::Absent
+            let (previous, previous_marker) = if is_new {
+                (StoredCount::Absent, None)
             } else {
                 self.get_reader().read_count(stripe.id)?
             };
@@ -127,7 +172,12 @@ impl Applier<'_> {
             let is_sparse = |count| count <= u64::from(stripe.length) / 2;
             let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
             let key = build_stripe_key(stripe.id);
-            let value = encode_count(&key, count);
+            let is_increase = !is_new && byte_count > 0;
+            let marker =
+                if is_increase { Some(self.index) } else { previous_marker.filter(|_| count > 0) };
+            self.replace_marker(stripe.id, previous_marker, marker);
+            let mut value = encode_count(&key, count);
+            value.extend(marker.iter().flat_map(encode));
             if is_new {
                 self.state.header.stripe_count += 1;
                 let id = (stripe.id.session, stripe.id.sequence);
@@ -143,6 +193,18 @@ impl Applier<'_> {
             }
         }
         Ok(())
+    }
+
+    fn replace_marker(&mut self, stripe: StripeId, previous: Option<u64>, next: Option<u64>) {
+        if previous == next {
+            return;
+        }
+        if let Some(index) = previous {
+            self.store.delete(build_marker_key(stripe, index));
+        }
+        if let Some(index) = next {
+            self.store.put_new(build_marker_key(stripe, index), encode(&()));
+        }
     }
 
     /// Returns the count to store.

@@ -48,7 +48,7 @@ async fn convert_error<T>(operation: impl Future<Output = Result<T>>) -> io::Res
 
 fn describe_inode(kind: FileKind, mode: u16) -> NewInode {
     let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    NewInode { kind, mode, uid, gid, device: 0, symlink_target: Default::default() }
+    NewInode::new(kind, mode, uid, gid)
 }
 
 impl LibraryClient {

@@ -1,8 +1,7 @@
 //! The state of a mount, and the requests that need more than one call of the client.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 
 use fuser::{FileAttr, OpenAccMode, OpenFlags};
 use metrics::{Counter, counter};
@@ -18,16 +17,17 @@ use stripefold_protocol::{
 };
 
 use crate::MountOptions;
+use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
+use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 
 const MAX_CREATE_ATTEMPTS: usize = 8;
-const SETID_FILTER_WORDS: usize = 1024;
 
 pub struct Adapter {
     pub client: Client,
@@ -48,7 +48,8 @@ pub struct Adapter {
     pub io_error_count: Counter,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
     /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
-    setid_filter: [AtomicU64; SETID_FILTER_WORDS],
+    setid_filter: InodeFilter,
+    pub acls: ReportedAcls,
 }
 
 /// The mode after a write, truncation or change of owner, if that differs.
@@ -82,27 +83,22 @@ impl Adapter {
             opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
-            setid_filter: std::array::from_fn(|_| AtomicU64::new(0)),
+            setid_filter: InodeFilter::default(),
+            acls: ReportedAcls::default(),
         }
-    }
-
-    fn get_setid_bit(&self, inode: InodeId) -> (&AtomicU64, u64) {
-        let hash = inode.0 ^ inode.0 >> 48;
-        (&self.setid_filter[(hash / 64) as usize % SETID_FILTER_WORDS], 1 << (hash % 64))
     }
 
     /// All attributes that the kernel receives pass through here.
     pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
+        self.acls.record_inode(inode, false);
         if compute_unprivileged_mode(inode).is_some() {
-            let (word, bit) = self.get_setid_bit(inode.id);
-            word.fetch_or(bit, Relaxed);
+            self.setid_filter.insert(inode.id);
         }
         to_attributes(inode)
     }
 
     async fn fetch_unprivileged_mode(&self, inode: InodeId) -> Result<Option<u16>> {
-        let (word, bit) = self.get_setid_bit(inode);
-        if word.load(Relaxed) & bit == 0 {
+        if !self.setid_filter.may_contain(inode) {
             return Ok(None);
         }
         Ok(compute_unprivileged_mode(&self.client.get_attributes(inode).await?.inode))
@@ -118,6 +114,7 @@ impl Adapter {
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
+        self.acls.record_getattr(inode);
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
         match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
@@ -174,7 +171,10 @@ impl Adapter {
                 self.client.create(directory, name, inode.clone()).await
             };
             match result {
-                Ok((entry, file)) => return Ok((entry, self.describe_open_file(file, flags)?)),
+                Ok((entry, file)) => {
+                    self.acls.record_inode(&entry.attributes.inode, true);
+                    return Ok((entry, self.describe_open_file(file, flags)?));
+                }
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
                 Err(error) => return Err(error),
             }

@@ -34,7 +34,7 @@ pub fn to_file_type(kind: FileKind) -> FileType {
     }
 }
 
-pub fn to_new_inode(file_type: FileType, mode: Mode, owner: Owner) -> NewInode {
+pub fn to_new_inode(file_type: FileType, mode: Mode, umask: Mode, owner: Owner) -> NewInode {
     let kind = match file_type {
         FileType::RegularFile => FileKind::Regular,
         FileType::Directory => FileKind::Directory,
@@ -44,8 +44,7 @@ pub fn to_new_inode(file_type: FileType, mode: Mode, owner: Owner) -> NewInode {
         FileType::CharDevice => FileKind::CharacterDevice,
         FileType::BlockDevice => FileKind::BlockDevice,
     };
-    let Owner { uid, gid, .. } = owner;
-    NewInode { kind, mode: mode.bits(), uid, gid, device: 0, symlink_target: Default::default() }
+    NewInode { umask: umask.bits(), ..NewInode::new(kind, mode.bits(), owner.uid, owner.gid) }
 }
 
 /// For replies of which the kernel reads only the inode number. 0 makes a negative entry.

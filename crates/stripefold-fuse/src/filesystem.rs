@@ -13,7 +13,7 @@ use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_coherence::{Change, KernelId};
 use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{InodeId, Name, SecurityXattr};
 
 use crate::adapter::Adapter;
 use crate::commands::CommandServer;
@@ -40,6 +40,8 @@ const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     .union(InitFlags::FUSE_HAS_SYNCFS);
 
@@ -78,10 +80,8 @@ fn to_handle(handle: FileHandle) -> client::FileHandle {
     client::FileHandle(handle.0)
 }
 
-/// ACLs would not be enforced. The kernel asks for file capabilities before writes, and refusing
-/// to store them makes that answer local.
 fn is_xattr_supported(name: &OsStr) -> bool {
-    !name.as_bytes().starts_with(b"system.") && name != "security.capability"
+    !name.as_bytes().starts_with(b"system.") || SecurityXattr::from_name(name.as_bytes()).is_some()
 }
 
 impl RequestHandler {
@@ -118,7 +118,10 @@ impl RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(request, parent, &name);
-        respond!(call, reply, |adapter| adapter.client.make_node(parent, &name, inode).await);
+        respond!(call, reply, |adapter| {
+            let entry = adapter.client.make_node(parent, &name, inode).await;
+            entry.inspect(|entry| adapter.acls.record_inode(&entry.attributes.inode, true))
+        });
     }
 
     fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {
@@ -133,6 +136,7 @@ impl RequestHandler {
         name: &OsStr,
         value: Option<Vec<u8>>,
         condition: XattrCondition,
+        should_clear_setgid: bool,
         reply: ReplyEmpty,
     ) {
         if !is_xattr_supported(name) {
@@ -140,7 +144,8 @@ impl RequestHandler {
         }
         let (inode, name) = (call.inode, name.to_owned());
         respond!(call, reply, |adapter| {
-            adapter.client.set_xattr(inode, name.as_bytes(), value.as_deref(), condition).await
+            let (name, value) = (name.as_bytes(), value.as_deref());
+            adapter.set_xattr(inode, name, value, condition, should_clear_setgid).await
         });
     }
 }
@@ -218,17 +223,17 @@ impl Filesystem for RequestHandler {
 
     fn mknod(
         &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode,
-        _: Mode, device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+        umask: Mode, device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let inode = NewInode { device, ..to_new_inode(kind, mode, owner) };
+        let inode = NewInode { device, ..to_new_inode(kind, mode, umask, owner) };
         self.make_node(request, parent, name, inode, reply);
     }
 
     fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let inode = to_new_inode(FileType::Directory, mode, owner);
+        let inode = to_new_inode(FileType::Directory, mode, umask, owner);
         self.make_node(request, parent, name, inode, reply);
     }
 
@@ -236,7 +241,8 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let mut inode = to_new_inode(FileType::Symlink, Mode::from_bits_retain(0o777), owner);
+        let mode = Mode::from_bits_retain(0o777);
+        let mut inode = to_new_inode(FileType::Symlink, mode, Mode::empty(), owner);
         inode.symlink_target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
         self.make_node(request, parent, name, inode, reply);
     }
@@ -278,11 +284,11 @@ impl Filesystem for RequestHandler {
     }
 
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode,
         flags: OpenFlags, _: bool, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let name = validate!(reply, parse_name(name));
-        let inode = to_new_inode(FileType::RegularFile, mode, owner);
+        let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
         let (call, parent) = self.begin_change(request, parent, &name);
         let caller = call.caller;
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
@@ -426,18 +432,20 @@ impl Filesystem for RequestHandler {
 
     fn setxattr(
         &self, request: &Request, inode: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
-        _: u32, _: bool, reply: ReplyEmpty,
+        _: u32, should_clear_setgid: bool, reply: ReplyEmpty,
     ) {
         if name == CommandServer::WRITE_PROOF_XATTR_NAME {
             validate!(reply, self.0.commands.record_write_proof(self.get_inode_id(inode), value));
             return self.0.readers.run_handler(|| reply.ok());
         }
         let condition = validate!(reply, to_xattr_condition(flags));
-        Self::change_xattr(self.begin(request, inode), name, Some(value.into()), condition, reply);
+        let call = self.begin(request, inode);
+        Self::change_xattr(call, name, Some(value.into()), condition, should_clear_setgid, reply);
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        Self::change_xattr(self.begin(request, inode), name, None, XattrCondition::MustExist, reply);
+        let call = self.begin(request, inode);
+        Self::change_xattr(call, name, None, XattrCondition::MustExist, false, reply);
     }
 
     fn getxattr(
@@ -457,7 +465,7 @@ impl Filesystem for RequestHandler {
         }
         let (id, name) = (self.get_inode_id(inode), name.to_owned());
         respond!(self.begin(request, inode), reply, |adapter| {
-            let bytes = adapter.client.get_xattr(id, name.as_bytes()).await?;
+            let bytes = adapter.get_xattr(id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });
     }

@@ -3,11 +3,13 @@
 
 pub mod commands;
 
+mod acls;
 mod adapter;
 mod convert;
 mod dispatch;
 mod file_data;
 mod filesystem;
+mod inode_filter;
 mod invalidation;
 mod locks;
 mod mount;

@@ -65,8 +65,11 @@ impl Call {
         entry: &EntryReply,
     ) -> Option<(FileAttr, EntryTimeouts)> {
         let (request, location) = (self.tracking.as_ref()?, (self.kernel_id, name.clone()));
-        let timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
+        let mut timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
         let attributes = self.adapter.export_attributes(&entry.attributes.inode);
+        if self.adapter.acls.is_kernel_outdated(entry.attributes.inode.id) {
+            timeouts.attribute_timeout = Duration::ZERO;
+        }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))
     }
 
@@ -113,7 +116,9 @@ impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
         let request = call.tracking.as_ref().expect("GETATTR is tracked");
         let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
-        reply.attr(&timeout, &call.adapter.export_attributes(&self.inode));
+        let attributes = call.adapter.export_attributes(&self.inode);
+        let is_acl_outdated = call.adapter.acls.is_kernel_outdated(self.inode.id);
+        reply.attr(&if is_acl_outdated { Duration::ZERO } else { timeout }, &attributes);
     }
 }
 

@@ -1,8 +1,9 @@
 //! The identity of a user's process, and the permission checks that the kernel would make for it.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Errno, FileKind, Inode, Result};
+use crate::{Acl, Errno, FileKind, Inode, Result, SecurityXattr};
 
 pub const READ_ACCESS: u16 = 0o4;
 pub const WRITE_ACCESS: u16 = 0o2;
@@ -41,12 +42,15 @@ pub struct AccessRules {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
+    /// The encoded access ACL.
+    pub acl: Option<Bytes>,
 }
 
 impl Inode {
     pub fn get_access_rules(&self) -> AccessRules {
         let is_directory = self.kind == FileKind::Directory;
-        AccessRules { is_directory, mode: self.mode, uid: self.uid, gid: self.gid }
+        let acl = self.security.get_value(SecurityXattr::AccessAcl, self.mode).ok();
+        AccessRules { is_directory, mode: self.mode, uid: self.uid, gid: self.gid, acl }
     }
 }
 
@@ -83,8 +87,16 @@ impl UserCredentials {
         } else {
             0
         };
-        let is_granted = access & !mode_access == 0 || access & !privileged_access == 0;
-        is_granted.then_some(()).ok_or(Errno::AccessDenied.into())
+        let is_granted = match &rules.acl {
+            // Linux ignores an ACL whose mask is empty.
+            Some(acl) if self.uid != rules.uid && rules.mode & 0o070 != 0 => {
+                Acl::parse(acl)?.permits_access(self, rules.gid, access)
+            }
+            _ => access & !mode_access == 0,
+        };
+        (is_granted || access & !privileged_access == 0)
+            .then_some(())
+            .ok_or(Errno::AccessDenied.into())
     }
 
     /// The check of `unlink` and `rmdir`, for an entry of `directory` that belongs to `entry_uid`.
@@ -106,7 +118,7 @@ mod tests {
     }
 
     fn build_rules(mode: u16, uid: u32) -> AccessRules {
-        AccessRules { is_directory: true, mode, uid, gid: 50 }
+        AccessRules { is_directory: true, mode, uid, gid: 50, acl: None }
     }
 
     #[test]

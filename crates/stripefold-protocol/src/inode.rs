@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{InodeId, ShardId, Stripe};
+use crate::{InodeId, SecurityXattrs, ShardId, Stripe};
 
 /// The permission, setuid, setgid and sticky bits.
 pub const MODE_MASK: u16 = 0o7777;
@@ -74,7 +74,10 @@ pub struct Inode {
     /// For a split directory, when `mtime` was last set. Later changes of entries supersede it.
     #[serde(default)]
     pub mtime_set_time: Option<Timestamp>,
+    /// True if there are extended attributes besides those in `security`.
     pub has_xattrs: bool,
+    #[serde(default)]
+    pub security: SecurityXattrs,
     /// For a directory, its parent. Otherwise the directory whose lease covers this inode.
     pub parent: InodeId,
     /// Set while the file is being written and no lease covers it.

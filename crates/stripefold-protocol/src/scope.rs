@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::{AttributeChanges, NewInode};
-use crate::{Errno, FileKind, Inode, InodeId, Result};
+use crate::{Errno, FileKind, Inode, InodeId, Result, SecurityXattr};
 
 /// The user and the group that replace root.
 pub const NOBODY_ID: u32 = 65_534;
@@ -68,7 +68,7 @@ impl Scope {
         }
         let is_directory = inode.kind == FileKind::Directory;
         let granted_bits = match (inode.uid, inode.gid) {
-            (0, 0) => inode.mode,
+            (0, 0) if !inode.security.has_value(SecurityXattr::AccessAcl) => inode.mode,
             (0, _) => inode.mode | inode.mode >> 3,
             _ => 0o7,
         };
@@ -111,7 +111,10 @@ impl NewInode {
         // Any user can create a whiteout, which is character device 0.
         let is_device = self.kind == FileKind::BlockDevice
             || self.kind == FileKind::CharacterDevice && self.device != 0;
-        self.uid == 0 || self.gid == 0 || is_device
+        self.uid == 0
+            || self.gid == 0
+            || is_device
+            || self.security.has_value(SecurityXattr::Capability)
     }
 }
 
@@ -122,7 +125,7 @@ impl AttributeChanges {
 
     pub fn get_permission(&self) -> Permission {
         match (self.mode, self.uid, self.gid) {
-            (None, None, None) => Permission::Write,
+            (None, None, None) if self.minimal_acl.is_none() => Permission::Write,
             (Some(mode), _, None) if mode & SETGID_BIT != 0 => Permission::SetGroupBit,
             _ => Permission::Own,
         }

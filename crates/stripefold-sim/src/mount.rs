@@ -60,7 +60,7 @@ impl Drop for OpenHandle {
 
 pub fn describe_new_inode(kind: FileKind) -> NewInode {
     let symlink_target = if kind == FileKind::Symlink { "target".into() } else { Bytes::new() };
-    NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, symlink_target }
+    NewInode { symlink_target, ..NewInode::new(kind, 0o755, 0, 0) }
 }
 
 impl SimulatedMount {

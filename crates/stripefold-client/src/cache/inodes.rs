@@ -39,6 +39,7 @@ fn get_extent_bytes(extents: &[Extent]) -> usize {
 fn get_inode_bytes(inode: &Inode) -> usize {
     size_of::<Inode>()
         + inode.symlink_target.len()
+        + inode.security.count_bytes()
         + size_of_val(inode.partitions.as_slice())
         + inode.extents.as_deref().map_or(0, get_extent_bytes)
 }

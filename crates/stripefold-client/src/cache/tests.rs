@@ -72,6 +72,7 @@ fn create_inode(version: u64) -> Inode {
         ctime: Timestamp(0),
         mtime_set_time: None,
         has_xattrs: false,
+        security: Default::default(),
         parent: DIRECTORY,
         is_volatile: false,
         partitions: Vec::new(),

@@ -1,21 +1,13 @@
-//! Attributes, symlink targets and extended attributes.
+//! Attributes and symlink targets.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::{
-    AttributeChanges, Effects, FileChange, Operation, XattrCondition,
-};
-use stripefold_protocol::{
-    Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, MAX_XATTR_BYTES, Result,
-};
+use stripefold_protocol::metadata::{AttributeChanges, Effects, FileChange, Operation};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result};
 
 use super::{Client, get_permissions};
 use crate::{AttributeReply, Validity};
-
-/// The kernel reads this attribute before each write.
-const CAPABILITY_XATTR: &[u8] = b"security.capability";
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
@@ -84,44 +76,6 @@ impl Client {
             FileKind::Symlink => Ok(inode.symlink_target.clone()),
             _ => Err(Errno::InvalidArgument.into()),
         }
-    }
-
-    /// Fails with `NoData` for an absent attribute.
-    pub async fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Bytes> {
-        // Close-to-open lets an open file answer, which saves a round trip per write without a lease.
-        let is_known_absent = name == CAPABILITY_XATTR
-            && (self.0.open_inodes.find(inode))
-                .is_some_and(|open| !open.has_xattrs.load(Ordering::Relaxed));
-        if is_known_absent {
-            return Err(Errno::NoData.into());
-        }
-        let xattrs = self.0.metadata.get_xattrs(inode).await?;
-        let xattr = xattrs.iter().find(|(candidate, _)| candidate == name);
-        xattr.map(|(_, value)| value.clone()).ok_or(Errno::NoData.into())
-    }
-
-    pub async fn list_xattrs(&self, inode: InodeId) -> Result<Vec<Bytes>> {
-        let xattrs = self.0.metadata.get_xattrs(inode).await?;
-        Ok(xattrs.iter().map(|(name, _)| name.clone()).collect())
-    }
-
-    /// A `value` of `None` removes the attribute.
-    pub async fn set_xattr(
-        &self,
-        inode: InodeId,
-        name: &[u8],
-        value: Option<&[u8]>,
-        condition: XattrCondition,
-    ) -> Result<()> {
-        if name.len() + value.map_or(0, <[u8]>::len) > MAX_XATTR_BYTES {
-            return Err(Errno::ArgumentTooLong.into());
-        }
-        if let Some(open) = self.0.open_inodes.find(inode) {
-            open.has_xattrs.fetch_or(value.is_some(), Ordering::Relaxed);
-        }
-        let (name, value) = (Bytes::copy_from_slice(name), value.map(Bytes::copy_from_slice));
-        let operation = Operation::SetXattr { inode, name, value, condition };
-        self.0.metadata.mutate(inode.get_shard(), operation).await.map(drop)
     }
 
     /// `inode` is the current committed state. A directory's times and link count can be outdated if

@@ -35,7 +35,6 @@ pub(super) struct OpenInode {
     pub id: InodeId,
     parent: InodeId,
     pub pin: Pin,
-    pub has_xattrs: AtomicBool,
     pub padding: Padding,
     pub mappings: Mappings,
 }
@@ -65,23 +64,11 @@ impl OpenInodes {
     ) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
-            let has_xattrs = AtomicBool::default();
             let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
             let pin = Pin::new(metadata, inode.id);
-            (
-                0,
-                Arc::new(OpenInode {
-                    id: inode.id,
-                    parent: inode.parent,
-                    pin,
-                    has_xattrs,
-                    padding,
-                    mappings,
-                }),
-            )
+            (0, Arc::new(OpenInode { id: inode.id, parent: inode.parent, pin, padding, mappings }))
         });
         *handle_count += 1;
-        open.has_xattrs.fetch_or(inode.has_xattrs, Ordering::Relaxed);
         open.clone()
     }
 

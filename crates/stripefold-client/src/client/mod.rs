@@ -10,6 +10,7 @@ mod names;
 mod pins;
 mod rename;
 mod statistics;
+mod xattrs;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -10,7 +10,6 @@ use super::attributes::take_changed_inode;
 use crate::cache::{DeferredCreate, Partition};
 use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
 
-const SETGID_BIT: u16 = 0o2000;
 /// How often a lookup repeats when the inode vanishes between the reads of entry and inode.
 const MAX_LOOKUP_ATTEMPTS: usize = 3;
 
@@ -124,7 +123,7 @@ impl Client {
         metadata.follow_splits(attempt).await
     }
 
-    /// mkdir, symlink and mknod. Applies setgid inheritance.
+    /// mkdir, symlink and mknod. Applies [`NewInode::inherit_from`].
     pub async fn make_node(
         &self,
         directory: InodeId,
@@ -194,19 +193,16 @@ impl Client {
         Ok((entry, self.add_handle(file, options)))
     }
 
-    /// Returns `inode` with what it inherits from a setgid directory.
-    async fn apply_inheritance(&self, directory: InodeId, mut inode: NewInode) -> Result<NewInode> {
-        let parent = match self.0.metadata.get_inode(directory).await {
-            Err(Error::Posix(Errno::Stale)) => return Err(Errno::NotFound.into()),
-            result => result?,
-        };
-        if parent.mode & SETGID_BIT != 0 {
-            inode.gid = parent.gid;
-            if inode.kind == FileKind::Directory {
-                inode.mode |= SETGID_BIT;
-            }
+    /// Returns `inode` with what it inherits from `directory`.
+    pub(super) async fn apply_inheritance(
+        &self,
+        directory: InodeId,
+        inode: NewInode,
+    ) -> Result<NewInode> {
+        match self.0.metadata.get_inode(directory).await {
+            Err(Error::Posix(Errno::Stale)) => Err(Errno::NotFound.into()),
+            parent => Ok(inode.inherit_from(&*parent?)),
         }
-        Ok(inode)
     }
 
     async fn create_inode(

@@ -206,12 +206,12 @@ impl Metadata {
         Ok(page)
     }
 
-    pub async fn get_xattrs(self: &Arc<Self>, id: InodeId) -> Result<Xattrs> {
-        let (inode, shard) = (self.get_inode(id).await?, id.get_shard());
+    pub async fn get_xattrs(self: &Arc<Self>, inode: &Inode) -> Result<Xattrs> {
+        let (id, shard) = (inode.id, inode.id.get_shard());
         if !inode.has_xattrs {
             return Ok(Xattrs::default());
         }
-        if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(&inode)) {
+        if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(inode)) {
             return Ok(xattrs);
         }
         let reply = self.query_shard(shard, &GetXattrs { inode: id }).await?;

@@ -6,7 +6,7 @@ use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
-    Result, encode,
+    Result, SecurityXattr, encode,
 };
 
 use super::extent_generations::ExtentGenerations;
@@ -46,14 +46,7 @@ impl Reader<'_> {
 impl Applier<'_> {
     /// Like `/tmp`, the root of a new cluster is writable by every user.
     pub(super) fn create_root(&mut self) {
-        let root = NewInode {
-            kind: FileKind::Directory,
-            mode: 0o1777,
-            uid: 0,
-            gid: 0,
-            device: 0,
-            symlink_target: Bytes::new(),
-        };
+        let root = NewInode::new(FileKind::Directory, 0o1777, 0, 0);
         self.create_inode(InodeId::ROOT, root);
     }
 
@@ -201,16 +194,24 @@ impl Applier<'_> {
         }
         let mut record = self.get_reader().get_inode(id)?;
         self.check_no_other_writer(&record.inode)?;
+        if let Some(xattr) = SecurityXattr::from_name(&name) {
+            let Inode { security, kind, mode, .. } = &mut record.inode;
+            // Linux ignores the condition for ACLs.
+            if xattr == SecurityXattr::Capability {
+                check_xattr_condition(condition, security.has_value(xattr))?;
+            }
+            security.set_value(xattr, value.as_deref(), *kind, mode)?;
+            self.update_inode(record);
+            return Ok(());
+        }
         let mut xattrs = self.get_reader().get_xattrs(id)?;
         let position = xattrs.iter().position(|(existing_name, _)| *existing_name == name);
-        match (position, value, condition) {
-            (Some(_), _, XattrCondition::MustBeAbsent) => return Err(Errno::Exists.into()),
-            (None, None, _) | (None, _, XattrCondition::MustExist) => {
-                return Err(Errno::NoData.into());
-            }
-            (Some(position), Some(value), _) => xattrs[position].1 = value,
-            (Some(position), None, _) => drop(xattrs.remove(position)),
-            (None, Some(value), _) => xattrs.push((name, value)),
+        check_xattr_condition(condition, position.is_some())?;
+        match (position, value) {
+            (None, None) => return Err(Errno::NoData.into()),
+            (Some(position), Some(value)) => xattrs[position].1 = value,
+            (Some(position), None) => drop(xattrs.remove(position)),
+            (None, Some(value)) => xattrs.push((name, value)),
         }
         if xattrs.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
             > MAX_XATTR_BYTES
@@ -225,5 +226,13 @@ impl Applier<'_> {
         }
         self.update_inode(record);
         Ok(())
+    }
+}
+
+fn check_xattr_condition(condition: XattrCondition, is_present: bool) -> Result<()> {
+    match (condition, is_present) {
+        (XattrCondition::MustBeAbsent, true) => Err(Errno::Exists.into()),
+        (XattrCondition::MustExist, false) => Err(Errno::NoData.into()),
+        _ => Ok(()),
     }
 }

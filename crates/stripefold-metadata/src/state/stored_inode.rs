@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Extent, FileKind, Inode, InodeId, ShardId, Timestamp};
+use stripefold_protocol::{Extent, FileKind, Inode, InodeId, SecurityXattrs, ShardId, Timestamp};
 
 /// A field that is added to [`Inode`] must be added here too, as stored or as skipped.
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct StoredInode {
     #[serde(default)]
     mtime_set_time: Option<Timestamp>,
     has_xattrs: bool,
+    #[serde(default)]
+    security: SecurityXattrs,
     parent: InodeId,
     is_volatile: bool,
     partitions: Vec<ShardId>,

@@ -1,6 +1,5 @@
 //! Shards without Raft, whose transactions a test advances one round at a time.
 
-use bytes::Bytes;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
 use stripefold_raft::{GroupStore, MAX_COMMAND_LENGTH, StateMachine};
@@ -240,7 +239,6 @@ impl TestCluster {
 }
 
 pub fn build_create(directory: InodeId, name: Name, kind: FileKind) -> Operation {
-    let inode =
-        NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, symlink_target: Bytes::new() };
+    let inode = NewInode::new(kind, 0o755, 0, 0);
     Operation::Create { directory, name, inode }
 }

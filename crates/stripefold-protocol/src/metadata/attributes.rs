@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, MODE_MASK, Timestamp};
+use crate::{FileKind, Inode, MODE_MASK, PERMISSION_BITS, SecurityXattr, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {
@@ -18,6 +18,9 @@ pub struct AttributeChanges {
     /// the changes.
     #[serde(default)]
     pub change_time: Option<Timestamp>,
+    /// Permission bits that replace the access ACL and those of the mode.
+    #[serde(default)]
+    pub minimal_acl: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,9 @@ impl AttributeChanges {
             mtime: later.mtime.or(self.mtime.filter(|_| later.write_time.is_none())),
             write_time: later.write_time.or(self.write_time),
             change_time: later.change_time.or(self.change_time),
+            minimal_acl: later
+                .minimal_acl
+                .or(self.minimal_acl.map(|bits| later.mode.unwrap_or(bits))),
         };
     }
 
@@ -61,6 +67,14 @@ impl AttributeChanges {
             TimeChange::At(time) => time,
         };
         inode.mode = self.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
+        if let Some(bits) = self.minimal_acl {
+            inode.mode = inode.mode & !PERMISSION_BITS | bits & PERMISSION_BITS;
+            inode.security.remove_value(SecurityXattr::AccessAcl);
+        }
+        let has_owner_change = self.uid.or(self.gid).is_some() && inode.kind != FileKind::Directory;
+        if has_owner_change || self.write_time.is_some() {
+            inode.security.remove_value(SecurityXattr::Capability);
+        }
         inode.uid = self.uid.unwrap_or(inode.uid);
         inode.gid = self.gid.unwrap_or(inode.gid);
         inode.atime = self.atime.map_or(inode.atime, resolve);

@@ -7,7 +7,7 @@ use super::{AttributeChanges, Grant, LeaseKey, SessionHandle};
 use crate::acknowledgement::Ticket;
 use crate::{
     CacheId, Entry, Errno, ExtentData, FileKind, Inode, InodeId, MAX_SYMLINK_LENGTH, MODE_MASK,
-    Name, Result, Role, SessionId, ShardId, Timestamp, define_request,
+    Name, Result, Role, SecurityXattrs, SessionId, ShardId, Timestamp, define_request,
 };
 
 /// `sequence - completed_below` must stay below this.
@@ -135,8 +135,7 @@ pub struct ReservedFile {
     pub time: Option<Timestamp>,
 }
 
-/// The shard applies the inheritance rules of a setgid directory only through these values, which
-/// the client derives from the directory's leased attributes.
+/// The client applies [`Self::inherit_from`] with the directory's leased attributes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewInode {
     pub kind: FileKind,
@@ -145,10 +144,21 @@ pub struct NewInode {
     pub gid: u32,
     pub device: u32,
     pub symlink_target: Bytes,
+    #[serde(default)]
+    pub security: SecurityXattrs,
+    /// Only an input of [`Self::inherit_from`].
+    #[serde(skip)]
+    pub umask: u16,
 }
 
 impl NewInode {
+    pub fn new(kind: FileKind, mode: u16, uid: u32, gid: u32) -> Self {
+        let (device, symlink_target, security, umask) = Default::default();
+        Self { kind, mode, uid, gid, device, symlink_target, security, umask }
+    }
+
     pub fn validate(&self) -> Result<()> {
+        self.security.validate(self.kind)?;
         match (self.kind == FileKind::Symlink, self.symlink_target.len()) {
             (false, 0) | (true, 1..=MAX_SYMLINK_LENGTH) => Ok(()),
             (true, 0) => Err(Errno::NotFound.into()),
@@ -160,7 +170,7 @@ impl NewInode {
     /// The state of the inode right after its creation at log index `version`.
     pub fn into_inode(self, id: InodeId, parent: InodeId, version: u64, time: Timestamp) -> Inode {
         const DIRECTORY_SIZE: u64 = 4096;
-        let Self { kind, mode, uid, gid, device, symlink_target } = self;
+        let Self { kind, mode, uid, gid, device, symlink_target, security, umask: _ } = self;
         let is_directory = kind == FileKind::Directory;
         Inode {
             id,
@@ -180,6 +190,7 @@ impl NewInode {
             ctime: time,
             mtime_set_time: None,
             has_xattrs: false,
+            security,
             parent,
             is_volatile: false,
             partitions: Vec::new(),

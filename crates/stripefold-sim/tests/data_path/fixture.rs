@@ -117,14 +117,7 @@ impl Fixture {
     pub async fn create_file(&self) -> (InodeId, FileHandle) {
         let name = self.world.get_runtime().generate_u64().to_string();
         let (directory, name) = create_location(InodeId::ROOT, name);
-        let inode = NewInode {
-            kind: FileKind::Regular,
-            mode: 0o644,
-            uid: 0,
-            gid: 0,
-            device: 0,
-            symlink_target: Bytes::new(),
-        };
+        let inode = NewInode::new(FileKind::Regular, 0o644, 0, 0);
         let (entry, open) = self.writer.create(directory, &name, inode).await.unwrap();
         (entry.attributes.inode.id, open.handle)
     }

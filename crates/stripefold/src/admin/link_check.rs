@@ -101,6 +101,7 @@ mod tests {
             ctime: time,
             mtime_set_time: None,
             has_xattrs: false,
+            security: Default::default(),
             parent: InodeId::ROOT,
             is_volatile: false,
             partitions: Vec::new(),

@@ -182,7 +182,7 @@ fn fill_directory(cluster: &TestCluster, entry_count: usize) {
         let reply = client.lookup(InodeId::ROOT, &Name::new(b"huge").unwrap()).await.unwrap();
         let LookupReply::Found(directory) = reply else { panic!("the directory is absent") };
         let (kind, symlink_target) = (FileKind::Regular, Default::default());
-        let inode = NewInode { kind, mode: 0o644, uid: 0, gid: 0, device: 0, symlink_target };
+        let inode = NewInode { symlink_target, ..NewInode::new(kind, 0o644, 0, 0) };
         let create_file = async |index: usize| {
             let name = Name::new(index.to_string().as_bytes())?;
             client.make_node(directory.attributes.inode.id, &name, inode.clone()).await.map(drop)

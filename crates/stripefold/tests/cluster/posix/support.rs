@@ -134,3 +134,30 @@ pub fn check_root() -> bool {
     }
     is_root
 }
+
+/// Runs `steps` locally, on one mount, and on alternating mounts. Each step, and `observation` on both
+/// mounts after it, must print what it prints locally. `run_as UID GID COMMAND` changes the user.
+#[track_caller]
+pub fn compare_with_local_directory(cluster: &TestCluster, steps: &[&str], observation: &str) {
+    const PRELUDE: &str = r#"exec 2>&1; umask 022; run_as() { setpriv --reuid $1 --regid $2 --clear-groups env "${@:3}"; }"#;
+    let run =
+        |directory: &Path, script: &str| run_script(directory, &format!("{PRELUDE}\n{script}"));
+    let [a, b] = cluster.get_mounts();
+    for writer_count in [1, 2] {
+        let (local_root, name) = (crate::harness::create_directory(), writer_count.to_string());
+        [local_root.path(), &a]
+            .iter()
+            .for_each(|root| drop(run(root, &format!("mkdir -m 777 {name}"))));
+        let (local, mounts) = (local_root.path().join(&name), [a.join(&name), b.join(&name)]);
+        for (index, step) in steps.iter().enumerate() {
+            let (writer_index, script) = (index % writer_count, format!("({step})\n{observation}"));
+            assert_eq!(run(&mounts[writer_index], &script), run(&local, &script), "{step}");
+            let expected = run(&local, observation);
+            assert_eq!(
+                run(&mounts[1 - writer_index], observation),
+                expected,
+                "other mount, {step}"
+            );
+        }
+    }
+}

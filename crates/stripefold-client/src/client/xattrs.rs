@@ -1,0 +1,75 @@
+//! Extended attributes, including ACLs and file capabilities.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_protocol::metadata::{AttributeChanges, Operation, XattrCondition};
+use stripefold_protocol::{
+    Acl, Errno, FileKind, Inode, InodeId, MAX_XATTR_BYTES, Result, SecurityXattr,
+};
+
+use super::Client;
+
+impl Client {
+    /// Fails with `NoData` for an absent attribute.
+    pub async fn get_xattr(&self, id: InodeId, name: &[u8]) -> Result<Bytes> {
+        let Some(xattr) = SecurityXattr::from_name(name) else {
+            let xattrs = self.0.metadata.get_xattrs(&*self.0.metadata.get_inode(id).await?).await?;
+            let xattr = xattrs.iter().find(|(candidate, _)| candidate == name);
+            return xattr.map(|(_, value)| value.clone()).ok_or(Errno::NoData.into());
+        };
+        // The kernel asks for capabilities before each write. Close-to-open lets an open file answer,
+        // and the shard removes those that the kernel has missed.
+        let can_use_open_file =
+            xattr == SecurityXattr::Capability && self.0.metadata.find_inode(id).is_none();
+        let inode = match can_use_open_file.then(|| self.0.files.reopen(id)).flatten() {
+            Some(file) => file.get_overlaid_inode().0,
+            None => self.get_overlaid_inode(id).await?,
+        };
+        inode.security.get_value(xattr, inode.mode)
+    }
+
+    pub async fn list_xattrs(&self, id: InodeId) -> Result<Vec<Bytes>> {
+        let inode = self.get_overlaid_inode(id).await?;
+        let xattrs = self.0.metadata.get_xattrs(&inode).await?;
+        Ok(inode.security.list_names().chain(xattrs.iter().map(|(name, _)| name.clone())).collect())
+    }
+
+    /// A `value` of `None` removes the attribute.
+    pub async fn set_xattr(
+        &self,
+        inode: InodeId,
+        name: &[u8],
+        value: Option<&[u8]>,
+        condition: XattrCondition,
+    ) -> Result<()> {
+        if name.len() + value.map_or(0, <[u8]>::len) > MAX_XATTR_BYTES {
+            return Err(Errno::ArgumentTooLong.into());
+        }
+        // `cp -p` and `install` make the first two calls instead of `chmod`.
+        match (SecurityXattr::from_name(name), value.map(Acl::parse)) {
+            (Some(SecurityXattr::AccessAcl), Some(Ok(acl))) if acl.is_minimal() => {
+                let minimal_acl = Some(acl.get_permission_bits());
+                let changes = AttributeChanges { minimal_acl, ..Default::default() };
+                return self.set_attributes(inode, None, changes).await.map(drop);
+            }
+            (Some(SecurityXattr::AccessAcl | SecurityXattr::DefaultAcl), None)
+                if !self.0.metadata.get_inode(inode).await?.security.has_acl() =>
+            {
+                return Ok(());
+            }
+            // A later commit of earlier changes would replace the mode or remove the capabilities.
+            (Some(_), _) => self.0.files.commit(inode).await?,
+            (None, _) => {}
+        }
+        let (name, value) = (Bytes::copy_from_slice(name), value.map(Bytes::copy_from_slice));
+        let operation = Operation::SetXattr { inode, name, value, condition };
+        self.0.metadata.mutate(inode.get_shard(), operation).await.map(drop)
+    }
+
+    /// The current inode with this client's uncommitted changes.
+    async fn get_overlaid_inode(&self, id: InodeId) -> Result<Arc<Inode>> {
+        let inode = self.0.metadata.get_inode(id).await?;
+        Ok(if inode.kind == FileKind::Regular { self.0.files.overlay(inode).0 } else { inode })
+    }
+}

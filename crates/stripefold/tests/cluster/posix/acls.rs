@@ -1,0 +1,73 @@
+//! POSIX ACLs and file capabilities, compared with the local file system.
+
+use super::support::*;
+use crate::harness::TestCluster;
+
+/// Checks access first, since `stat` makes the kernel drop a cached ACL.
+const SHOW_ACCESS: &str = r#"
+    for user in "1001 1001" "1002 2000"; do
+        run_as $user sh -c 'for path in f g d d/f d/d d/d/f; do
+            for bit in r w x; do if test -$bit $path; then printf "$path:$bit "; fi; done
+        done; echo'
+    done
+    find . -mindepth 1 ! -type l | sort | xargs -r getfacl -n
+    find . -mindepth 1 -printf '%p %M %U %G\n' | sort"#;
+
+fn compare_steps(steps: &[&str], observation: &str) {
+    if check_root() {
+        compare_with_local_directory(&TestCluster::start(), steps, observation);
+    }
+}
+
+#[test]
+fn access_acls_are_enforced_and_follow_the_mode() {
+    let steps = [
+        "echo secret > f; sleep 0.5",
+        "setfacl -m g:2000:-,u:1001:rw f",
+        "cp -a f g; run_as 1002 2000 cat g || true",
+        "chmod g=r f; chmod 0 g",
+        "setfacl -m m:rwx f; setfacl -x g:2000 g; chmod 4664 g",
+        "setfacl -b g",
+        "cp -p g f",
+        "setfacl -m g:2000:- f; mv f g; sleep 1",
+        "exec 3> f; echo a >&3; chmod 600 f; setfacl -m u:1001:r f; echo b >&3; chmod o+w f",
+        "chown 1001:3000 f g; chmod 2775 f g; run_as 1001 1001 setfacl -m u:1002:w f
+         run_as 1001 3000 setfacl -m u:1002:w g; run_as 1002 2000 setfacl -b g || true",
+        "setfacl -m $(seq -s, -f u:%g:r 600 1090) f; tar --acls -c f | tar --acls -x --transform s/f/g/",
+    ];
+    compare_steps(&steps, SHOW_ACCESS);
+}
+
+#[test]
+fn default_acls_are_inherited_instead_of_the_umask() {
+    let steps = [
+        "mkdir d; setfacl -dm u:1001:rwx,g:2000:- d; umask 077; touch f d/f; mkdir d/d; echo a > d/d/f
+         mkfifo d/fifo fifo; ln -s f d/symlink; install -m 640 f d/installed",
+        "cp -a d g",
+        "setfacl -k d/d; rm d/d/f; umask 027; touch d/d/f",
+        "setfacl -d --set u::rwx,g::rwx,o::x d; chmod g+s d; chgrp 2000 d",
+        "rm -r d/*; run_as 0 0 touch d/f; mkdir d/d; touch d/d/f",
+        "mv f d/f; setfattr -n system.posix_acl_default -v 0x02000000ff d || true",
+    ];
+    compare_steps(&steps, SHOW_ACCESS);
+}
+
+#[test]
+fn capabilities_are_removed_by_writes_and_changes_of_owner() {
+    let changes = [
+        "cp -a f g; chmod 777 f; touch f; ln f link; mv link moved",
+        "echo a >> f",
+        "echo a 1<> f",
+        "run_as 1001 1001 dd if=g of=f conv=notrunc status=none",
+        "truncate -s 1 f",
+        ": > f",
+        "fallocate -l 99 f",
+        "chown 1001 f",
+        "chgrp 0 f",
+        "chown : f",
+        "setcap -r f; setcap -r f || true",
+    ];
+    let mut steps = vec!["echo content > f"];
+    steps.extend(changes.into_iter().flat_map(|change| ["setcap cap_net_raw+ep f", change]));
+    compare_steps(&steps, "getcap *; getfattr -m - *");
+}

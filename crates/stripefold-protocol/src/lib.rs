@@ -7,6 +7,7 @@ pub mod access;
 pub mod acknowledgement;
 pub mod controller;
 pub mod history;
+pub mod image;
 pub mod metadata;
 pub mod space;
 pub mod storage;

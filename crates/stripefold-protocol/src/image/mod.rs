@@ -1,0 +1,13 @@
+//! Images: immutable trees, from which clones, snapshots and imports are materialized. See
+//! docs/design/images.md.
+
+mod builder;
+mod format;
+mod requests;
+
+#[cfg(test)]
+mod tests;
+
+pub use builder::*;
+pub use format::*;
+pub use requests::*;

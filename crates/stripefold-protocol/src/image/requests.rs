@@ -1,0 +1,86 @@
+//! The operations and queries on images.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ImageDirectory, ImageInode};
+use crate::metadata::Versioned;
+use crate::{
+    EXECUTE_ACCESS, Extent, InodeId, READ_ACCESS, Role, SessionId, ShardId, Stripe,
+    UserCredentials, define_request,
+};
+
+/// `session` has built the image, and has chosen `number` at random. `shard` is the image's home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ImageId {
+    pub shard: ShardId,
+    pub session: SessionId,
+    pub number: u64,
+}
+
+impl fmt::Display for ImageId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.shard, self.session, self.number)
+    }
+}
+
+/// A directory of a sealed image that can be attached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImageTree {
+    pub image: ImageId,
+    pub root: ImageInode,
+    pub directory: ImageDirectory,
+}
+
+impl ImageTree {
+    /// False if `cp -a` would be refused something, or if the summary cannot exclude that.
+    pub fn is_readable_by(&self, user: &UserCredentials) -> bool {
+        let Some(list) = &self.directory.access_rules else {
+            return user.has_capability(crate::Capability::DacReadSearch)
+                || user.has_capability(crate::Capability::DacOverride);
+        };
+        list.iter().chain([&self.root.get_access_rules()]).all(|rules| {
+            let search_access = if rules.is_directory { EXECUTE_ACCESS } else { 0 };
+            user.check_access(rules, READ_ACCESS | search_access).is_ok()
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachOptions {
+    /// Every change of an inode of the tree fails with `EROFS`.
+    pub is_read_only: bool,
+    /// Applies [`ImageInode::restrict_to`] to every inode.
+    pub new_owner: Option<UserCredentials>,
+}
+
+/// What an image's own session can do with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ImageChange {
+    /// Creates the image, which the session pins.
+    Begin,
+    /// Commits new stripes of the session, and holds them.
+    CommitStripes(Vec<Stripe>),
+    /// Holds committed stripes of any shards. Fails with `Stale` if one has lost its last reference,
+    /// and holds the others even then.
+    HoldStripes(Vec<Stripe>),
+    /// Records the extents of the content, whose stripes the image holds.
+    Seal(Vec<Extent>),
+    /// Removes the session's pin, like the end of the session.
+    Release,
+}
+
+/// Returns the extents of a sealed image's content.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetImageExtents {
+    pub image: ImageId,
+}
+define_request!(500, GetImageExtents => Versioned<Vec<Extent>>, Role::ANY);
+
+/// Returns the origin of a read-only directory, unless hard links cross it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindImageTree {
+    pub directory: InodeId,
+}
+define_request!(501, FindImageTree => Versioned<Option<ImageTree>>, Role::ANY);

@@ -185,6 +185,7 @@ impl DiskSpaces {
 fn can_free_space(operation: &Operation) -> bool {
     match operation {
         Operation::Unlink { .. }
+        | Operation::RemoveTree { .. }
         | Operation::RemoveDirectory { .. }
         | Operation::SetXattr { .. } => true,
         Operation::Commit { changes, .. } => !changes.is_empty(),

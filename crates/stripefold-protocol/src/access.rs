@@ -154,6 +154,13 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
             vec![Removal(*directory, name.clone())]
         }
+        Operation::RemoveTree { directory, name, user, .. } => {
+            let mut ids = user.groups.iter().flatten().chain([&user.uid, &user.gid]);
+            let is_privileged = user.capabilities != 0 || ids.any(|id| *id == 0);
+            let mut accesses = vec![Removal(*directory, name.clone())];
+            accesses.extend(is_privileged.then_some(Access::Superuser));
+            accesses
+        }
         Operation::Rename(rename) => vec![
             Removal(rename.source_directory, rename.source_name.clone()),
             Removal(rename.target_directory, rename.target_name.clone()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
-use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials};
 use stripefold_sim_platform::{Machine, World};
 
 use crate::kernel::{CacheKey, CachedValue, LocalChange, SimulatedKernel};
@@ -153,6 +153,11 @@ impl SimulatedMount {
     pub async fn remove_directory(&self, location: &Location) -> Result<()> {
         self.remove_without_sync(location, FileKind::Directory).await?;
         self.client.sync_directory(location.0).await
+    }
+
+    pub async fn remove_tree(&self, location: &Location, user: &UserCredentials) -> Result<()> {
+        let _change = self.begin_entry_change(location);
+        self.client.remove_tree(location.0, &location.1, user).await
     }
 
     pub async fn rename(

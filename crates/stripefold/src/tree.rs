@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use stripefold_fuse::commands::{ChangeOwnership, CommandChannel, Progress};
+use stripefold_fuse::commands::{ChangeOwnership, CommandChannel, Progress, RemoveTree};
 use stripefold_protocol::metadata::OwnershipChange;
 
 #[derive(clap::Subcommand)]
@@ -15,6 +15,8 @@ pub enum TreeCommand {
     Release { path: PathBuf },
     /// Own a directory in place of another mount, whose unsaved changes there are lost if it is silent
     TakeOver { path: PathBuf },
+    /// Remove a directory and all below it at once; its space returns in the background
+    Remove { path: PathBuf },
 }
 
 impl TreeCommand {
@@ -23,6 +25,7 @@ impl TreeCommand {
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
+            Self::Remove { path } => remove_tree(&path),
         }
     }
 }
@@ -30,6 +33,13 @@ impl TreeCommand {
 fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
     let result = CommandChannel::open_directory(path)?.run_command(&ChangeOwnership(change), drop);
     result.with_context(|| format!("cannot change the ownership of {path:?}"))
+}
+
+fn remove_tree(path: &Path) -> Result<()> {
+    let (channel, name) = CommandChannel::open_parent(path)?;
+    let spinner = ProgressBar::new_spinner().with_message("checking permissions");
+    let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());
+    result.with_context(|| format!("cannot remove {path:?}"))
 }
 
 /// Draws a command's progress on a terminal from its first report on, until it is dropped.

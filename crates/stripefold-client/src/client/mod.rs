@@ -8,6 +8,7 @@ mod locks;
 mod mappings;
 mod names;
 mod pins;
+mod removal;
 mod rename;
 mod statistics;
 mod xattrs;

@@ -98,9 +98,9 @@ pub(super) fn list_changed_names(
         Operation::Create { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
-        Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
-            [Some((shard, *directory, name)), None]
-        }
+        Operation::Unlink { directory, name }
+        | Operation::RemoveDirectory { directory, name }
+        | Operation::RemoveTree { directory, name, .. } => [Some((shard, *directory, name)), None],
         Operation::Rename(rename) => [
             Some((shard, rename.source_directory, &rename.source_name)),
             Some((rename.target_shard, rename.target_directory, &rename.target_name)),

@@ -5,6 +5,7 @@ mod channel;
 mod context;
 mod messages;
 mod ownership;
+mod removal;
 mod server;
 
 use serde::Serialize;
@@ -14,6 +15,7 @@ pub use self::channel::CommandChannel;
 pub use self::context::CommandContext;
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
+pub use self::removal::RemoveTree;
 pub(crate) use self::server::CommandServer;
 
 /// The mount trusts no field of a command: any local process can send any value.
@@ -35,4 +37,5 @@ pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
 
 fn register_commands(server: &mut CommandServer) {
     server.register_command::<ChangeOwnership>();
+    server.register_command::<RemoveTree>();
 }

@@ -14,6 +14,7 @@ mod log;
 mod maintenance;
 mod pack_compaction;
 mod packing;
+mod removal;
 mod sessions;
 mod staging_credits;
 mod transactions;
@@ -121,6 +122,7 @@ impl Leader {
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().collect_garbage());
+        leader.spawn(leader.clone().delete_detached_trees());
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         leader

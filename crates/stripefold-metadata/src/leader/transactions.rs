@@ -13,8 +13,8 @@ use super::early_replies::preview_mutation;
 use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
-    Command, Outcome, Progress, Reply, Step, StepId, StepOutput, Transaction, is_outcome_decided,
-    merge_effects,
+    Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,
+    is_outcome_decided, merge_effects,
 };
 
 /// New mutations are refused with `Busy` while a shard coordinates this many transactions.
@@ -71,9 +71,23 @@ impl Leader {
         request: ExecuteStep,
     ) -> Result<Result<StepOutput>> {
         let cache = request.cache;
+        let walk = match &request.step {
+            Step::FreezeTrees { checks, user } => Some((checks.clone(), user.clone().into())),
+            _ => None,
+        };
         let output =
             self.propose_after(request.observed_time, Command::ExecuteStep(request)).await?;
-        self.finish_reply(output.reply, cache).await
+        let Some((checks, user)) = walk else {
+            return self.finish_reply(output.reply, cache).await;
+        };
+        match Box::pin(self.walk_frozen_trees(checks, user, cache))
+            .await
+            .map(StepValue::RemovalChecks)
+        {
+            Ok(value) => Ok(Ok(StepOutput { value, effects: Effects::default() })),
+            Err(refusal @ Error::Posix(_)) => Ok(Err(refusal)),
+            Err(error) => Err(error),
+        }
     }
 
     async fn finish_reply(&self, reply: Reply, cache: CacheId) -> Result<Result<StepOutput>> {

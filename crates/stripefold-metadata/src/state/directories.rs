@@ -151,6 +151,7 @@ impl Applier<'_> {
         directory: InodeId,
         name: Name,
     ) -> Result<NameState> {
+        self.get_reader().check_no_fence(directory)?;
         self.check_no_exclusive_lease(directory, Some(self.cache))?;
         self.get_reader().read_unlocked_name(directory, name)
     }

@@ -21,7 +21,7 @@ pub fn find_covering_directory(inode: &Inode) -> Option<InodeId> {
 }
 
 impl Reader<'_> {
-    pub(super) fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
+    pub fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
         let (leases, key) = (&self.state.leases, LeaseKey::Exclusive(directory));
         leases.list_holders(key).next().or_else(|| leases.list_revoked_holders(key).next())
     }
@@ -74,6 +74,7 @@ impl Applier<'_> {
             && !leases.has_revocations(key)
             && partition.status == PartitionStatus::Open
             && partition.locked_entry_count == 0
+            && reader.find_fence(directory)?.is_none()
             && !partition.is_too_large(self.state.header.configuration))
     }
 

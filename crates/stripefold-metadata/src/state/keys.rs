@@ -38,6 +38,7 @@ pub enum Prefix {
     OwnedTrees = 90,
     OwnedLeases = 91,
     CapabilityKey = 160,
+    Fences = 120,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -19,6 +19,7 @@ mod packs;
 mod placement;
 mod prefetch;
 mod queries;
+mod removal;
 mod sessions;
 mod splits;
 mod staging;
@@ -65,6 +66,7 @@ pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
+pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
 use self::sessions::Session;
 pub use self::splits::PartitionSummary;
 pub use self::steps::{Step, StepId, StepOutput, StepValue};
@@ -102,6 +104,7 @@ pub struct ShardState {
     pub owned_trees: Table<InodeId, ownership::Owner>,
     /// The root of the tree for each write lease that its owner holds, or held when its session ended.
     pub owned_leases: Table<InodeId, InodeId>,
+    fences: Table<InodeId, removal::Fence>,
     pins: Table<(InodeId, SessionId), ()>,
     pub transactions: Table<u64, Transaction>,
     step_results: Table<StepId, Outcome>,
@@ -152,6 +155,7 @@ impl ShardState {
             lock_grants,
             owned_trees,
             owned_leases,
+            fences,
             pins,
             transactions,
             step_results,
@@ -171,6 +175,7 @@ impl ShardState {
         lock_grants.observe_change(key, value)?;
         owned_trees.observe_change(key, value)?;
         owned_leases.observe_change(key, value)?;
+        fences.observe_change(key, value)?;
         pins.observe_change(key, value)?;
         transactions.observe_change(key, value)?;
         step_results.observe_change(key, value)?;
@@ -226,6 +231,7 @@ impl StateMachine for ShardState {
             lock_grants: Table::load(Prefix::LockGrants, store)?,
             owned_trees: Table::load(Prefix::OwnedTrees, store)?,
             owned_leases: Table::load(Prefix::OwnedLeases, store)?,
+            fences: Table::load(Prefix::Fences, store)?,
             pins: Table::load(Prefix::Pins, store)?,
             transactions: Table::load(Prefix::Transactions, store)?,
             step_results: Table::load(Prefix::StepResults, store)?,
@@ -315,6 +321,7 @@ impl<'a> Applier<'a> {
             Command::MergeSummaries(summaries) => self.merge_summaries(summaries)?,
             Command::MarkPartitionsClean(partitions) => self.mark_partitions_clean(partitions),
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
+            Command::DeleteDetachedNames => self.delete_detached_names()?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,
             Command::PurgeExtents(items) => self.purge_extents(items)?,
             Command::FinishDeletions(items) => self.finish_deletions(items)?,

@@ -70,6 +70,9 @@ impl Applier<'_> {
             Operation::RemoveDirectory { directory, name } => {
                 return Ok(Some(Workflow::RemoveDirectory { directory, name }));
             }
+            Operation::RemoveTree { directory, name, root, user } => {
+                return Ok(Some(Workflow::RemoveTree { directory, name, root, user }));
+            }
             Operation::Rename(rename) => {
                 self.validate_shard(rename.target_shard)?;
                 let is_within_split_directory = rename.source_directory == rename.target_directory

@@ -37,6 +37,7 @@ impl Prefetch {
             | Operation::MakeDirectory { directory, name, .. }
             | Operation::Link { directory, name, .. }
             | Operation::Unlink { directory, name }
+            | Operation::RemoveTree { directory, name, .. }
             | Operation::RemoveDirectory { directory, name } => {
                 vec![Self::Name(*directory, name.clone())]
             }

@@ -174,6 +174,8 @@ impl Reader<'_> {
             staged_window_count: state.staged_windows.len() as u64,
             session_count: state.sessions.len() as u64,
             lease_count: state.leases.count_leases() as u64,
+            pending_removal_count: (state.list_detached_directories().count()
+                + state.count_link_drops()) as u64,
             transaction_count: state.transactions.len() as u64,
         }
     }

@@ -4,11 +4,13 @@ use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
-use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, encode};
+use stripefold_protocol::{
+    Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials, encode,
+};
 
 use super::directories::is_directory;
 use super::keys::{Prefix, build_key};
-use super::{Applier, Outcome, PartitionSummary, separate_fatal_error};
+use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
 use crate::requests::ExecuteStep;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +79,14 @@ pub enum Step {
         summaries: Vec<PartitionSummary>,
         attributes: AttributeChanges,
     },
+    /// Always goes through the outbox, since the leader runs the checks after the step's log entry.
+    /// Returns the checks that remain. The fences stay even if it fails.
+    FreezeTrees {
+        checks: Vec<RemovalCheck>,
+        user: UserCredentials,
+    },
+    UnfreezeTrees(Vec<InodeId>),
+    DetachTrees(Vec<InodeId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +96,7 @@ pub enum StepValue {
     Parent(InodeId),
     Shards(Vec<ShardId>),
     Summary(PartitionSummary),
+    RemovalChecks(Vec<(ShardId, RemovalCheck)>),
 }
 
 impl StepValue {
@@ -166,6 +177,9 @@ impl Applier<'_> {
             Step::SealPartition(directory) => {
                 return self.seal_partition(directory).map(StepValue::Shards);
             }
+            Step::FreezeTrees { checks, .. } => self.freeze_trees(&checks),
+            Step::UnfreezeTrees(directories) => self.unfreeze_trees(directories),
+            Step::DetachTrees(directories) => self.detach_trees(directories),
             Step::UnsealPartition(directory) => self.unseal_partition(directory)?,
             Step::RemovePartition(directory) => self.remove_partition(directory)?,
             Step::InstallPartition { directory, shard_count, entries } => {

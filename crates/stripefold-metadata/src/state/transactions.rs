@@ -39,6 +39,10 @@ impl Transaction {
         matches!(self.workflow, Workflow::Split { .. })
     }
 
+    pub fn is_link_drop(&self) -> bool {
+        matches!(self.workflow, Workflow::DropLinks(_))
+    }
+
     pub fn get_round(&self) -> usize {
         self.rounds.len()
     }
@@ -97,7 +101,7 @@ impl Execution<'_, '_> {
         if self.next_round == self.transaction.rounds.len() {
             let mut results = Vec::new();
             for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
-                if shard == self.get_local_shard() {
+                if shard == self.get_local_shard() && !matches!(step, Step::FreezeTrees { .. }) {
                     results.push(self.applier.execute_step(step).map_err(Stop::Fatal)?);
                 } else {
                     self.transaction.outbox.push((shard, step));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, EntryChange, NewInode, Rename, RenameMode,
 };
-use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId};
+use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId, UserCredentials};
 
 use super::directories::is_directory;
 use super::splits::list_shards;
@@ -51,6 +51,13 @@ pub enum Workflow {
         shards: Vec<ShardId>,
         attributes: AttributeChanges,
     },
+    RemoveTree {
+        directory: InodeId,
+        name: Name,
+        root: InodeId,
+        user: UserCredentials,
+    },
+    DropLinks(Vec<InodeId>),
 }
 
 /// A name and the shard that holds it.
@@ -105,6 +112,19 @@ impl Workflow {
                 steps.push(location.build_resolve_step(None));
                 execution.finish(steps)
             }
+            Self::RemoveTree { directory, name, root, user } => {
+                let location = locate(directory, name);
+                let expected = Entry { inode: root, kind: FileKind::Directory };
+                if execution.lock_entry(&location, Some(true))? != Some(expected) {
+                    return Err(Errno::Stale.into());
+                }
+                let mut steps = execution.freeze_tree(root, &user)?;
+                steps.push(location.build_resolve_step(None));
+                execution.finish(steps)
+            }
+            Self::DropLinks(inodes) => execution.finish(
+                inodes.into_iter().map(|id| (id.get_shard(), Step::DropLink(id))).collect(),
+            ),
             Self::Rename { rename, is_within_split_directory } => {
                 let source = locate(rename.source_directory, rename.source_name);
                 let target = Location {

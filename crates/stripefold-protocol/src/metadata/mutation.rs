@@ -62,6 +62,14 @@ pub enum Operation {
         directory: InodeId,
         name: Name,
     },
+    /// Detaches the directory `root` if `user` may delete all below it. Fails with `Stale` unless the
+    /// name refers to `root`.
+    RemoveTree {
+        directory: InodeId,
+        name: Name,
+        root: InodeId,
+        user: crate::UserCredentials,
+    },
     Rename(Rename),
     /// Applies `changes` in order and then `attributes`, in one log entry (I3).
     /// Several changes can refer to one stripe, but a stripe appears in

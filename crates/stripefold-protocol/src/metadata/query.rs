@@ -199,6 +199,8 @@ pub struct ShardStatistics {
     pub staged_window_count: u64,
     pub session_count: u64,
     pub lease_count: u64,
+    /// 0 once all removed trees have been deleted from this shard.
+    pub pending_removal_count: u64,
     /// Cross-shard operations that this shard coordinates and that have not finished.
     pub transaction_count: u64,
     /// The metadata disks accept no further data.

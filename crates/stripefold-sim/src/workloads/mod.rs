@@ -10,6 +10,7 @@ mod packs;
 mod records;
 mod regions;
 mod replacement;
+mod tree_removal;
 mod trees;
 mod write_back;
 
@@ -43,6 +44,8 @@ pub enum WorkloadKind {
     Exclusive,
     /// Walks that read listings and files ahead, while other mounts change the tree.
     Trees,
+    /// Whole trees are removed while other mounts change them.
+    TreeRemoval,
     /// Small files that share packs, and are overwritten or deleted while those are written.
     Packs,
     /// Removals and attribute changes under write leases, while other mounts read the tree.
@@ -73,6 +76,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
+        WorkloadKind::TreeRemoval => Arc::new(tree_removal::TreeRemoval::new(root)),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
         WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
@@ -22,6 +23,8 @@ use super::reader::{ClusterReader, FragmentState};
 use super::{call_leader, create_progress_bar};
 
 const PASS_COUNT: usize = 3;
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(600);
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_DIRECTORY_COUNT: usize = 16;
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 
@@ -58,6 +61,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
     let (mut errors, totals) = run_pass(reader, true).await?;
     for _ in 1..PASS_COUNT {
         if !errors.is_empty() {
+            wait_for_removals(reader).await?;
             errors = &errors & &run_pass(reader, false).await?.0;
         }
     }
@@ -75,6 +79,20 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
         errors.len()
     );
     ensure!(errors.is_empty() && unreadable_count == 0, "the file system is damaged");
+    Ok(())
+}
+
+/// The inodes of a removed tree have links and no reachable name until they are deleted.
+async fn wait_for_removals(reader: &ClusterReader<'_>) -> Result<()> {
+    let (cluster, runtime) = (reader.cluster, reader.cluster.get_runtime());
+    let deadline = runtime.now() + REMOVAL_TIMEOUT;
+    for shard in (0..cluster.get_map().shard_count).map(ShardId) {
+        let request = GetShardStatistics { shard };
+        while call_leader(cluster, shard, &request).await?.pending_removal_count > 0 {
+            ensure!(runtime.now() < deadline, "shard {shard} is still deleting removed trees");
+            runtime.sleep(REMOVAL_POLL_INTERVAL).await;
+        }
+    }
     Ok(())
 }
 

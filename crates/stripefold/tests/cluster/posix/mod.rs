@@ -20,3 +20,4 @@ mod signals;
 pub mod support;
 mod times;
 mod tools;
+mod tree_removal;

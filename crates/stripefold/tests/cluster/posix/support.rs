@@ -34,6 +34,15 @@ pub fn run_script(directory: &Path, script: &str) -> String {
     capture_output(&mut build_shell_command(directory, script))
 }
 
+/// Like [`run_script`], with `stripefold` in the `PATH` of any user.
+#[track_caller]
+pub fn run_cli_script(directory: &Path, script: &str) -> String {
+    // An inherited descriptor needs no permission to search the ancestors of the build directory.
+    let script = format!("exec 9< \"$BUILD_DIRECTORY\"; PATH=/proc/self/fd/9:$PATH\n{script}");
+    let build_directory = Path::new(env!("CARGO_BIN_EXE_stripefold")).parent().unwrap();
+    capture_output(build_shell_command(directory, &script).env("BUILD_DIRECTORY", build_directory))
+}
+
 #[track_caller]
 pub fn assert_errno<T: Debug, E: Into<io::Error>>(result: Result<T, E>, expected_errno: i32) {
     let error: io::Error = result.expect_err("call succeeded, expected an error").into();

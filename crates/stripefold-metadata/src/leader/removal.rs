@@ -1,0 +1,105 @@
+//! Walks frozen trees outside the log, and drives the deletion of detached ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use stripefold_protocol::{CacheId, Errno, Error, Result, ShardId, UserCredentials};
+
+use super::Leader;
+use crate::state::{
+    Command, MAX_FENCE_COUNT, Reader, RemovalCheck, WalkItem, WalkPage, collect_reads,
+};
+
+/// The directories that one read checks while it holds the shard's lock.
+const BATCH_LENGTH: usize = 32;
+const CONCURRENT_BATCH_COUNT: usize = 8;
+/// The rest of a walk then becomes another step, before its coordinator repeats the request.
+const MAX_WALK_DURATION: Duration = Duration::from_secs(10);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LINK_DROP_COUNT: usize = 64;
+
+impl Leader {
+    /// Runs `checks` and all below them that their fences cover. Returns the others.
+    pub(super) async fn walk_frozen_trees(
+        self: &Arc<Self>,
+        checks: Vec<RemovalCheck>,
+        user: Arc<UserCredentials>,
+        cache: CacheId,
+    ) -> Result<Vec<(ShardId, RemovalCheck)>> {
+        let local_items = checks.into_iter().map(WalkItem::from).collect();
+        let mut walk = WalkPage { local_items, ..WalkPage::default() };
+        let (mut reads, mut deadline) =
+            (FuturesUnordered::new(), self.runtime.now() + MAX_WALK_DURATION);
+        loop {
+            while reads.len() < CONCURRENT_BATCH_COUNT && !walk.local_items.is_empty() {
+                let count = walk.local_items.len();
+                let length = count.div_ceil(CONCURRENT_BATCH_COUNT - reads.len()).min(BATCH_LENGTH);
+                let items = walk.local_items.split_off(count - length);
+                reads.push(self.check_batch(items, user.clone(), cache));
+            }
+            if let Some(page) = reads.next().await.transpose()? {
+                walk.local_items.extend(page.local_items);
+                walk.leased_items.extend(page.leased_items);
+                walk.unfenced_checks.extend(page.unfenced_checks);
+            } else if walk.leased_items.is_empty() {
+                return Ok(walk.unfenced_checks);
+            } else {
+                self.end_write_leases(&walk.leased_items).await?;
+                walk.local_items.append(&mut walk.leased_items);
+                deadline = self.runtime.now() + MAX_WALK_DURATION;
+            }
+            if self.runtime.now() > deadline {
+                let items = walk.local_items.drain(..);
+                walk.unfenced_checks.extend(items.map(|item| (self.shard, item.check)));
+            }
+            if walk.unfenced_checks.len() > MAX_FENCE_COUNT {
+                return Err(Errno::ArgumentTooLong.into());
+            }
+        }
+    }
+
+    async fn check_batch(
+        self: &Arc<Self>,
+        items: Vec<WalkItem>,
+        user: Arc<UserCredentials>,
+        cache: CacheId,
+    ) -> Result<WalkPage> {
+        let check_items = move |reader: Reader<'_>| {
+            let mut page = WalkPage::default();
+            let results =
+                items.iter().map(|item| reader.check_removal(item, (&user, cache), &mut page));
+            collect_reads(results).map(|_| page)
+        };
+        Ok(self.retry_query(Arc::new(check_items), true).await?.value)
+    }
+
+    /// Fails with `Busy` if that takes long. The fences prevent new grants.
+    async fn end_write_leases(self: &Arc<Self>, items: &[WalkItem]) -> Result<()> {
+        let directories =
+            Vec::from_iter(items.iter().filter_map(|item| item.check.get_directory()));
+        for directory in &directories {
+            self.start_recall(*directory);
+        }
+        let directories = parking_lot::Mutex::new(directories);
+        let check_holders = move |reader: Reader<'_>| {
+            let mut directories = directories.lock();
+            while directories.pop_if(|id| reader.find_exclusive_holder(*id).is_none()).is_some() {}
+            directories.is_empty().then_some(()).ok_or(Error::Conflict)
+        };
+        self.retry_query(Arc::new(check_holders), false).await.map(drop)
+    }
+
+    pub(super) async fn delete_detached_trees(self: Arc<Self>) {
+        loop {
+            let has_work = self.read(|reader| {
+                reader.state.list_detached_directories().next().is_some()
+                    && reader.state.count_link_drops() < MAX_LINK_DROP_COUNT
+            });
+            if !has_work || self.propose(Command::DeleteDetachedNames).await.is_err() {
+                self.runtime.sleep(IDLE_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Deletes detached trees from the top. The fences are the queue: each subdirectory gets its own
+//! when it loses its entry.
+
+use stripefold_protocol::{FileKind, InodeId, Result};
+
+use super::Fence;
+use crate::state::keys::{Prefix, build_key};
+use crate::state::workflows::Workflow;
+use crate::state::{Applier, ShardState};
+
+/// Small, because client requests wait while one log entry is executed.
+const ENTRY_NAME_COUNT: usize = 128;
+
+impl ShardState {
+    /// With the hash of its next entry. Newest first, which is mostly deepest first and so keeps the
+    /// table short.
+    pub fn list_detached_directories(&self) -> impl Iterator<Item = (InodeId, u64)> {
+        self.fences.iter().rev().filter_map(|(directory, fence)| match fence {
+            Fence::Frozen => None,
+            Fence::Detached { next_hash } => Some((*directory, *next_hash)),
+        })
+    }
+
+    /// The transactions that drop links of deleted names in other shards.
+    pub fn count_link_drops(&self) -> usize {
+        self.transactions.values().filter(|transaction| transaction.is_link_drop()).count()
+    }
+}
+
+impl Applier<'_> {
+    pub(in crate::state) fn delete_detached_names(&mut self) -> Result<()> {
+        let (mut remaining_count, mut remote_files) = (ENTRY_NAME_COUNT, Vec::new());
+        while remaining_count > 0 {
+            let Some(position) = self.state.list_detached_directories().next() else { break };
+            remaining_count -=
+                self.delete_names(position, remaining_count, &mut remote_files)?.max(1);
+        }
+        self.lease_keys.clear();
+        if !remote_files.is_empty() {
+            self.start_transaction(None, Workflow::DropLinks(remote_files))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of deleted names. Removes the partition if it has none.
+    fn delete_names(
+        &mut self,
+        (directory, start_hash): (InodeId, u64),
+        max_count: usize,
+        remote_files: &mut Vec<InodeId>,
+    ) -> Result<usize> {
+        let (start_key, mut names) =
+            (build_key(Prefix::Entry, &[directory.0, start_hash], &[]), Vec::new());
+        self.get_reader().scan_entries(directory, &start_key, |name, record| {
+            names.extend(record.entry.map(|entry| (name, entry)));
+            names.len() < max_count
+        })?;
+        for (name, entry) in &names {
+            self.write_name(self.get_reader().read_name(directory, name.clone())?, None, false)?;
+            match (entry.kind, entry.inode.get_shard() == self.state.id) {
+                (FileKind::Directory, true) => self.detach_trees([entry.inode]),
+                // It has had a fence in its own shard since the freeze.
+                (FileKind::Directory, false) => {}
+                (_, true) => self.drop_link(entry.inode)?,
+                (_, false) => remote_files.push(entry.inode),
+            }
+        }
+        if let Some((name, _)) = names.get(max_count - 1) {
+            let fence = Fence::Detached { next_hash: name.compute_hash(directory) };
+            self.state.fences.insert(self.store, directory, fence);
+        } else {
+            self.state.fences.remove(self.store, directory);
+            if self.get_reader().find_partition(directory)?.is_some() {
+                self.remove_partition(directory)?;
+            }
+        }
+        Ok(names.len())
+    }
+}

@@ -1,0 +1,133 @@
+//! `tree remove`: freezes a tree, checks it, detaches it and deletes it in the background.
+//!
+//! A *fence* on a directory stops changes of names in it and in its descendants in the same shard,
+//! so the log entries before the reply do not grow with the tree. See docs/design/tree-removal.md.
+
+mod checks;
+mod deletion;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, UserCredentials};
+
+pub use self::checks::{RemovalCheck, WalkItem, WalkPage};
+use super::keys::{Prefix, build_key};
+use super::transactions::{Execution, WorkflowResult};
+use super::{Applier, Reader, Step, StepValue};
+
+/// How many levels below its directory a fence reaches. Deeper directories get their own.
+const MAX_FENCE_DEPTH: u8 = 32;
+/// Bounds the record of one transaction.
+pub const MAX_FENCE_COUNT: usize = 131_072;
+/// Bounds the search for the entry of a subdirectory.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fence {
+    /// The outcome of the removal is open.
+    Frozen,
+    /// The entries before `next_hash` are deleted.
+    Detached { next_hash: u64 },
+}
+
+impl Execution<'_, '_> {
+    /// Freezes and checks the tree of `root`, whose entry is locked. Returns the steps that detach it.
+    pub(super) fn freeze_tree(
+        &mut self,
+        root: InodeId,
+        user: &UserCredentials,
+    ) -> WorkflowResult<Vec<(ShardId, Step)>> {
+        let mut checks = vec![(root.get_shard(), RemovalCheck::Directory(root))];
+        let (mut fences, mut fence_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let lock_step_count = self.undo_steps.len();
+        let build_steps = |fences: &BTreeMap<ShardId, Vec<_>>, build_step: fn(_) -> Step| {
+            Vec::from_iter(fences.iter().map(|(shard, ids)| (*shard, build_step(ids.clone()))))
+        };
+        while !checks.is_empty() {
+            fence_count += checks.len();
+            if fence_count > MAX_FENCE_COUNT {
+                return Err(Errno::ArgumentTooLong.into());
+            }
+            let mut batches = BTreeMap::<_, Vec<_>>::new();
+            for (shard, check) in checks.drain(..) {
+                fences.entry(shard).or_default().extend(check.get_directory());
+                batches.entry(shard).or_default().push(check);
+            }
+            self.undo_steps.splice(lock_step_count.., build_steps(&fences, Step::UnfreezeTrees));
+            let steps = (batches.into_iter())
+                .map(|(shard, checks)| (shard, Step::FreezeTrees { checks, user: user.clone() }));
+            for value in self.run_steps(steps.collect())? {
+                if let StepValue::RemovalChecks(remaining) = value {
+                    checks.extend(remaining);
+                }
+            }
+        }
+        Ok(build_steps(&fences, Step::DetachTrees))
+    }
+}
+
+impl Reader<'_> {
+    /// The nearest fence at or above `directory`, and the directories from `directory` up to it.
+    pub(super) fn find_fence(
+        &self,
+        mut directory: InodeId,
+    ) -> Result<Option<(Fence, Vec<InodeId>)>> {
+        let mut path = Vec::new();
+        while !self.state.fences.is_empty() && path.len() <= MAX_FENCE_DEPTH.into() {
+            path.push(directory);
+            if let Some(fence) = self.state.fences.get(&directory) {
+                return Ok(Some((*fence, path)));
+            }
+            if directory == InodeId::ROOT || directory.get_shard() != self.state.id {
+                break;
+            }
+            let Some(record) = self.find_inode(directory)? else { break };
+            directory = record.inode.parent;
+        }
+        Ok(None)
+    }
+
+    /// Fails with `NotFound` in a detached tree, and with `Conflict` if that is not decided.
+    pub(super) fn check_no_fence(&self, directory: InodeId) -> Result<()> {
+        let Some((fence, path)) = self.find_fence(directory)? else { return Ok(()) };
+        if fence == Fence::Frozen {
+            return Err(Error::Conflict);
+        }
+        // A directory that has just moved out of the tree can still have its previous parent.
+        for pair in path.windows(2) {
+            let (start_key, mut count) = (build_key(Prefix::Entry, &[pair[1].0], &[]), 0);
+            let mut is_found = false;
+            self.scan_entries(pair[1], &start_key, |_, record| {
+                is_found = record.entry.is_some_and(|entry| entry.inode == pair[0]);
+                count += 1;
+                !is_found && count < MAX_SEARCHED_ENTRY_COUNT
+            })?;
+            if !is_found {
+                return Err(Error::Conflict);
+            }
+        }
+        Err(Errno::NotFound.into())
+    }
+}
+
+impl Applier<'_> {
+    /// The leader runs the checks after this entry, in [`crate::leader::Leader::execute_step`].
+    pub(super) fn freeze_trees(&mut self, checks: &[RemovalCheck]) {
+        for directory in checks.iter().filter_map(RemovalCheck::get_directory) {
+            self.state.fences.insert(self.store, directory, Fence::Frozen);
+        }
+    }
+
+    pub(super) fn unfreeze_trees(&mut self, directories: Vec<InodeId>) {
+        for directory in directories {
+            self.state.fences.remove(self.store, directory);
+        }
+    }
+
+    pub(super) fn detach_trees(&mut self, directories: impl IntoIterator<Item = InodeId>) {
+        for directory in directories {
+            self.state.fences.insert(self.store, directory, Fence::Detached { next_hash: 0 });
+        }
+    }
+}

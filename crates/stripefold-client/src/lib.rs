@@ -15,7 +15,7 @@ mod types;
 
 pub use cache::create_loss_error;
 pub use client::{Client, DirectChange, Permissions, get_permissions};
-pub use data::{PackStore, StoredPack};
+pub use data::{ImageReader, ImageWriter, PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use types::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use stripefold_client::PackStore;
+use stripefold_client::{ImageReader, PackStore};
 use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
@@ -54,6 +54,7 @@ pub struct Shards {
     pub disks: Arc<DiskSpaces>,
     pub cold_read_permits: Arc<Semaphore>,
     pub pack_store: Arc<PackStore>,
+    pub image_reader: Arc<ImageReader>,
     pub staging_budget: Arc<StagingBudget>,
 }
 
@@ -64,6 +65,7 @@ pub async fn start_metadata_node(
 ) -> Result<MetadataNode> {
     let mut shards = None;
     let member = Member::start(platform.clone(), cluster, node, |member, router| {
+        let pack_store = Arc::new(PackStore::new(member.get_cluster().clone()));
         let created = Arc::new_cyclic(|shards| Shards {
             guard: Arc::new(Guard::new(shards.clone(), member.get_cluster().clone())),
             member: member.clone(),
@@ -73,7 +75,11 @@ pub async fn start_metadata_node(
             leadership_changed: Notify::new(),
             disks: Arc::new(DiskSpaces::new(platform.runtime.clone())),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
-            pack_store: Arc::new(PackStore::new(member.get_cluster().clone())),
+            image_reader: Arc::new(ImageReader::new(
+                member.get_cluster().clone(),
+                pack_store.clone(),
+            )),
+            pack_store,
             staging_budget: Arc::default(),
         });
         add_scope_routes(&created, router);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
+use stripefold_protocol::image::{FindImageTree, GetImageExtents};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, ShardId};
@@ -14,7 +15,7 @@ use crate::node::Shards;
 use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries};
 use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
-use crate::stripe_states::read_stripe_states;
+use crate::stripe_states::{read_image_states, read_stripe_states};
 
 struct Routes<'a> {
     shards: &'a Arc<Shards>,
@@ -48,6 +49,24 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     add_mutation_routes(&mut routes);
     add_lock_routes(&mut routes);
     add_space_routes(&mut routes);
+    add_image_routes(&mut routes);
+}
+
+fn add_image_routes(routes: &mut Routes<'_>) {
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request| read_image_states(shards.clone(), request));
+    routes.add(
+        |request: &GetImageExtents| request.image.shard,
+        |leader, _, request| async move {
+            leader.query(move |reader| reader.get_image_extents(request.image)).await
+        },
+    );
+    routes.add(
+        |request: &FindImageTree| request.directory.get_shard(),
+        |leader, _, request| async move {
+            leader.query(move |reader| reader.find_image_tree(request.directory)).await
+        },
+    );
 }
 
 fn add_space_routes(routes: &mut Routes<'_>) {

@@ -130,6 +130,14 @@ impl DiskSpaces {
         Ok(())
     }
 
+    /// Like `admit_operation`, for `record_count` new files with `byte_count` bytes of metadata.
+    pub async fn admit_records(&self, record_count: usize, byte_count: usize) -> Result<()> {
+        self.wait_for_budget().await?;
+        let byte_count = record_count * RECORD_BYTES + byte_count;
+        self.budget_bytes.fetch_sub(byte_count as i64, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Their calls have returned, and the session's grant covers the creates among them.
     pub fn record_logged_operations(&self, request: &ApplyLog) {
         let repeated_count = request.report_start.saturating_sub(request.start) as usize;

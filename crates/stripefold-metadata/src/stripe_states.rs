@@ -1,4 +1,4 @@
-//! Confirms that stripes are garbage from the stores of a majority of a shard's replicas (I10).
+//! Confirms that stripes and images are garbage from the stores of a majority of a shard's replicas (I10).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +7,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{StripeState, Versioned};
-use stripefold_protocol::{Error, NodeId, Result, Role, ShardId, StripeId, define_request};
+use stripefold_protocol::{
+    Error, NodeId, Request, Result, Role, ShardId, StripeId, define_request,
+};
 use stripefold_raft::Group;
 use stripefold_rpc::ClusterClient;
 
 use crate::node::Shards;
-use crate::state::{Reader, RecordStore, ShardState};
+use crate::state::{ImageResource, Reader, RecordStore, ShardState};
 
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -25,22 +27,46 @@ pub struct ReadStripeStates {
 }
 define_request!(160, ReadStripeStates => Vec<StripeState>, Role::NODE);
 
+/// Like [`ReadStripeStates`]. Returns whether each resource is in use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadImageStates {
+    pub shard: ShardId,
+    pub min_index: u64,
+    pub resources: Vec<ImageResource>,
+}
+define_request!(502, ReadImageStates => Vec<bool>, Role::NODE);
+
 pub async fn read_stripe_states(
     shards: Arc<Shards>,
-    request: ReadStripeStates,
+    ReadStripeStates { shard, min_index, stripes }: ReadStripeStates,
 ) -> Result<Vec<StripeState>> {
-    let group = shards.member.get_shard(request.shard)?;
+    read_states(&shards, shard, min_index, stripes, |reader, id| reader.get_stripe_state(id)).await
+}
+
+pub async fn read_image_states(
+    shards: Arc<Shards>,
+    ReadImageStates { shard, min_index, resources }: ReadImageStates,
+) -> Result<Vec<bool>> {
+    read_states(&shards, shard, min_index, resources, |reader, item| reader.is_in_use(item)).await
+}
+
+async fn read_states<T: Send + 'static, S: Send + 'static>(
+    shards: &Shards,
+    shard: ShardId,
+    min_index: u64,
+    items: Vec<T>,
+    read_state: fn(Reader<'_>, T) -> Result<S>,
+) -> Result<Vec<S>> {
+    let group = shards.member.get_shard(shard)?;
     let runtime = shards.member.get_cluster().get_runtime();
-    runtime
-        .run_with_timeout(FOLLOWER_TIMEOUT, group.wait_until_applied(request.min_index))
-        .await??;
+    runtime.run_with_timeout(FOLLOWER_TIMEOUT, group.wait_until_applied(min_index)).await??;
     // Garbage stays garbage, so entries may be applied between two reads.
-    let read_state = move |stripe| {
+    let read_item = move |item| {
         group.read(|state, store, index| {
-            Reader { state, store: RecordStore::new(store), index }.get_stripe_state(stripe)
+            read_state(Reader { state, store: RecordStore::new(store), index }, item)
         })
     };
-    runtime.run_blocking(move || request.stripes.into_iter().map(read_state).collect()).await
+    runtime.run_blocking(move || items.into_iter().map(read_item).collect()).await
 }
 
 /// Returns the leader's states of `stripes`, with `Pending` for each garbage state that no majority
@@ -55,45 +81,70 @@ pub async fn confirm_stripe_states(
     let positions: Vec<_> = (0..states.len()).filter(|index| states[*index].is_garbage()).collect();
     let stripes = positions.iter().map(|position| stripes[*position]).collect();
     let request = ReadStripeStates { shard, min_index: index, stripes };
-    let status = group.get_status();
-    let required_count = status.members.voters.len() / 2;
-    let followers = status.followers.keys().filter(|id| status.members.voters.contains(id));
-    let mut calls: FuturesUnordered<_> =
-        followers.map(|id| call_follower(cluster, *id, &request)).collect();
-
-    let (mut vote_counts, mut answer_count) = (vec![0; positions.len()], 0);
-    while vote_counts.iter().any(|count| *count < required_count)
-        && let Some(answer) = calls.next().await
-    {
-        let Ok(follower_states) = answer else { continue };
-        answer_count += 1;
-        for ((count, position), state) in
-            vote_counts.iter_mut().zip(&positions).zip(follower_states)
-        {
-            *count += usize::from(state == StripeState::Dead || state == states[*position]);
-        }
-    }
-    let mut unconfirmed =
-        positions.iter().zip(vote_counts).filter(|(_, count)| *count < required_count).peekable();
-    if unconfirmed.peek().is_some() {
-        if answer_count < required_count {
-            return Err(Error::Busy);
-        }
-        tracing::error!(%shard, "the followers deny that stripes are garbage");
-        group.request_comparison();
-    }
-    for (position, _) in unconfirmed {
-        metrics::counter!("stripefold_metadata_unconfirmed_deletions_total").increment(1);
+    let is_vote =
+        |index: usize, state| state == StripeState::Dead || state == states[positions[index]];
+    let confirmations = count_votes(cluster, group, &request, positions.len(), is_vote).await?;
+    for (position, _) in positions.iter().zip(confirmations).filter(|(_, is_garbage)| !is_garbage) {
         states[*position] = StripeState::Pending;
     }
     Ok(states)
 }
 
-async fn call_follower(
+/// Returns whether a majority has confirmed each resource as unused. The leader has found them so.
+pub async fn confirm_unused(
+    cluster: &ClusterClient,
+    group: &Group<ShardState>,
+    request: &ReadImageStates,
+) -> Result<Vec<bool>> {
+    count_votes(cluster, group, request, request.resources.len(), |_, is_in_use| !is_in_use).await
+}
+
+/// Returns for each item of `request` whether enough followers agree with the leader.
+async fn count_votes<S, R: Request<Response = Vec<S>>>(
+    cluster: &ClusterClient,
+    group: &Group<ShardState>,
+    request: &R,
+    item_count: usize,
+    is_vote: impl Fn(usize, S) -> bool,
+) -> Result<Vec<bool>> {
+    let status = group.get_status();
+    let required_count = status.members.voters.len() / 2;
+    let followers = status.followers.keys().filter(|id| status.members.voters.contains(id));
+    let mut calls: FuturesUnordered<_> =
+        followers.map(|id| call_follower(cluster, *id, request)).collect();
+
+    let (mut vote_counts, mut answer_count) = (vec![0; item_count], 0);
+    while vote_counts.iter().any(|count| *count < required_count)
+        && let Some(answer) = calls.next().await
+    {
+        let Ok(follower_states) = answer else { continue };
+        answer_count += 1;
+        for ((index, count), state) in vote_counts.iter_mut().enumerate().zip(follower_states) {
+            *count += usize::from(is_vote(index, state));
+        }
+    }
+    let denied_count = vote_counts.iter().filter(|count| **count < required_count).count() as u64;
+    if denied_count > 0 {
+        if answer_count < required_count {
+            return Err(Error::Busy);
+        }
+        tracing::error!(
+            request = R::NAME,
+            denied_count,
+            "the followers deny that items are garbage"
+        );
+        metrics::counter!("stripefold_metadata_unconfirmed_deletions_total")
+            .increment(denied_count);
+        group.request_comparison();
+    }
+    Ok(vote_counts.into_iter().map(|count| count >= required_count).collect())
+}
+
+async fn call_follower<R: Request>(
     cluster: &ClusterClient,
     follower: NodeId,
-    request: &ReadStripeStates,
-) -> Result<Vec<StripeState>> {
+    request: &R,
+) -> Result<R::Response> {
     let address = cluster.get_map().nodes.get(&follower).ok_or(Error::WrongNode)?.address.clone();
     cluster.get_rpc().call(&address, request, FOLLOWER_TIMEOUT).await
 }

@@ -184,6 +184,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
         Operation::CreateAndCommit { .. } => return None,
+        Operation::ChangeImage { .. } | Operation::AttachImage { .. } => return None,
     })
 }
 

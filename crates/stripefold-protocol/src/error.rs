@@ -50,6 +50,9 @@ pub enum Error {
     Invalid(String),
     #[error("disk error: {0}")]
     Disk(String),
+    /// The leader has to materialize the directory first. No client receives this error.
+    #[error("directory {0} is not materialized")]
+    LazyDirectory(InodeId),
 }
 
 /// File system errors. The discriminants are Linux errno values. Stored results encode a variant

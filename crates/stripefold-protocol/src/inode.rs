@@ -82,6 +82,9 @@ pub struct Inode {
     pub parent: InodeId,
     /// Set while the file is being written and no lease covers it.
     pub is_volatile: bool,
+    /// Set for good in a snapshot.
+    #[serde(default)]
+    pub is_read_only: bool,
     /// The shards of a split directory, in hash order. Otherwise empty. Set once.
     pub partitions: Vec<ShardId>,
     /// Empty unless the inode is a symlink.
@@ -91,6 +94,10 @@ pub struct Inode {
 }
 
 impl Inode {
+    pub fn check_writable(&self) -> crate::Result<()> {
+        if self.is_read_only { Err(crate::Errno::ReadOnly.into()) } else { Ok(()) }
+    }
+
     /// True if `mtime` is that of a modification at or after `time`, and not one set to the future.
     pub fn is_modified_since(&self, time: Timestamp) -> bool {
         (time..=self.ctime).contains(&self.mtime)

@@ -4,11 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use stripefold_fuse::commands::{ChangeOwnership, CommandChannel, Progress, RemoveTree};
+use stripefold_fuse::commands::{ChangeOwnership, CloneTree, CommandChannel, Progress, RemoveTree};
 use stripefold_protocol::metadata::OwnershipChange;
 
 #[derive(clap::Subcommand)]
 pub enum TreeCommand {
+    /// Make an independent, writable copy of a snapshot or directory, without copying its data
+    Clone { source: PathBuf, target: PathBuf },
     /// Declare a directory as this mount's workspace, where creates and renames do not wait
     Own { path: PathBuf },
     /// End this mount's ownership of a directory
@@ -22,12 +24,21 @@ pub enum TreeCommand {
 impl TreeCommand {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Clone { source, target } => clone_tree(&source, &target)
+                .with_context(|| format!("cannot clone {source:?} to {target:?}")),
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
             Self::Remove { path } => remove_tree(&path),
         }
     }
+}
+
+fn clone_tree(source: &Path, target: &Path) -> Result<()> {
+    let source = CommandChannel::open_directory(source)?;
+    let (parent, name) = CommandChannel::open_parent(target)?;
+    let command = CloneTree { source: source.get_token(), name };
+    parent.run_command(&command, create_progress_reporter("files"))
 }
 
 fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {

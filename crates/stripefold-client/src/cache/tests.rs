@@ -75,6 +75,7 @@ fn create_inode(version: u64) -> Inode {
         security: Default::default(),
         parent: DIRECTORY,
         is_volatile: false,
+        is_read_only: false,
         partitions: Vec::new(),
         symlink_target: Default::default(),
         extents: None,

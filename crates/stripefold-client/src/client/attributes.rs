@@ -55,6 +55,7 @@ impl Client {
             return Ok(self.create_attribute_reply(inode));
         }
         if let Some(file) = self.0.files.reopen(inode) {
+            file.get_overlaid_inode().0.check_writable()?;
             file.set_attributes(size, changes).await?;
             if let Some((size, open)) = size.zip(self.0.open_inodes.find(inode)) {
                 open.padding.record_truncation(size);

@@ -92,6 +92,9 @@ impl Client {
             FileKind::Directory => return Err(Errno::IsDirectory.into()),
             _ => return Err(Errno::InvalidArgument.into()),
         }
+        if options.is_writable || options.should_truncate {
+            inode.check_writable()?;
+        }
         let file = self.0.files.open(inode);
         if options.should_truncate {
             file.set_attributes(Some(0), AttributeChanges::default()).await?;

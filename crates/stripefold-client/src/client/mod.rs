@@ -4,6 +4,7 @@ mod attributes;
 mod directories;
 mod files;
 mod growth;
+mod images;
 mod locks;
 mod mappings;
 mod names;

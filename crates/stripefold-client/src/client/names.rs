@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, EntryChange, NewInode, Operation};
+use stripefold_protocol::metadata::{Effects, NewInode, Operation};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
@@ -224,16 +224,12 @@ impl Client {
             (name, inode) => Operation::Create { directory, name, inode },
         };
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        let entry = find_entry_change(&effects, directory, name).and_then(|change| change.entry);
-        let entry = entry.ok_or_else(|| {
-            Error::Corrupt(format!("the result of creating {name:?} lacks its entry"))
-        })?;
         let shard = metadata.locate_name(directory, name).shard;
         match is_excluding {
             true => metadata.request_owned_lease(shard, directory),
             false => metadata.record_unlogged_change(shard, directory),
         }
-        Ok((take_changed_inode(effects, entry.inode)?, None))
+        Ok((take_created_inode(effects, directory, name)?, None))
     }
 
     pub async fn link(
@@ -268,10 +264,15 @@ impl Client {
     }
 }
 
-fn find_entry_change<'a>(
-    effects: &'a Effects,
+pub(super) fn take_created_inode(
+    effects: Effects,
     directory: InodeId,
     name: &Name,
-) -> Option<&'a EntryChange> {
-    effects.entries.iter().rfind(|change| change.directory == directory && change.name == *name)
+) -> Result<Arc<Inode>> {
+    let mut changes = effects.entries.iter();
+    let change = changes.rfind(|change| change.directory == directory && change.name == *name);
+    let entry = change.and_then(|change| change.entry).ok_or_else(|| {
+        Error::Corrupt(format!("the result of creating {name:?} lacks its entry"))
+    })?;
+    take_changed_inode(effects, entry.inode)
 }

@@ -11,6 +11,8 @@ mod file;
 mod full_storage;
 mod handle;
 mod hedge;
+mod image_reader;
+mod image_writer;
 mod nodes;
 mod outage;
 mod overlay;
@@ -39,6 +41,8 @@ use self::compaction::Compactor;
 use self::disk_cache::DiskCache;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
+pub use self::image_reader::ImageReader;
+pub use self::image_writer::ImageWriter;
 use self::nodes::StorageNodes;
 pub use self::pack_store::{PackStore, StoredPack};
 use self::readahead::Prefetches;
@@ -68,6 +72,7 @@ struct Context {
     written_stripes: WrittenStripes,
     disk_cache: OnceLock<Arc<DiskCache>>,
     compactor: Compactor,
+    image_reader: OnceLock<ImageReader>,
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
 }
@@ -94,6 +99,7 @@ impl Files {
             written_stripes: WrittenStripes::new(written_cache_size),
             disk_cache: OnceLock::new(),
             compactor: Compactor::default(),
+            image_reader: OnceLock::new(),
             last_failure: Mutex::default(),
         }))
     }
@@ -103,6 +109,13 @@ impl Files {
         let cache = DiskCache::open(self.0.runtime.clone(), disk, capacity, cluster_id).await?;
         let result = self.0.disk_cache.set(Arc::new(cache));
         result.map_err(|_| Error::Invalid("the client already has a disk cache".to_owned()))
+    }
+
+    pub fn get_image_reader(&self) -> &ImageReader {
+        self.0.image_reader.get_or_init(|| {
+            let store = PackStore::from_nodes(self.0.nodes.clone());
+            ImageReader::new(self.0.nodes.cluster.clone(), Arc::new(store))
+        })
     }
 
     pub async fn flush_disk_cache(&self) {

@@ -29,7 +29,11 @@ impl PackStore {
     pub const MAX_PACK_LENGTH: usize = 4 << 20;
 
     pub fn new(cluster: ClusterClient) -> Self {
-        Self(StripeWriter::new(StorageNodes::new(cluster), Self::MAX_PACK_LENGTH))
+        Self::from_nodes(StorageNodes::new(cluster))
+    }
+
+    pub(super) fn from_nodes(nodes: std::sync::Arc<StorageNodes>) -> Self {
+        Self(StripeWriter::new(nodes, Self::MAX_PACK_LENGTH))
     }
 
     /// With `may_use_reserve`, data that finds no other space goes to the nodes' write reserve.

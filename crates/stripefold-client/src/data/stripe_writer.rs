@@ -50,7 +50,7 @@ impl StripeWriter {
 
 /// Durable and uncommitted stripes that hold consecutive bytes.
 pub(super) struct StoredData<R = StripeReservation> {
-    stripes: Vec<Stripe>,
+    pub stripes: Vec<Stripe>,
     pub reservations: Vec<R>,
     pub placement: Placement,
 }

@@ -97,6 +97,7 @@ pub(super) fn list_changed_names(
     match operation {
         Operation::Create { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
+        | Operation::AttachImage { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
         Operation::Unlink { directory, name }
         | Operation::RemoveDirectory { directory, name }

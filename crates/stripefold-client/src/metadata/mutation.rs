@@ -116,6 +116,7 @@ impl Metadata {
     ) -> Result<()> {
         let (other_shard, id) = match operation {
             Operation::AdvanceWatermarks
+            | Operation::ChangeImage { .. }
             | Operation::SetPinned { .. }
             | Operation::Compact { .. } => {
                 return Ok(());
@@ -221,6 +222,7 @@ impl Metadata {
         let is_cache_affected = !matches!(
             operation,
             Operation::ChangeOwnership { .. }
+                | Operation::ChangeImage { .. }
                 | Operation::SetPinned { .. }
                 | Operation::AdvanceWatermarks
         );
@@ -239,6 +241,9 @@ impl Metadata {
 }
 
 fn mark_committed(operation: &Operation, reservations: &mut [StripeReservation]) {
+    if let Operation::ChangeImage { .. } = operation {
+        reservations.iter_mut().for_each(|reservation| reservation.is_committed = true);
+    }
     let (Operation::Commit { changes, .. } | Operation::Compact { changes, .. }) = operation else {
         return;
     };

@@ -17,7 +17,7 @@ use super::{Backoff, Metadata};
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
 
 impl Metadata {
-    pub(super) async fn query_shard<R, T>(
+    pub async fn query_shard<R, T>(
         self: &Arc<Self>,
         shard: ShardId,
         request: &R,

@@ -2,6 +2,7 @@
 //! docs/design/fuse.md describes the channel.
 
 mod channel;
+mod clone;
 mod context;
 mod messages;
 mod ownership;
@@ -12,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::channel::CommandChannel;
+pub use self::clone::CloneTree;
 pub use self::context::CommandContext;
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
@@ -38,4 +40,5 @@ pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
 fn register_commands(server: &mut CommandServer) {
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
+    server.register_command::<CloneTree>();
 }

@@ -13,6 +13,7 @@ use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, Str
 use super::Leader;
 use super::index_clock::IndexClock;
 use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
+use crate::stripe_states::{ReadImageStates, confirm_unused};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after an unlink in which an `open` that has already looked the name up completes.
@@ -38,6 +39,8 @@ struct Collector {
     retained_stripes: Cursor,
     deletable_stripes: Cursor,
     sparse_packs: Cursor,
+    unused_images: Cursor,
+    released_holds: Cursor,
 }
 
 impl Leader {
@@ -51,6 +54,8 @@ impl Leader {
             retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
             sparse_packs: Cursor { queue: GarbageQueue::SparsePacks, index: 0 },
+            unused_images: Cursor { queue: GarbageQueue::UnusedImages, index: 0 },
+            released_holds: Cursor { queue: GarbageQueue::ReleasedHolds, index: 0 },
         };
         loop {
             collector.retention_clock.set_age(self.get_garbage_retention());
@@ -135,7 +140,10 @@ impl Collector {
         let inode_index = old_index.max(leader.update_pinned_index());
         // A reader that misses an overwritten stripe fetches the extents again.
         let stripe_index = old_index.max(request.unwrap_or(0));
-        if has_garbage && self.collect_batch(inode_index, stripe_index, applied_index).await? {
+        if has_garbage
+            && self.collect_images(settled_index, applied_index).await?
+                | self.collect_batch(inode_index, stripe_index, applied_index).await?
+        {
             return Ok(true);
         }
         if let Some(index) = request {
@@ -149,6 +157,25 @@ impl Collector {
             }
         }
         Ok(false)
+    }
+
+    /// The age of `unused_index` spaces the retries of what the followers have denied.
+    async fn collect_images(&mut self, unused_index: u64, applied_index: u64) -> Result<bool> {
+        let leader = &self.leader;
+        let unused = leader.read_queue(&mut self.unused_images, unused_index).await?;
+        for chunk in unused.chunks(ENTRY_ITEM_COUNT) {
+            let resources = chunk.iter().map(|item| item.value).collect();
+            let request =
+                ReadImageStates { shard: leader.shard, min_index: applied_index, resources };
+            let confirmations = confirm_unused(&leader.cluster, &leader.group, &request).await?;
+            let items = chunk.iter().copied().zip(confirmations).collect();
+            leader.propose(Command::ReleaseImages(items)).await?;
+        }
+        let released = leader.read_queue(&mut self.released_holds, applied_index).await?;
+        for chunk in released.chunks(ENTRY_ITEM_COUNT) {
+            leader.propose(Command::PurgeHolds(chunk.to_vec())).await?;
+        }
+        Ok(!unused.is_empty() || !released.is_empty())
     }
 
     /// Returns false if the queues have no item up to the indexes.

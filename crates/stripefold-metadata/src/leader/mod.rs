@@ -12,6 +12,7 @@ mod lock_queues;
 mod lock_recalls;
 mod log;
 mod maintenance;
+mod materialization;
 mod pack_compaction;
 mod packing;
 mod removal;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use stripefold_client::ImageReader;
 use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
@@ -40,6 +42,7 @@ use self::directory_writers::DirectoryWriters;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
 use self::lock_queues::LockQueues;
+use self::materialization::Materializations;
 use self::packing::Packing;
 use self::sessions::SessionTimers;
 pub use self::staging_credits::StagingBudget;
@@ -78,6 +81,8 @@ pub struct Leader {
     early_collection: EarlyCollection,
     early_replies: EarlyReplies,
     packing: Packing,
+    image_reader: Arc<ImageReader>,
+    materializations: Mutex<Materializations>,
     staging_budget: Arc<StagingBudget>,
     /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
@@ -101,6 +106,8 @@ impl Leader {
             group,
             runtime: cluster.get_runtime().clone(),
             packing: Packing::new(node.pack_store.clone(), cluster.get_runtime().now()),
+            image_reader: node.image_reader.clone(),
+            materializations: Mutex::default(),
             staging_budget: node.staging_budget.clone(),
             cluster,
             clock: node.clock.clone(),
@@ -209,6 +216,10 @@ impl Leader {
                     let waiting = self.runtime.run_until(deadline, unlocked);
                     self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;
                 }
+                Err(Error::LazyDirectory(directory)) => {
+                    let waiting = self.materialize_directory(directory);
+                    self.runtime.run_until(deadline, waiting).await.map_err(|_| Error::Busy)??;
+                }
                 result => return self.stop_on_disk_error(result),
             }
         }
@@ -291,6 +302,9 @@ impl Leader {
         }
         for directory in events.recalled_directories {
             self.start_recall(directory);
+        }
+        for directory in events.lazy_directories {
+            drop(self.materialize_directory(directory));
         }
         for number in events.started_transactions {
             drop(self.drive_transaction(number));

@@ -82,6 +82,9 @@ pub enum Command {
         request: ApplyLog,
     },
     InitializeCapabilityKey([u8; 32]),
+    Materialize(super::DirectoryRecords),
+    ReleaseImages(Vec<(GarbageItem<super::ImageResource>, bool)>),
+    PurgeHolds(Vec<GarbageItem<stripefold_protocol::image::ImageId>>),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -147,6 +150,8 @@ pub struct Events {
     pub started_transactions: Vec<u64>,
     /// Directories whose exclusive lease has to end.
     pub recalled_directories: Vec<InodeId>,
+    /// Directories that a change has found lazy.
+    pub lazy_directories: Vec<InodeId>,
     pub has_unlocked_entry: bool,
 }
 

@@ -130,7 +130,7 @@ impl Applier<'_> {
         Ok(references)
     }
 
-    fn validate_data(
+    pub(super) fn validate_data(
         &self,
         session: SessionId,
         data: &ExtentData,

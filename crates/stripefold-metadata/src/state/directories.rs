@@ -28,6 +28,11 @@ pub struct Partition {
     pub change_time: Timestamp,
     #[serde(default)]
     pub private_tree: Option<PrivateTree>,
+    /// The entries are still in an image. The counts include them.
+    #[serde(default)]
+    pub is_lazy: bool,
+    #[serde(default)]
+    pub is_read_only: bool,
 }
 
 /// Only an open partition accepts new changes. Reads work in every status.
@@ -92,6 +97,12 @@ impl Reader<'_> {
         self.find_partition(directory)?.ok_or(Errno::NotFound.into())
     }
 
+    /// Call it before reading entries. A query that fails with `LazyDirectory` is repeated.
+    pub(super) fn get_materialized_partition(&self, directory: InodeId) -> Result<Partition> {
+        let partition = self.get_partition(directory)?;
+        if partition.is_lazy { Err(Error::LazyDirectory(directory)) } else { Ok(partition) }
+    }
+
     pub fn read_partition_attributes(&self, directory: InodeId) -> Result<PartitionAttributes> {
         let Partition { change_time, subdirectory_count, .. } =
             self.find_partition(directory)?.unwrap_or_default();
@@ -99,7 +110,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn read_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
-        let partition = self.get_partition(directory)?;
+        let partition = self.get_materialized_partition(directory)?;
         if get_entry_shard(directory, &partition.shards, &name) != self.state.id {
             return Err(partition.create_split_error(directory));
         }
@@ -110,6 +121,9 @@ impl Reader<'_> {
     /// Fails with `Conflict` if a transaction is using the name or its partition.
     pub(super) fn read_unlocked_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
         let state = self.read_name(directory, name)?;
+        if state.partition.is_read_only {
+            return Err(Errno::ReadOnly.into());
+        }
         if state.record.is_locked || state.partition.status != PartitionStatus::Open {
             return Err(Error::Conflict);
         }
@@ -153,7 +167,13 @@ impl Applier<'_> {
     ) -> Result<NameState> {
         self.get_reader().check_no_fence(directory)?;
         self.check_no_exclusive_lease(directory, Some(self.cache))?;
-        self.get_reader().read_unlocked_name(directory, name)
+        match self.get_reader().read_unlocked_name(directory, name) {
+            Err(Error::LazyDirectory(_)) => {
+                self.events.lazy_directories.push(directory);
+                Err(Error::Conflict)
+            }
+            result => result,
+        }
     }
 
     /// Creates an inode in the shard of its entry.

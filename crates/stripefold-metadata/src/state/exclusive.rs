@@ -75,6 +75,7 @@ impl Applier<'_> {
             && partition.status == PartitionStatus::Open
             && partition.locked_entry_count == 0
             && reader.find_fence(directory)?.is_none()
+            && !partition.is_read_only
             && !partition.is_too_large(self.state.header.configuration))
     }
 
@@ -120,7 +121,9 @@ impl Applier<'_> {
     }
 
     /// Recalls another cache's write lease that covers `inode`, and then fails with `Conflict`.
+    /// Fails with `ReadOnly` in a snapshot.
     pub(super) fn check_no_other_writer(&mut self, inode: &Inode) -> Result<()> {
+        inode.check_writable()?;
         match find_covering_directory(inode).filter(|_| !self.is_format_1) {
             Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
             None => Ok(()),

@@ -21,6 +21,10 @@ pub enum GarbageQueue {
     HiddenExtents,
     /// Packs of which at most half is referenced.
     SparsePacks,
+    /// Images and attachments without references.
+    UnusedImages,
+    /// Deleted images that can have holds in this shard.
+    ReleasedHolds,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ impl GarbageQueue {
             Self::DeletableStripes => Prefix::DeletableStripes,
             Self::HiddenExtents => Prefix::HiddenExtents,
             Self::SparsePacks => Prefix::SparsePacks,
+            Self::UnusedImages => Prefix::UnusedImages,
+            Self::ReleasedHolds => Prefix::ReleasedHolds,
         };
         build_key(prefix, &[index], suffix)
     }
@@ -157,6 +163,7 @@ impl Applier<'_> {
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
         self.remove_inode_locks(id);
+        self.release_attachment(&record)?;
         if record.inode.has_xattrs {
             self.store.delete(build_xattrs_key(id));
         }

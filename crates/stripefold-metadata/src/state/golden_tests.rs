@@ -24,5 +24,10 @@ stripefold_golden::define_golden_tests!(
     packer: (packs::PackSource, SessionId),
     step_result: (StepId, Outcome),
     dirty_partition: (InodeId, PartitionSummary),
+    image: (ImageId, images::ImageState),
+    attachment: attachments::Attachment,
+    image_source: ImageSource,
+    pending_links: materialization::PendingLinks,
+    unused_image: ImageResource,
     owned_tree: (InodeId, ownership::Owner),
 );

@@ -24,6 +24,21 @@ pub struct InodeRecord {
     pub hole_version: u64,
     /// For a split directory, the last report of each partition.
     pub summaries: Vec<PartitionSummary>,
+    /// For an inode from an image, what keeps the stripes of other shards in its extents.
+    #[serde(default)]
+    pub batch: Option<super::attachments::InodeBatch>,
+}
+
+impl InodeRecord {
+    pub fn new(inode: Inode) -> Self {
+        Self {
+            inode,
+            generations: ExtentGenerations::default(),
+            hole_version: 0,
+            summaries: Vec::new(),
+            batch: None,
+        }
+    }
 }
 
 impl Reader<'_> {
@@ -71,21 +86,20 @@ impl Applier<'_> {
         }
     }
 
-    pub(super) fn create_inode(&mut self, parent: InodeId, new_inode: NewInode) -> Entry {
+    pub(super) fn allocate_inode_id(&mut self) -> InodeId {
         self.state.header.last_inode_number += 1;
-        let id = InodeId::new(self.state.id, self.state.header.last_inode_number);
+        InodeId::new(self.state.id, self.state.header.last_inode_number)
+    }
+
+    pub(super) fn create_inode(&mut self, parent: InodeId, new_inode: NewInode) -> Entry {
+        let id = self.allocate_inode_id();
         self.insert_inode(new_inode.into_inode(id, parent, self.index, self.time))
     }
 
     pub(super) fn insert_inode(&mut self, inode: Inode) -> Entry {
         self.state.header.inode_count += 1;
         let (id, kind) = (inode.id, inode.kind);
-        let record = InodeRecord {
-            inode,
-            generations: ExtentGenerations::default(),
-            hole_version: 0,
-            summaries: Vec::new(),
-        };
+        let record = InodeRecord::new(inode);
         self.store.put_new(build_inode_key(id), encode(&record));
         self.effects.inodes.push(record.inode);
         if kind == FileKind::Directory {

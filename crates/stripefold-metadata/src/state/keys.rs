@@ -39,6 +39,16 @@ pub enum Prefix {
     OwnedLeases = 91,
     CapabilityKey = 160,
     Fences = 120,
+    Images = 100,
+    OpenImages = 101,
+    ImagePins = 102,
+    StripeHolds = 103,
+    Attachments = 104,
+    InodeBatches = 105,
+    ImageSources = 106,
+    PendingLinks = 107,
+    UnusedImages = 108,
+    ReleasedHolds = 109,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -1,5 +1,6 @@
 //! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
 
+mod attachments;
 mod capability_key;
 mod command;
 mod commits;
@@ -9,10 +10,12 @@ mod extent_generations;
 mod extents;
 mod file_locks;
 mod garbage;
+mod images;
 mod inodes;
 mod keys;
 mod leases;
 mod log;
+mod materialization;
 mod mutations;
 mod ownership;
 mod packs;
@@ -49,6 +52,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
+use stripefold_protocol::image::ImageId;
 use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
@@ -60,8 +64,10 @@ pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
 pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
+pub use self::images::ImageResource;
 use self::keys::Prefix;
 use self::leases::Leases;
+pub use self::materialization::{DirectoryRecords, ImageSource};
 pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
@@ -118,6 +124,8 @@ pub struct ShardState {
     staged_windows: Table<(InodeId, u64), InodeId>,
     /// The session id in the stripe ids that each of the leader's packers can still commit.
     packers: Table<PackSource, SessionId>,
+    /// The images that their sessions still pin.
+    open_images: Table<ImageId, ()>,
 }
 
 impl ShardState {
@@ -164,6 +172,7 @@ impl ShardState {
             volatile_inodes,
             staged_windows,
             packers,
+            open_images,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
@@ -184,6 +193,7 @@ impl ShardState {
         volatile_inodes.observe_change(key, value)?;
         staged_windows.observe_change(key, value)?;
         packers.observe_change(key, value)?;
+        open_images.observe_change(key, value)?;
         Ok(())
     }
 }
@@ -240,6 +250,7 @@ impl StateMachine for ShardState {
             volatile_inodes: Table::load(Prefix::VolatileInodes, store)?,
             staged_windows: Table::load(Prefix::StagedWindows, store)?,
             packers: Table::load(Prefix::Packers, store)?,
+            open_images: Table::load(Prefix::OpenImages, store)?,
         })
     }
 
@@ -336,6 +347,9 @@ impl<'a> Applier<'a> {
             Command::SkipInodeNumbers => self.skip_inode_numbers(),
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,
+            Command::Materialize(records) => self.materialize_records(records)?,
+            Command::ReleaseImages(items) => self.release_images(items)?,
+            Command::PurgeHolds(items) => self.purge_holds(items)?,
         }
         Ok(Reply::Done)
     }

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use stripefold_protocol::image::ImageChange;
 use stripefold_protocol::metadata::{FileChange, Operation};
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
@@ -14,7 +15,9 @@ pub fn needs_space(operation: &Operation) -> bool {
         Operation::Create { .. }
         | Operation::CreateAndCommit { .. }
         | Operation::MakeDirectory { .. }
+        | Operation::AttachImage { .. }
         | Operation::Link { .. } => true,
+        Operation::ChangeImage { change, .. } => !matches!(change, ImageChange::Release),
         Operation::SetXattr { value, .. } => value.is_some(),
         Operation::Commit { changes, .. } => changes
             .iter()
@@ -108,6 +111,12 @@ impl Applier<'_> {
                 self.change_ownership(session, directory, change)?
             }
             Operation::AdvanceWatermarks => {}
+            Operation::ChangeImage { image, change } => {
+                return self.change_image(session, image, change);
+            }
+            Operation::AttachImage { directory, name, tree, options } => {
+                return self.start_attachment((directory, name), *tree, options).map(Some);
+            }
             Operation::CreateAndCommit { file, changes, attributes } => {
                 self.create_and_commit(session, file, changes, attributes)?
             }
@@ -117,7 +126,7 @@ impl Applier<'_> {
 
     /// A step for a shard that does not exist would keep its transaction's locks forever. A shard
     /// that was just added becomes known to this one within a moment, so the client retries.
-    fn validate_shard(&self, shard: ShardId) -> Result<()> {
+    pub(super) fn validate_shard(&self, shard: ShardId) -> Result<()> {
         if shard.0 < self.state.header.configuration.shard_count {
             Ok(())
         } else {

@@ -27,9 +27,13 @@ impl Applier<'_> {
         inode: NewInode,
     ) -> Result<Workflow> {
         inode.validate()?;
-        let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
-        let home_shard = ShardId((name.compute_hash(directory) % shard_count) as u16);
+        let home_shard = self.choose_home_shard(directory, &name);
         Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })
+    }
+
+    pub(super) fn choose_home_shard(&self, directory: InodeId, name: &Name) -> ShardId {
+        let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
+        ShardId((name.compute_hash(directory) % shard_count) as u16)
     }
 
     /// Makes a directory of a private or owned tree and grants its leases, or else returns the workflow.

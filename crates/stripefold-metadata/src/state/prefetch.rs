@@ -36,6 +36,7 @@ impl Prefetch {
             Operation::Create { directory, name, .. }
             | Operation::MakeDirectory { directory, name, .. }
             | Operation::Link { directory, name, .. }
+            | Operation::AttachImage { directory, name, .. }
             | Operation::Unlink { directory, name }
             | Operation::RemoveTree { directory, name, .. }
             | Operation::RemoveDirectory { directory, name } => {
@@ -53,6 +54,7 @@ impl Prefetch {
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
             Operation::ChangeOwnership { .. }
             | Operation::SetPinned { .. }
+            | Operation::ChangeImage { .. }
             | Operation::AdvanceWatermarks => Vec::new(),
         }
     }

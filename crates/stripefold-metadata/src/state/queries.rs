@@ -88,7 +88,7 @@ impl Reader<'_> {
 
     pub fn read_directory(&self, request: &ReadDirectory) -> Result<Exposure<DirectoryPage>> {
         let directory = request.directory;
-        let partition = self.get_partition(directory)?;
+        let partition = self.get_materialized_partition(directory)?;
         if request.is_split == partition.shards.is_empty() {
             return Err(partition.create_split_error(directory));
         }

@@ -62,6 +62,7 @@ impl Applier<'_> {
         self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
         self.state.leases.remove_session(self.store, id);
         self.release_session_locks(id);
+        self.close_session_images(id)?;
         self.events.notified_sessions.push(id);
         for (inode, _) in self.state.pins.find_keys(|(_, session), ()| *session == id) {
             self.unpin_inode(inode, id)?;

@@ -87,6 +87,7 @@ pub enum Step {
     },
     UnfreezeTrees(Vec<InodeId>),
     DetachTrees(Vec<InodeId>),
+    Image(super::images::ImageStep),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +163,7 @@ impl Applier<'_> {
             Step::CreateDirectory { parent, inode } => {
                 return Ok(StepValue::Entry(self.create_inode(parent, inode)));
             }
+            Step::Image(step) => return self.execute_image_step(step),
             Step::AddLink(target) => self.add_link(target)?,
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,

@@ -35,12 +35,30 @@ impl<'a> RecordStore<'a> {
         end: &[u8],
         mut visitor: impl FnMut(&[u8], T) -> Result<bool>,
     ) -> Result<()> {
+        self.scan_values(start, end, |key, value| visitor(key, decode(value)?))
+    }
+
+    pub fn has_keys(&self, start: &[u8], end: &[u8]) -> Result<bool> {
+        let mut has_keys = false;
+        self.scan_values(start, end, |_, _| {
+            has_keys = true;
+            Ok(false)
+        })?;
+        Ok(has_keys)
+    }
+
+    pub fn scan_values(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut visitor: impl FnMut(&[u8], &[u8]) -> Result<bool>,
+    ) -> Result<()> {
         if let Some(misses) = self.misses {
             self.store.record_scan(start, end, misses)?;
         }
         let mut result = Ok(true);
         self.store.scan(start, end, &mut |key, value| {
-            result = decode(value).and_then(|record| visitor(key, record));
+            result = visitor(key, value);
             if result == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result.map(drop)

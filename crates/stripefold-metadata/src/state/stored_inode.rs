@@ -30,6 +30,8 @@ pub struct StoredInode {
     security: SecurityXattrs,
     parent: InodeId,
     is_volatile: bool,
+    #[serde(default)]
+    is_read_only: bool,
     partitions: Vec<ShardId>,
     symlink_target: Bytes,
     extents: Option<Vec<Extent>>,

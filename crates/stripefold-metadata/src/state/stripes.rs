@@ -33,6 +33,11 @@ pub(super) fn encode_count(key: &[u8], count: u64) -> Vec<u8> {
     encode(&add_checksum(key, count))
 }
 
+/// `None` if the stored `value` is damaged.
+pub(super) fn decode_count(key: &[u8], value: u64) -> Option<u64> {
+    Some(value >> CHECKSUM_BITS).filter(|count| add_checksum(key, *count) == value)
+}
+
 fn build_marker_key(stripe: StripeId, index: u64) -> Vec<u8> {
     build_key(
         Prefix::IncreaseMarkers,
@@ -90,27 +95,18 @@ impl Reader<'_> {
         // A varint ends with its first byte below 0x80.
         let length = bytes.iter().position(|byte| *byte < 0x80).map_or(0, |position| position + 1);
         let (value, marker_index) = bytes.split_at(length);
-        let value: u64 = decode(value)?;
-        let count = value >> CHECKSUM_BITS;
-        let is_intact = add_checksum(&key, count) == value;
         Ok((
-            if is_intact { StoredCount::Bytes(count) } else { StoredCount::Damaged },
+            decode_count(&key, decode(value)?).map_or(StoredCount::Damaged, StoredCount::Bytes),
             (!marker_index.is_empty()).then(|| decode(marker_index)).transpose()?,
         ))
     }
 
     fn has_marker(&self, stripe: StripeId) -> Result<bool> {
         let (start, end) = (build_marker_key(stripe, 0), build_marker_key(stripe, u64::MAX));
-        let mut has_marker = false;
-        self.store.scan_records(&start, &end, |_, ()| {
-            has_marker = true;
-            Ok(false)
-        })?;
-        Ok(has_marker)
+        self.store.has_keys(&start, &end)
     }
 
     /// Fails with `Stale` unless `stripe` can get further references. Garbage stays garbage (I5).
-    #[allow(dead_code)]
     pub fn check_stripe_referenced(&self, stripe: StripeId) -> Result<()> {
         match self.read_count(stripe)?.0 {
             StoredCount::Bytes(1..) | StoredCount::Damaged => Ok(()),
@@ -154,6 +150,10 @@ impl Applier<'_> {
         queue: GarbageQueue,
     ) -> Result<()> {
         for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
+            // The attachment of the extent's inode keeps the stripes of other shards.
+            if stripe.id.shard != self.state.id {
+                continue;
+            }
             let (previous, previous_marker) = if is_new {
                 (StoredCount::Absent, None)
             } else {

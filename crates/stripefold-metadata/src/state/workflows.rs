@@ -9,7 +9,9 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId, UserCredentials};
 
+use super::attachments::NewAttachment;
 use super::directories::is_directory;
+use super::images::{ImageStep, ImageWorkflow};
 use super::splits::list_shards;
 use super::transactions::{Execution, WorkflowResult};
 use super::{Step, StepValue};
@@ -58,6 +60,12 @@ pub enum Workflow {
         user: UserCredentials,
     },
     DropLinks(Vec<InodeId>),
+    AttachImage {
+        name: Name,
+        attachment: Box<NewAttachment>,
+        home_shard: ShardId,
+    },
+    Image(ImageWorkflow),
 }
 
 /// A name and the shard that holds it.
@@ -89,6 +97,15 @@ impl Workflow {
                 let entry = execution.run_step(home_shard, step)?.to_entry();
                 execution.finish(vec![location.build_resolve_step(entry)])
             }
+            Self::AttachImage { name, attachment, home_shard } => {
+                let location = locate(attachment.parent, name);
+                execution.pin_image(attachment.tree.image, attachment.pin, home_shard)?;
+                execution.lock_entry(&location, Some(false))?;
+                let step = Step::Image(ImageStep::Attach(attachment));
+                let entry = execution.run_step(home_shard, step)?.to_entry();
+                execution.finish(vec![location.build_resolve_step(entry)])
+            }
+            Self::Image(workflow) => execution.run_image_workflow(workflow),
             Self::Link { directory, name, target } => {
                 let location = locate(directory, name);
                 execution.lock_entry(&location, Some(false))?;
@@ -161,7 +178,7 @@ impl Execution<'_, '_> {
     }
 
     /// Ends a workflow that turned out to change nothing.
-    fn release_locks(&mut self) -> WorkflowResult {
+    pub(super) fn release_locks(&mut self) -> WorkflowResult {
         let steps = std::mem::take(&mut self.undo_steps);
         self.finish(steps)
     }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::metadata::NewInode;
 use crate::{
     AccessRules, Capability, Error, Extent, ExtentData, FileKind, Inode, MAX_FILE_SIZE,
-    MAX_INLINE_LENGTH, MAX_NAME_LENGTH, MAX_XATTR_BYTES, Name, Result, SETGID_BIT, SecurityXattr,
-    SecurityXattrs, Timestamp, UserCredentials, decode,
+    MAX_INLINE_LENGTH, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES, Name, Result, SETGID_BIT,
+    SecurityXattr, SecurityXattrs, Timestamp, UserCredentials, decode,
 };
 
 /// The limit of a record with its length prefix.
@@ -210,6 +210,19 @@ impl ImageRecord {
         let Some(prefix) = bytes.first_chunk() else { return Ok(None) };
         let length = check_record_length(u32::from_le_bytes(*prefix) as usize)?;
         bytes.split_off(..length).map(|record| decode(&record[4..])).transpose()
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        let Self::Entry(entry) = self else { return Ok(()) };
+        let ImageEntry { name, inode, target } = &**entry;
+        match (target, inode.kind == FileKind::Directory) {
+            (ImageTarget::Directory(_), true)
+            | (ImageTarget::File, false)
+            | (ImageTarget::HardLink { link_count: 2..=MAX_LINK_COUNT, .. }, false) => {
+                inode.validate()
+            }
+            _ => Err(Error::Invalid(format!("{name:?} of kind {:?} is {target:?}", inode.kind))),
+        }
     }
 
     pub fn get_extents(&self) -> &[Extent] {

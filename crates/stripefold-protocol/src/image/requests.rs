@@ -25,6 +25,13 @@ impl fmt::Display for ImageId {
     }
 }
 
+/// Identifies a pin and its attachment by the log entry that started the operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PinId {
+    pub shard: ShardId,
+    pub index: u64,
+}
+
 /// A directory of a sealed image that can be attached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageTree {

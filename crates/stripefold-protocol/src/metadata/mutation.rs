@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttributeChanges, Grant, LeaseKey, SessionHandle};
 use crate::acknowledgement::Ticket;
+use crate::image::{AttachOptions, ImageChange, ImageId, ImageTree};
 use crate::{
     CacheId, Entry, Errno, ExtentData, FileKind, Inode, InodeId, MAX_SYMLINK_LENGTH, MODE_MASK,
     Name, Result, Role, SecurityXattrs, SessionId, ShardId, Timestamp, define_request,
@@ -118,6 +119,18 @@ pub enum Operation {
         directory: InodeId,
         change: OwnershipChange,
     },
+    /// To the image's home shard, in the image's session.
+    ChangeImage {
+        image: ImageId,
+        change: ImageChange,
+    },
+    /// Creates a lazy directory with the content of `tree`. Fails with `Exists` if the name is present.
+    AttachImage {
+        directory: InodeId,
+        name: Name,
+        tree: Box<ImageTree>,
+        options: AttachOptions,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +214,7 @@ impl NewInode {
             security,
             parent,
             is_volatile: false,
+            is_read_only: false,
             partitions: Vec::new(),
             symlink_target,
             extents: Some(Vec::new()),

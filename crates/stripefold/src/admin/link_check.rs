@@ -104,6 +104,7 @@ mod tests {
             security: Default::default(),
             parent: InodeId::ROOT,
             is_volatile: false,
+            is_read_only: false,
             partitions: Vec::new(),
             symlink_target: Default::default(),
             extents: None,

@@ -1,0 +1,65 @@
+//! Building, finding and attaching images.
+
+use std::sync::Arc;
+
+use stripefold_protocol::image::{
+    AttachOptions, FindImageTree, ImageDirectory, ImageEntry, ImageId, ImageTree,
+    decode_image_entries,
+};
+use stripefold_protocol::metadata::Operation;
+use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
+
+use super::Client;
+use super::names::take_created_inode;
+use crate::ImageWriter;
+use crate::continuation::Continuation;
+
+impl Client {
+    /// `shard` becomes the image's home, and owns the stripes that the writer stores.
+    pub async fn begin_image(&self, shard: ShardId) -> Result<ImageWriter> {
+        let files = self.0.files.clone();
+        let begin = async move {
+            match files.begin_image(shard).await {
+                Err(Error::SessionExpired) => files.begin_image(shard).await,
+                result => result,
+            }
+        };
+        // The release of a cancelled call must not overtake its `Begin`.
+        Continuation::new(self.get_runtime(), begin, drop).await
+    }
+
+    /// Creates `name` with the whole `tree`, or nothing, and returns its inode. Fails with `Stale` if
+    /// the image has lost its last pin.
+    pub async fn attach_image(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        tree: ImageTree,
+        options: AttachOptions,
+    ) -> Result<Arc<Inode>> {
+        let create_operation = || Operation::AttachImage {
+            directory,
+            name: name.clone(),
+            tree: Box::new(tree.clone()),
+            options: options.clone(),
+        };
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        take_created_inode(effects, directory, name)
+    }
+
+    /// Returns `None` unless `directory` is in a snapshot, and no hard link leaves it.
+    pub async fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
+        let request = FindImageTree { directory };
+        Ok(self.0.metadata.query_shard(directory.get_shard(), &request).await?.value)
+    }
+
+    /// The image must be sealed and pinned.
+    pub async fn read_image_directory(
+        &self,
+        image: ImageId,
+        directory: &ImageDirectory,
+    ) -> Result<Vec<ImageEntry>> {
+        let reader = self.0.files.get_image_reader();
+        decode_image_entries(&reader.read_range(image, directory.range.clone()).await?)
+    }
+}

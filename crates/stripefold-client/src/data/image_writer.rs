@@ -1,0 +1,141 @@
+//! Stores a new image. See docs/design/images.md.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
+use stripefold_protocol::metadata::Operation;
+use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, ShardId, Stripe, StripeId};
+
+use super::placement::SpaceClass;
+use super::stripe_writer::store_data;
+use super::{Context, Files};
+use crate::metadata::{Backoff, Session, StripeReservation};
+
+/// Limits the time for which one entry occupies a shard's state machine.
+const MAX_HOLD_COUNT: usize = 1024;
+
+/// Pins its image until it is dropped or its session ends.
+pub struct ImageWriter {
+    context: Arc<Context>,
+    session: Arc<Session>,
+    image: ImageId,
+    held_stripes: Mutex<FxHashSet<StripeId>>,
+}
+
+impl Files {
+    pub async fn begin_image(&self, shard: ShardId) -> Result<ImageWriter> {
+        let context = self.0.clone();
+        let session = context.metadata.get_session(shard).await?;
+        let number = context.runtime.generate_u64();
+        let image = ImageId { shard, session: session.get_handle().id, number };
+        let writer = ImageWriter { context, session, image, held_stripes: Mutex::default() };
+        writer.send_change(ImageChange::Begin, Vec::new()).await.map(|()| writer)
+    }
+}
+
+impl ImageWriter {
+    pub fn get_image_id(&self) -> ImageId {
+        self.image
+    }
+
+    /// The length for which [`Self::write_data`] writes one full stripe.
+    pub fn get_stripe_length(&self) -> usize {
+        self.context.write_budget.batch_capacity
+    }
+
+    /// Stores `data` in new stripes that the image holds, and returns its consecutive parts.
+    pub async fn write_data(&self, data: Bytes) -> Result<Vec<ExtentData>> {
+        let chunks = data.chunks(self.get_stripe_length());
+        let writes: Vec<_> = chunks.map(|chunk| self.write_chunk(data.slice_ref(chunk))).collect();
+        let mut writes = writes.into_iter();
+        let mut parts = Vec::new();
+        // Each write has its own deadline, so it must not wait for many others.
+        while writes.len() > 0 {
+            parts.extend(try_join_all(writes.by_ref().take(8)).await?.concat());
+        }
+        Ok(parts)
+    }
+
+    async fn write_chunk(&self, data: Bytes) -> Result<Vec<ExtentData>> {
+        let (context, deadline) = (&self.context, self.context.compute_deadline());
+        let stored = loop {
+            let class = SpaceClass::Unreserved;
+            let stored = store_data(context, &self.session, &data, deadline, class).await?;
+            if stored.is_committable(&context.nodes, &self.session) {
+                break stored;
+            }
+        };
+        let parts = stored.slice(0, data.len()).collect();
+        let change = ImageChange::CommitStripes(stored.stripes.clone());
+        self.send_change(change, stored.reservations).await?;
+        self.held_stripes.lock().extend(stored.stripes.iter().map(|stripe| stripe.id));
+        Ok(parts)
+    }
+
+    /// Holds committed `stripes` of any shards. Returns false if some have lost their last reference.
+    pub async fn hold_stripes(&self, mut stripes: Vec<Stripe>) -> Result<bool> {
+        stripes.sort_unstable_by_key(|stripe| stripe.id);
+        stripes.dedup();
+        stripes.retain(|stripe| !self.held_stripes.lock().contains(&stripe.id));
+        let holds: Vec<_> =
+            stripes.chunks(MAX_HOLD_COUNT).map(|list| self.hold_batch(list)).collect();
+        Ok(try_join_all(holds).await?.into_iter().all(|has_held_all| has_held_all))
+    }
+
+    async fn hold_batch(&self, stripes: &[Stripe]) -> Result<bool> {
+        match self.send_change(ImageChange::HoldStripes(stripes.to_vec()), Vec::new()).await {
+            Err(Error::Posix(Errno::Stale)) => return Ok(false),
+            result => result?,
+        }
+        self.held_stripes.lock().extend(stripes.iter().map(|stripe| stripe.id));
+        Ok(true)
+    }
+
+    /// Stores the tree below `root_key`. Keep the writer until that tree is attached. Fails with
+    /// `Stale` if an extent refers to a stripe that has lost its last reference.
+    pub async fn seal(&self, builder: ImageBuilder, root_key: u64) -> Result<ImageTree> {
+        let encoded = self.context.runtime.run_blocking(move || builder.encode(root_key)).await?;
+        let EncodedImage { content, root, directory, stripes } = encoded;
+        let (has_held_all, parts) =
+            futures::try_join!(self.hold_stripes(stripes), self.write_data(content))?;
+        has_held_all.then_some(()).ok_or(Errno::Stale)?;
+        let mut extents = Vec::<Extent>::new();
+        for data in parts {
+            extents.push(Extent { offset: extents.last().map_or(0, Extent::get_end), data });
+        }
+        self.send_change(ImageChange::Seal(extents), Vec::new()).await?;
+        Ok(ImageTree { image: self.image, root, directory })
+    }
+
+    async fn send_change(
+        &self,
+        change: ImageChange,
+        reservations: Vec<StripeReservation>,
+    ) -> Result<()> {
+        let operation = Operation::ChangeImage { image: self.image, change };
+        let metadata = &self.context.metadata;
+        metadata.mutate_in_session(&self.session, operation, reservations).await.map(drop)
+    }
+}
+
+impl Drop for ImageWriter {
+    fn drop(&mut self) {
+        let (metadata, session) = (self.context.metadata.clone(), self.session.clone());
+        let operation = Operation::ChangeImage { image: self.image, change: ImageChange::Release };
+        self.context.metadata.spawn_background(async move {
+            let mut backoff = Backoff::new();
+            // An abandoned `Begin` must not follow the release.
+            while !session.is_expired()
+                && (metadata.fence_abandoned_mutations(&session).await.is_err()
+                    || (metadata.mutate_in_session(&session, operation.clone(), Vec::new()).await)
+                        .is_err())
+            {
+                backoff.wait(metadata.get_runtime()).await;
+            }
+        });
+    }
+}

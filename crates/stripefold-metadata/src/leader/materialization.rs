@@ -1,0 +1,102 @@
+//! Reads the records of lazy directories from their images and logs them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use stripefold_protocol::image::{ImageRecord, MAX_IMAGE_RECORD_LENGTH};
+use stripefold_protocol::{Error, InodeId, Result};
+
+use super::Leader;
+use crate::state::{Command, DirectoryRecords, ImageSource, Reader};
+
+/// The records and extents of one entry. Limits the time for which it occupies the state machine.
+const MAX_BATCH_WEIGHT: usize = 2048;
+
+type Completion = Shared<oneshot::Receiver<Result<()>>>;
+
+/// The directories that are being materialized.
+#[derive(Default)]
+pub struct Materializations(BTreeMap<InodeId, Completion>);
+
+impl Leader {
+    /// Returns once `directory` is not lazy. The work starts at once and outlasts the future.
+    pub fn materialize_directory(
+        self: &Arc<Self>,
+        directory: InodeId,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let start_task = || {
+            let (sender, receiver) = oneshot::channel();
+            let leader = self.clone();
+            self.spawn(async move {
+                let result = leader.materialize_batches(directory).await;
+                leader.materializations.lock().0.remove(&directory);
+                drop(sender.send(result));
+            });
+            receiver.shared()
+        };
+        let mut materializations = self.materializations.lock();
+        let completion = materializations.0.entry(directory).or_insert_with(start_task).clone();
+        completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
+    }
+
+    async fn materialize_batches(self: &Arc<Self>, directory: InodeId) -> Result<()> {
+        let mut next_directory = directory;
+        loop {
+            let read_source = move |reader: Reader<'_>| reader.find_lazy_directory(next_directory);
+            let source = self.read_with_disk(Arc::new(read_source), false).await;
+            let result = match self.stop_on_disk_error(source)?.value {
+                None if next_directory == directory => return Ok(()),
+                None => Ok(()),
+                Some(source) => self.materialize_batch(next_directory, source).await,
+            };
+            next_directory = match result {
+                Err(Error::LazyDirectory(other_directory)) => other_directory,
+                result => result.map(|()| directory)?,
+            };
+        }
+    }
+
+    async fn materialize_batch(
+        self: &Arc<Self>,
+        directory: InodeId,
+        source: ImageSource,
+    ) -> Result<()> {
+        let ImageSource { image, position, .. } = source;
+        let max_end = position.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64);
+        let range = position..max_end.min(source.directory.range.end);
+        let records = self.image_reader.read_range(image, range).await;
+        let records =
+            records.and_then(|bytes| decode_batch(position, &bytes)).map_err(|error| {
+                tracing::warn!(%image, %directory, %error, "cannot read a directory of an image");
+                Error::Unavailable(format!(
+                    "cannot read directory {directory} of image {image}: {error}"
+                ))
+            })?;
+        let byte_count = records.last().map_or(0, |(range, _)| range.end - position);
+        self.disks.admit_records(records.len(), byte_count as usize).await?;
+        metrics::counter!("stripefold_metadata_materialized_records_total")
+            .increment(records.len() as u64);
+        self.propose(Command::Materialize(DirectoryRecords { directory, records })).await.map(drop)
+    }
+}
+
+/// Decodes the first records of `bytes`, which start at the offset `position`.
+fn decode_batch(mut position: u64, mut bytes: &[u8]) -> Result<Vec<(Range<u64>, ImageRecord)>> {
+    let (mut records, mut weight, end) = (Vec::new(), 0, position + bytes.len() as u64);
+    while weight < MAX_BATCH_WEIGHT
+        && let Some(record) = ImageRecord::take_from(&mut bytes)?
+    {
+        record.validate()?;
+        weight += 1 + record.get_extents().len();
+        let start = std::mem::replace(&mut position, end - bytes.len() as u64);
+        records.push((start..position, record));
+    }
+    if records.is_empty() {
+        return Err(Error::Invalid(format!("the record at offset {position} is incomplete")));
+    }
+    Ok(records)
+}

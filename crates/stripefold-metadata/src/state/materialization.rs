@@ -1,0 +1,285 @@
+//! Turns the records of a lazy directory into entries and inodes.
+//!
+//! Nothing can read a lazy directory's entries, so this changes nothing that a lease covers.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{
+    ImageDirectory, ImageEntry, ImageId, ImageInode, ImageRecord, ImageTarget,
+    MAX_IMAGE_ENTRY_COUNT, PinId, validate_extents,
+};
+use stripefold_protocol::{Entry, Errno, Error, Extent, FileKind, InodeId, Result, encode};
+
+use super::attachments::{Attachment, InodeBatch};
+use super::directories::{EntryRecord, Partition};
+use super::extents::VersionedExtent;
+use super::images::build_encoded_key;
+use super::inodes::InodeRecord;
+use super::keys::{
+    Prefix, build_entry_key, build_inode_key, build_key, build_partition_key, build_xattrs_key,
+};
+use super::placement::PrivateTree;
+use super::stripes::ReferenceChanges;
+use super::{Applier, GarbageQueue, Reader, separate_fatal_error};
+
+/// The origin of a directory that is lazy or read-only.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImageSource {
+    pub attachment: PinId,
+    pub image: ImageId,
+    /// Its access rules have the owners of the attachment.
+    pub directory: ImageDirectory,
+    /// The offset of the first record that is not materialized.
+    pub position: u64,
+    /// The file that the next record can continue, and the end of its last extent.
+    last_file: Option<(InodeId, u64)>,
+}
+
+/// A file with names that are not materialized yet.
+#[derive(Serialize, Deserialize)]
+pub struct PendingLinks {
+    entry: Entry,
+    /// The directory of its first name.
+    directory: InodeId,
+    remaining_count: u32,
+}
+
+/// Valid and consecutive records of `directory`, each with its range in the image.
+#[derive(Debug, Deserialize)]
+pub struct DirectoryRecords {
+    pub directory: InodeId,
+    pub records: Vec<(Range<u64>, ImageRecord)>,
+}
+
+pub(super) fn build_source_key(directory: InodeId) -> Vec<u8> {
+    build_key(Prefix::ImageSources, &[directory.0], &[])
+}
+
+impl Reader<'_> {
+    pub(super) fn find_image_source(&self, directory: InodeId) -> Result<Option<ImageSource>> {
+        self.store.get_record(&build_source_key(directory))
+    }
+
+    pub fn find_lazy_directory(&self, directory: InodeId) -> Result<Option<ImageSource>> {
+        match self.find_partition(directory)? {
+            Some(Partition { is_lazy: true, .. }) => {
+                self.find_image_source(directory)?.ok_or(Errno::Io.into()).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Applier<'_> {
+    /// Keeps its progress when it fails. `LazyDirectory` names a directory that has to advance first.
+    pub(super) fn materialize_records(&mut self, request: DirectoryRecords) -> Result<()> {
+        let DirectoryRecords { directory, mut records } = request;
+        let reader = self.get_reader();
+        let Some(mut source) = reader.find_lazy_directory(directory)? else { return Ok(()) };
+        let attachment = reader.find_attachment(source.attachment)?.ok_or(Errno::Io)?;
+        let mut partition = reader.get_partition(directory)?;
+        // Concurrent requests and earlier leaders send the same records.
+        records.retain(|(range, _)| range.start >= source.position);
+        if records.first().is_none_or(|(range, _)| range.start != source.position) {
+            return Ok(());
+        }
+        let mut materializer =
+            Materializer::new(self, source.attachment, attachment, partition.private_tree);
+        let result = separate_fatal_error(records.into_iter().try_for_each(|(range, record)| {
+            match record {
+                ImageRecord::Entry(entry) => {
+                    source.last_file = None;
+                    source.last_file = materializer.create_entry(directory, *entry)?;
+                }
+                ImageRecord::Extents(extents) => {
+                    if let Some(file) = &mut source.last_file {
+                        materializer.append_extents(file, extents)?;
+                    }
+                }
+            }
+            source.position = range.end;
+            Ok(())
+        }))?;
+        materializer.finish()?;
+        partition.is_lazy = source.position < source.directory.range.end;
+        self.write_partition(directory, &partition);
+        match partition.is_lazy || partition.is_read_only {
+            true => self.store.put(build_source_key(directory), encode(&source)),
+            false => self.store.delete(build_source_key(directory)),
+        }
+        result
+    }
+
+    /// Empties a lazy directory without materializing it. Returns false, and changes nothing, if it
+    /// has entries already or shares hard links with another directory.
+    #[allow(dead_code)]
+    pub(super) fn discard_lazy_entries(&mut self, directory: InodeId) -> Result<bool> {
+        let source = self.get_reader().find_lazy_directory(directory)?;
+        if source.is_none_or(|ImageSource { directory, position, .. }| {
+            directory.has_external_links || position > directory.range.start
+        }) {
+            return Ok(false);
+        }
+        let partition = self.get_reader().get_partition(directory)?;
+        let partition =
+            Partition { is_lazy: false, entry_count: 0, subdirectory_count: 0, ..partition };
+        self.write_partition(directory, &partition);
+        self.store.delete(build_source_key(directory));
+        Ok(true)
+    }
+}
+
+/// Creates the inodes of one batch.
+pub(super) struct Materializer<'a, 'b> {
+    applier: &'a mut Applier<'b>,
+    batch: InodeBatch,
+    attachment: Attachment,
+    private_tree: Option<PrivateTree>,
+    inode_count: u64,
+    references: ReferenceChanges,
+}
+
+impl<'a, 'b> Materializer<'a, 'b> {
+    pub fn new(
+        applier: &'a mut Applier<'b>,
+        pin: PinId,
+        attachment: Attachment,
+        private_tree: Option<PrivateTree>,
+    ) -> Self {
+        let batch = InodeBatch { attachment: pin, index: applier.index };
+        let references = ReferenceChanges::default();
+        Self { applier, batch, attachment, private_tree, inode_count: 0, references }
+    }
+
+    pub fn finish(self) -> Result<()> {
+        if self.inode_count > 0 {
+            self.applier.state.header.inode_count += self.inode_count;
+            self.applier.insert_inode_batch(self.batch, self.inode_count);
+        }
+        self.applier.apply_references(self.references, GarbageQueue::RetainedStripes)
+    }
+
+    /// Returns the next [`ImageSource::last_file`].
+    fn create_entry(
+        &mut self,
+        directory: InodeId,
+        ImageEntry { name, inode, target }: ImageEntry,
+    ) -> Result<Option<(InodeId, u64)>> {
+        let data_end = inode.extents.last().map_or(0, Extent::get_end);
+        let previous_inode_count = self.inode_count;
+        let entry = match target {
+            ImageTarget::Directory(content) => self.create_directory(directory, inode, content),
+            ImageTarget::File => self.create_inode(directory, inode, 1),
+            ImageTarget::HardLink { id, link_count } => {
+                self.link_inode(directory, inode, id, link_count)?
+            }
+        };
+        let record = EntryRecord { entry: Some(entry), is_locked: false, index: self.batch.index };
+        self.applier.store.put_new(build_entry_key(directory, &name), encode(&record));
+        let is_new_file =
+            entry.kind == FileKind::Regular && self.inode_count > previous_inode_count;
+        Ok(is_new_file.then_some((entry.inode, data_end)))
+    }
+
+    /// The first name creates the inode with all its links.
+    fn link_inode(
+        &mut self,
+        directory: InodeId,
+        inode: ImageInode,
+        link_id: u64,
+        link_count: u32,
+    ) -> Result<Entry> {
+        let key = build_encoded_key(Prefix::PendingLinks, (self.batch.attachment, link_id));
+        let reader = self.applier.get_reader();
+        let Some(mut links) = reader.store.get_record::<PendingLinks>(&key)? else {
+            let entry = self.create_inode(directory, inode, link_count);
+            let links = PendingLinks { entry, directory, remaining_count: link_count - 1 };
+            self.applier.store.put_new(key, encode(&links));
+            return Ok(entry);
+        };
+        // This name must not expose a file that lacks extents.
+        if links.directory != directory
+            && let Some(source) = reader.find_lazy_directory(links.directory)?
+            && source.last_file.is_some_and(|(id, _)| id == links.entry.inode)
+        {
+            return Err(Error::LazyDirectory(links.directory));
+        }
+        links.remaining_count = links.remaining_count.saturating_sub(1);
+        match links.remaining_count {
+            0 => self.applier.store.delete(key),
+            _ => self.applier.store.put(key, encode(&links)),
+        }
+        Ok(links.entry)
+    }
+
+    pub fn create_directory(
+        &mut self,
+        parent: InodeId,
+        inode: ImageInode,
+        mut directory: ImageDirectory,
+    ) -> Entry {
+        let Attachment { image, options } = &self.attachment;
+        options.new_owner.iter().for_each(|user| directory.restrict_to(user));
+        let partition = Partition {
+            entry_count: directory.entry_count.min(MAX_IMAGE_ENTRY_COUNT as u64),
+            subdirectory_count: directory.subdirectory_count.min(MAX_IMAGE_ENTRY_COUNT as u32),
+            private_tree: self.private_tree,
+            is_lazy: !directory.range.is_empty(),
+            is_read_only: options.is_read_only,
+            ..Partition::default()
+        };
+        let (attachment, position) = (self.batch.attachment, directory.range.start);
+        let source =
+            ImageSource { attachment, image: *image, directory, position, last_file: None };
+        let entry = self.create_inode(parent, inode, 2 + partition.subdirectory_count);
+        let store = &mut *self.applier.store;
+        store.put_new(build_partition_key(entry.inode), encode(&partition));
+        if partition.is_lazy || partition.is_read_only {
+            store.put_new(build_source_key(entry.inode), encode(&source));
+        }
+        entry
+    }
+
+    fn create_inode(&mut self, parent: InodeId, mut source: ImageInode, link_count: u32) -> Entry {
+        let options = &self.attachment.options;
+        options.new_owner.iter().for_each(|user| source.restrict_to(user));
+        let (id, kind) = (self.applier.allocate_inode_id(), source.kind);
+        let mut inode =
+            source.to_new_inode().into_inode(id, parent, self.batch.index, source.ctime);
+        (inode.atime, inode.mtime, inode.link_count) = (source.atime, source.mtime, link_count);
+        inode.is_read_only = options.is_read_only;
+        if kind == FileKind::Regular {
+            inode.size = source.size;
+        }
+        if !source.xattrs.is_empty() {
+            inode.has_xattrs = true;
+            self.applier.store.put_new(build_xattrs_key(id), encode(&source.xattrs));
+        }
+        let mut record = InodeRecord { batch: Some(self.batch), ..InodeRecord::new(inode) };
+        self.insert_extents(&mut record, source.extents);
+        self.applier.store.put_new(build_inode_key(id), encode(&record));
+        self.inode_count += 1;
+        Entry { inode: id, kind }
+    }
+
+    fn append_extents(
+        &mut self,
+        (id, data_end): &mut (InodeId, u64),
+        extents: Vec<Extent>,
+    ) -> Result<()> {
+        let mut record = self.applier.get_reader().get_inode(*id)?;
+        validate_extents(&extents, *data_end..record.inode.size)?;
+        *data_end = extents.last().map_or(*data_end, Extent::get_end);
+        self.insert_extents(&mut record, extents);
+        self.applier.write_inode(record);
+        Ok(())
+    }
+
+    fn insert_extents(&mut self, record: &mut InodeRecord, extents: Vec<Extent>) {
+        for extent in extents {
+            let row = VersionedExtent { extent, version: self.batch.index };
+            self.applier.insert_extent(record, row, &mut self.references);
+        }
+    }
+}

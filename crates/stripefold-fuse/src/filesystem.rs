@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
-use stripefold_coherence::{Change, KernelId};
+use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
 use stripefold_protocol::{InodeId, Name, SecurityXattr};
 
@@ -91,13 +91,13 @@ impl RequestHandler {
 
     fn begin_copy(&self, request: &Request, inode: INodeNo, length: usize) -> Call {
         self.0.readers.enter_handler(length);
-        Call::new(&self.0, request, KernelId(inode.0))
+        Call::new(&self.0, request, self.0.invalidator.to_kernel_id(inode))
     }
 
     /// Returns the call and its directory.
     fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> (Call, InodeId) {
         let change =
-            Some(Change { location: (KernelId(directory.0), name.clone()), rename_target: None });
+            Some(Change { location: (self.0.invalidator.to_kernel_id(directory), name.clone()), rename_target: None });
         let mut call = Call { change, name: Some(name.clone()), ..self.begin(request, directory) };
         call.track_request();
         let directory = call.inode;
@@ -105,7 +105,7 @@ impl RequestHandler {
     }
 
     fn get_inode_id(&self, inode: INodeNo) -> InodeId {
-        self.0.coherence.get_inode_id(KernelId(inode.0))
+        self.0.coherence.get_inode_id(self.0.invalidator.to_kernel_id(inode))
     }
 
     fn make_node(
@@ -183,7 +183,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        self.0.coherence.forget_inode(KernelId(inode.0), lookup_count);
+        self.0.coherence.forget_inode(self.0.invalidator.to_kernel_id(inode), lookup_count);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
@@ -275,7 +275,7 @@ impl Filesystem for RequestHandler {
         let new_name = validate!(reply, parse_name(new_name));
         let mode = validate!(reply, to_rename_mode(flags));
         let (mut call, parent) = self.begin_change(request, parent, &name);
-        let rename_target = Some(((KernelId(new_parent.0), new_name.clone()), mode));
+        let rename_target = Some(((self.0.invalidator.to_kernel_id(new_parent), new_name.clone()), mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         respond!(call, reply, |adapter| {
@@ -533,7 +533,7 @@ impl Filesystem for RequestHandler {
         respond!(self.begin(request, inode), reply, |adapter| {
             let (uid, gid) = ids.ok_or(stripefold_protocol::Errno::AccessDenied)?;
             let read_credentials = || adapter.processes.read_credentials(thread_id, uid, gid);
-            adapter.handle_command_frame(KernelId(inode.0), handle.0, &frame, read_credentials).await
+            adapter.handle_command_frame(adapter.invalidator.to_kernel_id(inode), handle.0, &frame, read_credentials).await
         });
     }
 }

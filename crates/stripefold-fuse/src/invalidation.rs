@@ -24,17 +24,28 @@ pub struct Invalidator(Arc<State>);
 
 struct State {
     runtime: Runtime,
+    root: InodeId,
     notifier: OnceLock<Notifier>,
     has_short_timeouts: AtomicBool,
 }
 
 impl Invalidator {
-    pub fn new(runtime: Runtime) -> Self {
+    pub fn new(runtime: Runtime, root: InodeId) -> Self {
         Self(Arc::new(State {
             runtime,
+            root,
             notifier: OnceLock::new(),
             has_short_timeouts: false.into(),
         }))
+    }
+
+    /// The kernel calls the mounted directory node 1, whatever its inode is.
+    pub fn to_kernel_id(&self, node: INodeNo) -> KernelId {
+        if node == INodeNo::ROOT { self.0.root.into() } else { KernelId(node.0) }
+    }
+
+    fn to_node(&self, id: KernelId) -> INodeNo {
+        if id == self.0.root.into() { INodeNo::ROOT } else { INodeNo(id.0) }
     }
 
     pub fn connect(&self, notifier: Notifier) {
@@ -49,7 +60,7 @@ impl Invalidator {
 
     /// Never blocks.
     pub fn drop_attributes(&self, inode: InodeId) -> io::Result<()> {
-        self.0.notifier.wait().inval_inode(INodeNo(inode.0), -1, 0)
+        self.0.notifier.wait().inval_inode(self.to_node(inode.into()), -1, 0)
     }
 
     /// Waits for reads and writes of the pages, and writes dirty mapped pages back first.
@@ -101,11 +112,12 @@ impl Notifications for Invalidator {
         names: Vec<(Name, NameInvalidation)>,
     ) -> BoxFuture<'static, io::Result<()>> {
         let (state, runtime) = (self.0.clone(), self.0.runtime.clone());
+        let directory = self.to_node(directory);
         let invalidate = move |(name, invalidation): (Name, NameInvalidation)| {
             let (notifier, name) = (state.notifier.wait(), OsStr::from_bytes(name.as_bytes()));
             match invalidation {
-                NameInvalidation::Expire => notifier.expire_entry(INodeNo(directory.0), name),
-                NameInvalidation::Remove => notifier.inval_entry(INodeNo(directory.0), name),
+                NameInvalidation::Expire => notifier.expire_entry(directory, name),
+                NameInvalidation::Remove => notifier.inval_entry(directory, name),
             }
         };
         Box::pin(async move {

@@ -12,6 +12,7 @@ use futures::channel::oneshot;
 use futures::future::{Fuse, FusedFuture};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use stripefold_client::Client;
+use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
@@ -23,6 +24,8 @@ use crate::suspend::watch_for_resume;
 pub struct MountOptions {
     /// The source column of the mount table.
     pub source: String,
+    /// The directory that appears at the mountpoint.
+    pub root: InodeId,
     /// Lets other users access the mount. The default is true for root.
     pub allow_other: bool,
     pub is_read_only: bool,
@@ -46,6 +49,7 @@ impl Default for MountOptions {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             source: "stripefold".to_owned(),
+            root: InodeId::ROOT,
             allow_other: rustix::process::geteuid().is_root(),
             is_read_only: false,
             allow_suid: false,
@@ -131,7 +135,7 @@ pub fn check_fuse_available() -> io::Result<()> {
 /// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.
 pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::Result<Mount> {
     check_fuse_available()?;
-    let invalidator = Invalidator::new(client.get_runtime().clone());
+    let invalidator = Invalidator::new(client.get_runtime().clone(), options.root);
     if !ProcessTable::can_read_system_calls() {
         invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
     }

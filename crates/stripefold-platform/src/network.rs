@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use stripefold_protocol::{Peer, Scope};
+use stripefold_protocol::{CertificateStatus, Peer, Scope};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub struct Connection {
@@ -28,6 +28,10 @@ pub trait Network: Send + Sync + 'static {
     /// The scope of the process's own certificate.
     fn get_scope(&self) -> Scope {
         Scope::UNRESTRICTED
+    }
+
+    fn get_certificate_status(&self) -> Option<CertificateStatus> {
+        None
     }
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;

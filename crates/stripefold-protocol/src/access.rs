@@ -109,7 +109,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
-        | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | ReturnLocks
+        | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit
         | PollLockRecalls | AcknowledgeLockRecall => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
@@ -118,6 +118,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
+        ReturnLocks => vec![Inode(request.inode, Inspect)],
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {

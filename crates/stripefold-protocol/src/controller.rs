@@ -80,6 +80,7 @@ pub struct ProcessDescription {
     pub id: u64,
     pub hardware: Option<Hardware>,
     pub versions: crate::ProtocolVersions,
+    pub certificate: Option<crate::CertificateStatus>,
 }
 
 /// What a node's data directory is stored on.

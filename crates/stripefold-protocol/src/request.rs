@@ -1,5 +1,7 @@
 //! The request trait, peer roles and the binary encoding.
 
+use std::time::Duration;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -75,4 +77,15 @@ pub struct Peer {
     /// The certificate's serial number.
     pub certificate_id: u64,
     pub scope: Scope,
+}
+
+/// `status` warns of a certificate that expires within this time.
+pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
+
+/// Describes the credentials that a process has loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateStatus {
+    pub remaining_validity: Duration,
+    /// Of the trusted authorities. Each step of a rotation changes it.
+    pub authority_hash: u32,
 }

@@ -36,6 +36,12 @@ pub enum Permission {
     SetGroupBit,
 }
 
+impl Default for Scope {
+    fn default() -> Self {
+        Self::UNRESTRICTED
+    }
+}
+
 impl Scope {
     pub const UNRESTRICTED: Self =
         Self { root: InodeId::ROOT, is_read_only: false, is_root_squashed: false };

@@ -95,8 +95,12 @@ impl RpcClient {
         result
     }
 
+    pub(crate) fn get_network(&self) -> &dyn Network {
+        &*self.0.dialer.network
+    }
+
     pub fn get_scope(&self) -> Scope {
-        self.0.dialer.network.get_scope()
+        self.get_network().get_scope()
     }
 
     pub fn get_capabilities(&self) -> Option<&CapabilityTable> {

@@ -108,6 +108,7 @@ impl ClusterClient {
             id: self.state.process_id,
             hardware: node.hardware,
             versions: node.versions,
+            certificate: self.state.rpc.get_network().get_certificate_status(),
         }
     }
 

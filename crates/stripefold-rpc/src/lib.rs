@@ -16,6 +16,7 @@ mod handshake;
 mod leader;
 mod method_metrics;
 mod outage;
+mod peer_certificates;
 mod quorum;
 mod relay;
 mod resolver;

@@ -55,12 +55,22 @@ impl ClusterOptions {
     }
 
     /// Uses the first of `roles` whose credential file exists.
-    pub fn load_credentials(&self, roles: &[Role]) -> Result<Credentials> {
+    pub fn find_credentials_path(&self, roles: &[Role]) -> PathBuf {
         let get_path = |role: &Role| get_credentials_path(&self.config_directory, *role);
         let path = self.credentials.clone();
         let path = path.or_else(|| roles.iter().map(get_path).find(|path| path.exists()));
-        let path = path.unwrap_or_else(|| get_path(&roles[0]));
+        path.unwrap_or_else(|| get_path(&roles[0]))
+    }
+
+    pub fn load_credentials(&self, roles: &[Role]) -> Result<Credentials> {
+        let path = self.find_credentials_path(roles);
         let credentials = read_credentials(&path)?;
+        ensure!(
+            !credentials.get_status().remaining_validity.is_zero(),
+            "{} expired at {}; see `stripefold admin renew-certificates`",
+            path.display(),
+            humantime::format_rfc3339_seconds(credentials.get_expiry_time())
+        );
         let role = credentials.get_identity().role;
         ensure!(
             roles.contains(&role),

@@ -17,6 +17,7 @@ pub mod tree;
 
 mod admin;
 mod bench;
+mod credential_reload;
 mod daemon;
 mod data_directory;
 mod disk_cache;

@@ -1,14 +1,15 @@
 //! `stripefold mount`.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use stripefold_client::Client;
+use stripefold_client::{Client, LookupReply};
 use stripefold_fuse::MountOptions;
-use stripefold_protocol::Role;
+use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
 use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until_signal};
@@ -20,6 +21,9 @@ pub struct MountArguments {
     mountpoint: PathBuf,
     #[command(flatten)]
     cluster: ClusterOptions,
+    /// Mount this directory, given from the root of the file system or of the certificate's subtree
+    #[arg(long, value_name = "PATH", default_value = "/")]
+    subdirectory: PathBuf,
     /// Refuse all changes
     #[arg(long = "read-only")]
     is_read_only: bool,
@@ -71,7 +75,7 @@ impl MountArguments {
         }
         settings.disk_cache_size = self.disk_cache_size.unwrap_or(settings.disk_cache_size);
         settings.validate().map_err(anyhow::Error::msg)?;
-        let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
+        let network = self.cluster.create_reloading_network(&[Role::Client, Role::Admin])?;
         stripefold_fuse::check_fuse_available()?;
         let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
         ensure!(
@@ -80,11 +84,12 @@ impl MountArguments {
             describe_failure()
         );
         let defaults = MountOptions::default();
-        let options = MountOptions {
+        let mut options = MountOptions {
             source: self.source.clone().unwrap_or_else(|| config.cluster_id.to_string()),
             allow_exec: !self.should_deny_exec,
             allow_other: self.allow_other.unwrap_or(defaults.allow_other),
-            is_read_only: self.is_read_only,
+            is_read_only: self.is_read_only || network.get_scope().is_read_only,
+            root: network.get_scope().root,
             allow_suid: self.allow_suid,
             allow_devices: self.allow_devices,
             skip_read_only_flush: self.skip_read_only_flush,
@@ -95,6 +100,9 @@ impl MountArguments {
             let client = Client::connect(runtime, network, config)
                 .await
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
+            options.root = find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
+                format!("cannot find subdirectory {:?} of inode {}", self.subdirectory, options.root)
+            })?;
             if let Some(directory) = &client.get_cluster().get_settings().disk_cache_directory {
                 open_disk_cache(&client, directory, &self.mountpoint).await;
             }
@@ -112,4 +120,23 @@ impl MountArguments {
             result.and(client.shut_down().await.context("cannot save the open files"))
         })
     }
+}
+
+/// Follows no symlink, since its target is a path of the mounting machine.
+async fn find_subdirectory(client: &Client, path: &Path) -> Result<InodeId> {
+    let mut inode = client.get_attributes(client.get_scope().root).await?.inode;
+    ensure!(inode.link_count > 0, "the certificate's subtree was removed");
+    for component in path.components() {
+        let name = match component {
+            Component::Normal(name) => name,
+            Component::ParentDir => bail!("the path must not contain `..`"),
+            _ => continue,
+        };
+        inode = match client.lookup(inode.id, &Name::new(name.as_bytes())?).await? {
+            LookupReply::Found(entry) => entry.attributes.inode,
+            LookupReply::Absent(_) => bail!("no entry {name:?}"),
+        };
+        ensure!(inode.kind == FileKind::Directory, "{name:?} is not a directory");
+    }
+    Ok(inode.id)
 }

@@ -18,7 +18,7 @@ const DEFAULT_LOG_FILE: &str = "/var/log/stripefold/mount.log";
 const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users nouser owner group \
     comment suid dev async atime noatime relatime norelatime nodiratime";
 /// Options that are passed to `stripefold mount` as flags of the same name.
-const FORWARDED_OPTIONS: &str = "credentials allow_other skip_read_only_flush \
+const FORWARDED_OPTIONS: &str = "credentials subdirectory allow_other skip_read_only_flush \
     fuse_threads fuse_poll threads metrics_listen log_level log_format \
     disk_cache_directory disk_cache_size";
 /// The option that sets a flag of `stripefold mount`, and the option that clears it. mount(8) does
@@ -40,7 +40,7 @@ pub struct MountHelper {
     mountpoint: PathBuf,
     /// ro, noexec, allow_suid, allow_devices, allow_other[=BOOL], credentials=FILE, log_file=FILE,
     /// log_level=LEVEL, log_format=FORMAT, metrics_listen=IP:PORT, threads=COUNT,
-    /// disk_cache_directory=DIRECTORY, disk_cache_size=SIZE,
+    /// disk_cache_directory=DIRECTORY, disk_cache_size=SIZE, subdirectory=PATH,
     /// fuse_threads=COUNT, fuse_poll=DURATION, skip_read_only_flush,
     /// and the generic options of fstab(5)
     #[arg(short = 'o', value_delimiter = ',')]

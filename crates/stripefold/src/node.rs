@@ -122,7 +122,7 @@ impl NodeArguments {
         let cluster = self.cluster.load_config()?;
         let marker = FoundingMarker::new(&self.cluster.config_directory, cluster.cluster_id);
         node.is_cluster_founded = marker.exists();
-        let network = self.cluster.create_network(Role::NODE)?;
+        let network = self.cluster.create_reloading_network(Role::NODE)?;
         self.daemon.metrics_address = self.daemon.metrics_address.or(options.metrics_listen);
         let role = if kind == NodeKind::Storage { "storage" } else { "metadata" };
         self.daemon.run_daemon(role, async |runtime| {

@@ -12,6 +12,7 @@ use stripefold_protocol::controller::{ClusterStatus, GetClusterStatus, Health, N
 use stripefold_protocol::{Error, Membership, RaftGroupId, Role};
 use stripefold_rpc::ClusterClient;
 
+use crate::admin::certificate_index::find_expiry_warning;
 use crate::config::ClusterOptions;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,7 +37,9 @@ impl StatusArguments {
         self.cluster.run_with_client(STATUS_ROLES, async |cluster| {
             let should_clear = self.watch && std::io::stdout().is_terminal();
             loop {
-                let report = fetch_report(&cluster).await;
+                let mut report = fetch_report(&cluster).await;
+                let revoked_ids = &cluster.get_map().revoked_certificates;
+                report.warnings.extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
                 match self.json {
                     true => print_line!("{}", serde_json::to_string(&report)?),
                     false => {

@@ -48,6 +48,7 @@ impl Client {
         if size > Some(MAX_FILE_SIZE) {
             return Err(Errno::FileTooLarge.into());
         }
+        self.check_attribute_scope(inode, size.is_some(), &changes).await?;
         if size.is_none()
             && !self.0.files.is_dirty(inode)
             && let Some(inode) = self.0.metadata.log_attributes(inode, changes).await

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Permission, Errno, FileKind, Inode, InodeId, Result};
 
 use super::Client;
 use super::growth::Padding;
@@ -95,6 +95,8 @@ impl Client {
         if options.is_writable || options.should_truncate {
             inode.check_writable()?;
         }
+        let permission = if options.is_writable { Permission::Write } else { Permission::Read };
+        self.get_scope().check_permission(&inode, permission)?;
         let file = self.0.files.open(inode);
         if options.should_truncate {
             file.set_attributes(Some(0), AttributeChanges::default()).await?;

@@ -11,6 +11,7 @@ mod names;
 mod pins;
 mod removal;
 mod rename;
+mod scope;
 mod statistics;
 mod xattrs;
 
@@ -64,6 +65,9 @@ impl Client {
         let metadata = Metadata::start(ClusterClient::new(runtime, network, config));
         let open_inodes = Arc::<OpenInodes>::default();
         metadata.spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
+        if metadata.get_cluster().get_rpc().get_scope().needs_capabilities() {
+        metadata.spawn_background(scope::retain_capabilities(metadata.clone(), open_inodes.clone()));
+}
         let files = Files::new(metadata.clone());
         let client = Self(Arc::new(ClientState {
             locks: Locks::new(metadata.clone(), files.clone()),

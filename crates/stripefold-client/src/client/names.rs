@@ -213,6 +213,7 @@ impl Client {
         is_excluding: bool,
     ) -> Result<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
         let metadata = &self.0.metadata;
+        let inode = self.restrict_new_inode(inode)?;
         if let Some(logged) = metadata.log_create(directory, name, &inode, is_excluding) {
             return Ok(logged);
         }

@@ -62,6 +62,14 @@ impl Metadata {
         }
     }
 
+    pub fn evict_all_scopes(self: &Arc<Self>) {
+        for shard in self.iterate_shards() {
+            self.access_cache(shard.id, |cache| {
+                cache.list_eviction_candidates().iter().for_each(|scope| cache.evict_scope(scope.key))
+            });
+        }
+    }
+
     /// Evicts the least recently used lease units until a quarter of the cache is free.
     pub(super) fn enforce_cache_size(self: &Arc<Self>) {
         let capacity = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;

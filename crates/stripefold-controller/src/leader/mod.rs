@@ -1,6 +1,7 @@
 //! The leader of the controller group, for the duration of one term.
 
 mod admission;
+mod certificates;
 mod control_loop;
 mod layout_warnings;
 mod observations;

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 use stripefold_protocol::controller::{ClusterStatus, Health, NodeStatus, StorageUsage};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
 
+use super::certificates::list_certificate_warnings;
 use super::layout_warnings::list_layout_warnings;
 use super::observations::Observations;
 use super::settings::list_settings_warnings;
@@ -53,6 +54,7 @@ pub fn build_status(
     builder.check_replacements();
     builder.check_drains();
     builder.status.warnings.extend(list_settings_warnings(state, observations));
+    builder.status.warnings.extend(list_certificate_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
     super::space::add_space(&mut builder.status, observations);

@@ -83,7 +83,7 @@ fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
     source.eq_ignore_ascii_case(&cluster_id.to_string()).then_some(InodeId(metadata.ino()))
 }
 
-async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> {
+pub async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> {
     let get_inode = async |id| reader.get_inode(id).await?.context("the file was deleted");
     if let Some(id) = find_mounted_inode(path, reader.cluster.get_config().cluster_id) {
         return get_inode(id).await;

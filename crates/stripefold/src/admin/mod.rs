@@ -1,5 +1,6 @@
 //! `stripefold admin`.
 
+pub mod certificate_index;
 pub mod certificates;
 mod fsck;
 mod inspect;
@@ -11,7 +12,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use certificates::{find_certificate, issue_certificate, list_certificates};
+use certificate_index::read_index;
+use certificates::{CertificateCommand, find_certificate};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
 use stripefold_controller::recovery::accept_rollback;
@@ -19,7 +21,7 @@ use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
 
-use crate::config::{ClusterOptions, get_role_name};
+use crate::config::ClusterOptions;
 use crate::status::fetch_status;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,25 +34,10 @@ pub struct AdminArguments {
     command: AdminCommand,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum RoleArgument {
-    Client,
-    Node,
-    Admin,
-}
-
 #[derive(clap::Subcommand)]
 enum AdminCommand {
-    /// Create a credential file; needs ca.pem in the configuration directory
-    IssueCertificate {
-        /// Describes the holder, such as a host name
-        name: String,
-        #[arg(long, default_value = "client", ignore_case = true)]
-        role: RoleArgument,
-        /// The file to create
-        #[arg(long, value_name = "FILE")]
-        output: PathBuf,
-    },
+    #[command(flatten)]
+    Certificate(CertificateCommand),
     /// Let one replica's state replace the others in a Raft group in which no majority agrees
     TrustReplica {
         /// The group's number, from `stripefold status` or the log
@@ -83,7 +70,7 @@ enum OnlineCommand {
         /// A path on a mount, or a path from the root of the file system
         path: PathBuf,
     },
-    /// Show the certificates in certificates.txt, and which of them are revoked
+    /// Show the certificates in certificates.txt with their expiry, state and scope
     ListCertificates,
     /// Close a certificate's connections and refuse it from now on
     RevokeCertificate {
@@ -135,16 +122,7 @@ enum OnlineCommand {
 impl AdminArguments {
     pub fn run(self) -> Result<()> {
         match self.command {
-            AdminCommand::IssueCertificate { name, role, output } => {
-                let role = match role {
-                    RoleArgument::Client => Role::Client,
-                    RoleArgument::Node => Role::Node,
-                    RoleArgument::Admin => Role::Admin,
-                };
-                let id = issue_certificate(&self.cluster.config_directory, &name, role, &output)?;
-                print_line!("Issued certificate {id:016x} in {}", output.display());
-                Ok(())
-            }
+            AdminCommand::Certificate(command) => command.run(&self.cluster),
             // The disputed group can be the controller, so this does not ask for the status.
             AdminCommand::TrustReplica { group, node } => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
@@ -195,11 +173,8 @@ impl OnlineCommand {
                 inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?
             }
             Self::ListCertificates => {
-                for (peer, name) in list_certificates(&options.config_directory)? {
-                    let (id, role) = (peer.certificate_id, get_role_name(peer.role));
-                    let is_revoked = map.revoked_certificates.contains(&id);
-                    let state = if is_revoked { "revoked" } else { "valid" };
-                    print_line!("{id:016x}  {role:6}  {state:7}  {name}");
+                for entry in read_index(&options.config_directory)? {
+                    print_line!("{}", entry.format_row(&map.revoked_certificates));
                 }
             }
             Self::RevokeCertificate { certificate, force, unlisted } => {

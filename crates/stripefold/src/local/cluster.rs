@@ -14,6 +14,7 @@ use stripefold_protocol::controller::Health;
 use super::layout::{Layout, ProcessEntry};
 use super::process::{Process, remove_mount};
 use super::{LocalStatus, ProcessRole, ProcessStatus, UpOptions};
+use crate::admin::certificates::issue_certificate;
 use crate::config::{CLUSTER_FILE_NAME, ClusterFile, ClusterOptions, write_atomically};
 use crate::init::create_cluster;
 use crate::interrupt::check_interrupt;
@@ -247,6 +248,15 @@ impl LocalCluster {
         Ok(layout)
     }
 
+    fn ensure_node_credentials(&self, name: &str) -> Result<PathBuf> {
+        let config_directory = self.get_cluster_options().config_directory;
+        let path = config_directory.join(format!("{name}.pem"));
+        if !path.exists() {
+            issue_certificate(&config_directory, name, stripefold_protocol::Role::Node, &path)?;
+        }
+        Ok(path)
+    }
+
     fn create_command(&self, entry: &ProcessEntry) -> Result<Command> {
         let (name, data_directory) = (entry.get_name(), self.get_data_directory(entry));
         let mut command = Command::new(&self.launch.executable);
@@ -254,6 +264,7 @@ impl LocalCluster {
         command.arg("--config-dir").arg(self.get_cluster_options().config_directory);
         command.args(["--metrics-listen", &entry.metrics_address.to_string()]);
         if !entry.is_mount() {
+            command.arg("--credentials").arg(self.ensure_node_credentials(&name)?);
             command.args(["--name", &name, "--failure-domain", &name]);
             command.args(["--listen", &entry.address.to_string(), "--data-dir"]);
         }

@@ -96,8 +96,10 @@ impl RequestHandler {
 
     /// Returns the call and its directory.
     fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> (Call, InodeId) {
-        let change =
-            Some(Change { location: (self.0.invalidator.to_kernel_id(directory), name.clone()), rename_target: None });
+        let change = Some(Change {
+            location: (self.0.invalidator.to_kernel_id(directory), name.clone()),
+            rename_target: None,
+        });
         let mut call = Call { change, name: Some(name.clone()), ..self.begin(request, directory) };
         call.track_request();
         let directory = call.inode;

@@ -44,7 +44,9 @@ impl PeerCertificates {
             let previous_verifier = std::mem::replace(&mut peer.verifier, verifier.clone());
             let is_valid = now <= peer.expiry_time
                 && (Arc::ptr_eq(&previous_verifier, verifier)
-                    || verifier.verify_client_cert(&peer.certificate, &[], UnixTime::now()).is_ok());
+                    || verifier
+                        .verify_client_cert(&peer.certificate, &[], UnixTime::now())
+                        .is_ok());
             flag.store(is_valid, Relaxed);
             is_valid
         });

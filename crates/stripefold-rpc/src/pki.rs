@@ -107,12 +107,17 @@ impl CertificateAuthority {
 
     /// The certificates and the private keys.
     pub fn to_pem(&self) -> String {
-        self.0.iter().map(|key| key.certificate_pem.clone() + &key.issuer.key().serialize_pem()).collect()
+        self.0
+            .iter()
+            .map(|key| key.certificate_pem.clone() + &key.issuer.key().serialize_pem())
+            .collect()
     }
 
     pub fn get_next_step(&self) -> RotationStep {
         match &self.0[..] {
-            [signer, other] if signer.get_generation() < other.get_generation() => RotationStep::Switch,
+            [signer, other] if signer.get_generation() < other.get_generation() => {
+                RotationStep::Switch
+            }
             [_, _] => RotationStep::Retire,
             _ => RotationStep::Add,
         }
@@ -122,7 +127,9 @@ impl CertificateAuthority {
         match self.get_next_step() {
             RotationStep::Add => {
                 let generation = self.0[0].get_generation() + 1;
-                self.0.push(AuthorityKey::generate(format!("Stripefold {cluster_id} generation {generation}"))?);
+                self.0.push(AuthorityKey::generate(format!(
+                    "Stripefold {cluster_id} generation {generation}"
+                ))?);
             }
             RotationStep::Switch => self.0.reverse(),
             RotationStep::Retire => self.0.truncate(1),
@@ -152,7 +159,9 @@ impl CertificateAuthority {
             scope.is_root_squashed.then(|| SQUASH_ROOT_URI.to_owned()),
         ];
         for uri in restrictions.into_iter().flatten() {
-            parameters.subject_alt_names.push(SanType::URI(uri.try_into().map_err(io::Error::other)?));
+            parameters
+                .subject_alt_names
+                .push(SanType::URI(uri.try_into().map_err(io::Error::other)?));
         }
         parameters.distinguished_name.push(DnType::CommonName, name);
         parameters.serial_number = Some(certificate_id.into());
@@ -163,7 +172,8 @@ impl CertificateAuthority {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let key = generate_key()?;
-        let mut pem = parameters.signed_by(&key, &self.0[0].issuer).map_err(io::Error::other)?.pem();
+        let mut pem =
+            parameters.signed_by(&key, &self.0[0].issuer).map_err(io::Error::other)?.pem();
         pem.extend(self.0.iter().map(|key| &*key.certificate_pem));
         Credentials::from_pem(&(pem + &key.serialize_pem()))
     }
@@ -198,7 +208,8 @@ impl Credentials {
 
     pub fn get_status(&self) -> CertificateStatus {
         let hash = self.authorities.iter().fold(0, |hash, der| xxh3_64_with_seed(der, hash));
-        let remaining_validity = self.expiry_time.duration_since(SystemTime::now()).unwrap_or_default();
+        let remaining_validity =
+            self.expiry_time.duration_since(SystemTime::now()).unwrap_or_default();
         CertificateStatus { remaining_validity, authority_hash: hash as u32 }
     }
 
@@ -225,7 +236,9 @@ fn parse_certificates(
         .map_err(|error| create_protocol_error(format!("invalid PEM data: {error}")))?;
     let count = certificates.len();
     if !(min_count..=max_count).contains(&count) {
-        return Err(create_protocol_error(format!("found {count} certificates, expected {min_count}")));
+        return Err(create_protocol_error(format!(
+            "found {count} certificates, expected {min_count}"
+        )));
     }
     Ok(certificates)
 }

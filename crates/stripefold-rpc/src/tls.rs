@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use parking_lot::RwLock;
 use rustls::crypto::ring::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256,
 };
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{ServerName, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
-use parking_lot::RwLock;
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use stripefold_platform::{Connection, IncomingConnection, Listener, Network};
 use stripefold_protocol::{CertificateStatus, Role, Scope};
@@ -51,7 +51,8 @@ fn describe_unusable_credentials(error: impl std::fmt::Display) -> io::Error {
 impl TlsNetwork {
     /// Its futures need a Tokio runtime.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
-        let configuration = Configuration::new(credentials).map_err(describe_unusable_credentials)?;
+        let configuration =
+            Configuration::new(credentials).map_err(describe_unusable_credentials)?;
         Ok(Self {
             scope: credentials.get_identity().scope,
             configuration: Arc::new(RwLock::new(Arc::new(configuration))),
@@ -66,7 +67,8 @@ impl TlsNetwork {
 
     /// Applies to new connections. `credentials` must have the same identity as the present ones.
     pub fn replace_credentials(&self, credentials: &Credentials) -> io::Result<()> {
-        let configuration = Configuration::new(credentials).map_err(describe_unusable_credentials)?;
+        let configuration =
+            Configuration::new(credentials).map_err(describe_unusable_credentials)?;
         (configuration.verifier)
             .verify_client_cert(&credentials.certificate, &[], UnixTime::now())
             .map_err(describe_unusable_credentials)?;
@@ -89,11 +91,14 @@ impl TlsNetwork {
         stream: TlsStream<BufferedSocket<TcpStream>>,
     ) -> io::Result<Connection> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-        let certificate = certificate.ok_or_else(|| create_protocol_error("no peer certificate"))?;
+        let certificate =
+            certificate.ok_or_else(|| create_protocol_error("no peer certificate"))?;
         let (peer, expiry_time) = parse_identity(&certificate)?;
         let verifier = configuration.verifier.clone();
         let (reader, writer) = tokio::io::split(stream);
-        let reader = self.peers.register_reader(PeerCertificate { certificate, expiry_time, verifier }, reader);
+        let reader = self
+            .peers
+            .register_reader(PeerCertificate { certificate, expiry_time, verifier }, reader);
         Ok(Connection { reader: Box::new(reader), writer: Box::new(writer), peer })
     }
 }
@@ -116,7 +121,8 @@ impl Configuration {
             .with_client_auth_cert(chain.clone(), credentials.key.clone_key())?;
         client.resumption = rustls::client::Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.clone())
@@ -151,7 +157,8 @@ impl Network for TlsNetwork {
             let socket = BufferedSocket::new(socket);
             let name = ServerName::try_from(get_role_dns_name(Role::Node));
             let configuration = network.get_configuration();
-            let mut stream = configuration.connector.connect(name.map_err(io::Error::other)?, socket).await?;
+            let mut stream =
+                configuration.connector.connect(name.map_err(io::Error::other)?, socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
             network.split_stream(&configuration, stream.into())
         })

@@ -18,7 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 impl ClusterOptions {
     /// Starts a thread that lasts as long as the process.
     pub fn create_reloading_network(&self, roles: &[Role]) -> Result<Arc<dyn Network>> {
-        let (path, credentials) = (self.find_credentials_path(roles), self.load_credentials(roles)?);
+        let (path, credentials) =
+            (self.find_credentials_path(roles), self.load_credentials(roles)?);
         let network = Arc::new(TlsNetwork::new(&credentials)?);
         let reloader = Reloader { path, credentials, network: network.clone() };
         std::thread::Builder::new().name("credentials".into()).spawn(|| reloader.poll_file())?;

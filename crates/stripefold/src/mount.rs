@@ -100,9 +100,13 @@ impl MountArguments {
             let client = Client::connect(runtime, network, config)
                 .await
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
-            options.root = find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
-                format!("cannot find subdirectory {:?} of inode {}", self.subdirectory, options.root)
-            })?;
+            options.root =
+                find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
+                    format!(
+                        "cannot find subdirectory {:?} of inode {}",
+                        self.subdirectory, options.root
+                    )
+                })?;
             if let Some(directory) = &client.get_cluster().get_settings().disk_cache_directory {
                 open_disk_cache(&client, directory, &self.mountpoint).await;
             }

@@ -39,7 +39,9 @@ impl StatusArguments {
             loop {
                 let mut report = fetch_report(&cluster).await;
                 let revoked_ids = &cluster.get_map().revoked_certificates;
-                report.warnings.extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
+                report
+                    .warnings
+                    .extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
                 match self.json {
                     true => print_line!("{}", serde_json::to_string(&report)?),
                     false => {

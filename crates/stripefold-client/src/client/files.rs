@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Permission, Errno, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Permission, Result};
 
 use super::Client;
 use super::growth::Padding;

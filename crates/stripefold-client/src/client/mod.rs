@@ -66,8 +66,11 @@ impl Client {
         let open_inodes = Arc::<OpenInodes>::default();
         metadata.spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
         if metadata.get_cluster().get_rpc().get_scope().needs_capabilities() {
-        metadata.spawn_background(scope::retain_capabilities(metadata.clone(), open_inodes.clone()));
-}
+            metadata.spawn_background(scope::retain_capabilities(
+                metadata.clone(),
+                open_inodes.clone(),
+            ));
+        }
         let files = Files::new(metadata.clone());
         let client = Self(Arc::new(ClientState {
             locks: Locks::new(metadata.clone(), files.clone()),

@@ -18,7 +18,8 @@ impl Client {
 
     pub(super) fn restrict_new_inode(&self, inode: NewInode) -> Result<NewInode> {
         let scope = self.get_scope();
-        let inode = NewInode { uid: scope.map_id(inode.uid), gid: scope.map_id(inode.gid), ..inode };
+        let inode =
+            NewInode { uid: scope.map_id(inode.uid), gid: scope.map_id(inode.gid), ..inode };
         if inode.needs_superuser() {
             scope.check_superuser()?;
         }

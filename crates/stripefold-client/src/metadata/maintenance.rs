@@ -65,7 +65,10 @@ impl Metadata {
     pub fn evict_all_scopes(self: &Arc<Self>) {
         for shard in self.iterate_shards() {
             self.access_cache(shard.id, |cache| {
-                cache.list_eviction_candidates().iter().for_each(|scope| cache.evict_scope(scope.key))
+                cache
+                    .list_eviction_candidates()
+                    .iter()
+                    .for_each(|scope| cache.evict_scope(scope.key))
             });
         }
     }

@@ -13,15 +13,16 @@ pub fn list_certificate_warnings(state: &ClusterState, observations: &Observatio
     certificates.sort_by_key(|(_, status)| status.remaining_validity);
     let Some(&(name, first)) = certificates.first() else { return Vec::new() };
     let mut warnings = Vec::new();
-    let expiring_count =
-        certificates.partition_point(|(_, status)| status.remaining_validity < EXPIRY_WARNING_PERIOD);
+    let expiring_count = certificates
+        .partition_point(|(_, status)| status.remaining_validity < EXPIRY_WARNING_PERIOD);
     if expiring_count > 0 {
         warnings.push(format!(
             "the certificates of {expiring_count} nodes expire soon, that of {name:?} in {} hours",
             first.remaining_validity.as_secs() / 3600
         ));
     }
-    let other = certificates.iter().find(|(_, status)| status.authority_hash != first.authority_hash);
+    let other =
+        certificates.iter().find(|(_, status)| status.authority_hash != first.authority_hash);
     warnings.extend(other.map(|(other_name, _)| {
         format!("nodes {name:?} and {other_name:?} are at different steps of an authority rotation")
     }));

@@ -241,6 +241,7 @@ impl<S: StateMachine> Incarnation<S> {
             space: None,
         };
         loop {
+            heartbeat.process = cluster.describe_process(&self.member.config);
             heartbeat.led_groups = self.build_reports();
             heartbeat.proposal_totals = self.host.get_proposal_totals();
             heartbeat.space = self.host.measure_space().await.ok();

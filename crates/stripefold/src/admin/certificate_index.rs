@@ -98,7 +98,11 @@ pub fn append_to_index(config_directory: &Path, entries: &[IndexEntry]) -> Resul
     let path = config_directory.join(INDEX_FILE_NAME);
     let mut text = String::new();
     for IndexEntry { id, role, name, terms } in entries {
-        text += &format!("{id:016x} {} {name}\t{}\n", get_role_name(*role), serde_json::to_string(terms)?);
+        text += &format!(
+            "{id:016x} {} {name}\t{}\n",
+            get_role_name(*role),
+            serde_json::to_string(terms)?
+        );
     }
     let append = || {
         let mut file = File::options().create(true).append(true).open(&path)?;

@@ -113,7 +113,8 @@ impl IssueArguments {
             role == Role::Client || !(subtree.is_some() || is_read_only || is_root_squashed),
             "--subtree, --read-only and --squash-root need --role client"
         );
-        let root = subtree.as_ref().map_or(Ok(InodeId::ROOT), |path| find_directory(options, path))?;
+        let root =
+            subtree.as_ref().map_or(Ok(InodeId::ROOT), |path| find_directory(options, path))?;
         let terms = Terms {
             scope: Scope { root, is_read_only, is_root_squashed },
             subtree: subtree.map(|path| path.to_string_lossy().into_owned()),
@@ -141,7 +142,8 @@ pub fn issue_certificate(
     role: Role,
     output: &Path,
 ) -> Result<u64> {
-    let terms = Terms { expiry_time: Some(parse_expiry_time(DEFAULT_VALIDITY)?), ..Terms::default() };
+    let terms =
+        Terms { expiry_time: Some(parse_expiry_time(DEFAULT_VALIDITY)?), ..Terms::default() };
     issue_with_terms(config_directory, name, role, terms, output)
 }
 
@@ -156,7 +158,8 @@ fn issue_with_terms(
     ensure!(is_valid, "name {name:?} must have 1 to 255 bytes and no control characters");
     let entry = IndexEntry { id: generate_certificate_id(), role, name: name.to_owned(), terms };
     let authority = read_authority(config_directory)?;
-    let credentials = authority.sign_identity(entry.get_identity(), name, entry.terms.expiry_time)?;
+    let credentials =
+        authority.sign_identity(entry.get_identity(), name, entry.terms.expiry_time)?;
     write_private_file(output, credentials.get_pem())?;
     // A rotation would miss an unlisted certificate.
     append_to_index(config_directory, &[entry]).inspect_err(|_| drop(fs::remove_file(output)))?;
@@ -219,7 +222,11 @@ fn rotate_authority(options: &ClusterOptions, step: StepArgument) -> Result<()> 
     };
     let mut authority = read_authority(&options.config_directory)?;
     let next_step = authority.get_next_step();
-    ensure!(step == next_step, "the next step of the rotation is `{}`", format_lowercase(next_step));
+    ensure!(
+        step == next_step,
+        "the next step of the rotation is `{}`",
+        format_lowercase(next_step)
+    );
     let installed_hash = options.load_credentials(Role::ADMIN)?.get_status().authority_hash;
     ensure!(
         installed_hash == authority.issue(Role::Admin, "comparison")?.get_status().authority_hash,
@@ -228,7 +235,9 @@ fn rotate_authority(options: &ClusterOptions, step: StepArgument) -> Result<()> 
     );
     authority.apply_next_step(options.load_config()?.cluster_id)?;
     replace_private_file(&options.config_directory, AUTHORITY_FILE_NAME, &authority.to_pem())?;
-    print_line!("Changed {AUTHORITY_FILE_NAME}; run `admin renew-certificates` and install every file");
+    print_line!(
+        "Changed {AUTHORITY_FILE_NAME}; run `admin renew-certificates` and install every file"
+    );
     Ok(())
 }
 

@@ -12,14 +12,14 @@ use crate::harness::*;
 use crate::membership::Load;
 
 /// A mount by `mount.stripefold`, whose process is not part of the local cluster.
-struct HelperMount {
-    mountpoint: PathBuf,
-    log_path: PathBuf,
-    command: Command,
+pub struct HelperMount {
+    pub mountpoint: PathBuf,
+    pub log_path: PathBuf,
+    pub command: Command,
 }
 
 impl HelperMount {
-    fn configure(cluster: &TestCluster, options: &str) -> Self {
+    pub fn configure(cluster: &TestCluster, options: &str) -> Self {
         let [helper, mountpoint, log_path] = ["mount.stripefold", "builder", "builder.log"]
             .map(|name| cluster.get_state_directory().join(name));
         std::os::unix::fs::symlink(EXECUTABLE, &helper).unwrap();
@@ -46,7 +46,7 @@ fn format_path(path: &Path) -> &str {
     path.to_str().unwrap()
 }
 
-fn terminate_process(cluster: &TestCluster, name: &str) {
+pub fn terminate_process(cluster: &TestCluster, name: &str) {
     cluster.local.send_signal(name, Signal::TERM).unwrap();
     wait_until(&format!("{name} exits"), || cluster.get_process(name).pid.is_none());
 }

@@ -82,7 +82,9 @@ fn revoking_an_unknown_certificate_fails() {
     fs::remove_file(&index_path).unwrap();
     run_command(&mut revoke(&[&client_id, "--unlisted"]));
     fs::write(&index_path, index).unwrap();
-    assert!(list().contains(&format!("{client_id}  client  revoked  client")), "{}", list());
+    let is_expected =
+        |line: &str| line.starts_with(&client_id) && line.ends_with("revoked  client");
+    assert!(list().lines().any(is_expected), "{}", list());
 }
 
 /// Restarts the nodes on empty directories, or on their data again.

@@ -1,0 +1,443 @@
+//! Restricted certificates. Requests go through the RPC library too, past the client's own checks.
+
+use std::fs::{self, Permissions};
+use std::io::Read;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+
+use bytes::Bytes;
+use stripefold::config::ClusterOptions;
+use stripefold_platform::Runtime;
+use stripefold_protocol::access::{Access, GetCapabilityKey, Resource};
+use stripefold_protocol::metadata::*;
+use stripefold_protocol::storage::*;
+use stripefold_protocol::*;
+use stripefold_rpc::{Capability, ClusterClient};
+
+use crate::harness::*;
+use crate::operations::HelperMount;
+
+const CACHE: CacheId = CacheId(7);
+const PACKED_LENGTH: usize = 5000;
+const STRIPED_LENGTH: usize = 300_000;
+
+struct Caller {
+    cluster: ClusterClient,
+    tokio: tokio::runtime::Runtime,
+    options: ClusterOptions,
+}
+
+impl Caller {
+    /// Issues a certificate with the options `restrictions`.
+    fn connect(cluster: &TestCluster, name: &str, restrictions: &[&str]) -> Self {
+        let path = cluster.get_state_directory().join(name).with_extension("pem");
+        let mut command = cluster.create_command(&["admin", "issue-certificate", name, "--output"]);
+        run_command(command.arg(&path).args(restrictions));
+        let options =
+            ClusterOptions { credentials: Some(path), ..cluster.local.get_cluster_options() };
+        let tokio = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let network = options.create_network(&[Role::Client]).unwrap();
+        let cluster = ClusterClient::new(runtime, network, options.load_config().unwrap());
+        tokio.block_on(cluster.wait_for_map_version(1));
+        Self { cluster, tokio, options }
+    }
+
+    fn start_mount(&self, cluster: &TestCluster) -> HelperMount {
+        let path = self.options.credentials.as_ref().unwrap();
+        let mut mount = HelperMount::configure(cluster, &format!("credentials={}", path.display()));
+        run_command(&mut mount.command);
+        mount
+    }
+
+    fn call_shard<R: Request>(&self, shard: ShardId, request: R) -> Result<R::Response> {
+        let deadline = self.cluster.get_runtime().now() + WAIT_TIMEOUT;
+        self.tokio.block_on(self.cluster.call_leader(shard, &request, deadline))
+    }
+
+    fn call_holder<R: Request>(&self, stripe: Stripe, index: u8, request: R) -> Result<Bytes> {
+        let map = self.cluster.get_map();
+        let slot = stripe.iterate_slots().nth(index.into()).unwrap();
+        let node = &map.nodes[&map.get_placement_group(stripe.group).unwrap().slots[slot].holder];
+        let call =
+            self.cluster.get_rpc().call_with_payload(&node.address, &request, vec![], WAIT_TIMEOUT);
+        self.tokio.block_on(call).map(|(_, payload)| payload)
+    }
+
+    fn open_session(&self, shard: ShardId) -> SessionHandle {
+        self.call_shard(shard, OpenSession { shard }).unwrap().session
+    }
+
+    /// Sends `operation` to the shard of `inode`.
+    fn send_operation(&self, inode: InodeId, operation: Operation) -> Result<Effects> {
+        let session = self.open_session(inode.get_shard());
+        let (sequence, completed_below, stripe_watermark, observed_time, ticket) =
+            Default::default();
+        self.call_shard(
+            session.shard,
+            Mutate {
+                session,
+                cache: CACHE,
+                sequence,
+                completed_below,
+                stripe_watermark,
+                observed_time,
+                operation,
+                ticket,
+            },
+        )
+    }
+
+    fn look_up_name(&self, directory: InodeId, name: &str) -> Result<FoundEntry> {
+        let (shard, name) = (directory.get_shard(), create_name(name));
+        Ok(self.call_shard(shard, Lookup { shard, directory, name, cache: CACHE })?.value.unwrap())
+    }
+
+    fn read_first_extent(&self, inode: InodeId) -> Result<ExtentData> {
+        let page = self.call_shard(inode.get_shard(), GetExtents { inode, start: 0, end: 1 })?;
+        Ok(page.value.extents[0].data.clone())
+    }
+
+    fn wait_for_stripe(&self, inode: InodeId) -> (Stripe, std::ops::Range<u32>) {
+        let find_stripe = || match self.read_first_extent(inode).unwrap() {
+            ExtentData::Stripe { stripe, offset, length } => {
+                Some((stripe, offset..offset + length))
+            }
+            ExtentData::Inline(_) => None,
+        };
+        wait_until("the file is packed", || find_stripe().is_some());
+        find_stripe().unwrap()
+    }
+
+    #[track_caller]
+    fn assert_stripe_refused(&self, stripe: Stripe, offset: u32) {
+        let range = offset..offset + 1;
+        let (index, _) = stripe.locate_range(&range).unwrap();
+        assert_denied(self.call_holder(
+            stripe,
+            index,
+            ReadStripeRange { stripe, range: range.clone() },
+        ));
+        assert_denied(self.call_shard(stripe.id.shard, DecodeStripeRange { stripe, range }));
+        for index in 0..stripe.get_fragment_count() as u8 {
+            assert_denied(self.call_holder(stripe, index, ReadFragment::new(stripe, index, 0..1)));
+        }
+        assert_denied(self.write_fragment(stripe));
+    }
+
+    fn write_fragment(&self, stripe: Stripe) -> Result<Bytes> {
+        let (node, fragment_index, group_epoch, may_use_reserve, latency_sample) =
+            Default::default();
+        self.call_holder(
+            stripe,
+            0,
+            WriteFragment {
+                node,
+                stripe,
+                fragment_index,
+                group_epoch,
+                may_use_reserve,
+                latency_sample,
+            },
+        )
+    }
+}
+
+#[track_caller]
+fn assert_denied<T: std::fmt::Debug>(result: Result<T>) {
+    assert_eq!(result.unwrap_err(), Errno::AccessDenied.into());
+}
+
+#[track_caller]
+fn assert_errno<T: std::fmt::Debug>(result: std::io::Result<T>, expected: i32) {
+    assert_eq!(result.unwrap_err().raw_os_error(), Some(expected));
+}
+
+fn create_name(text: &str) -> Name {
+    Name::new(text.as_bytes()).unwrap()
+}
+
+fn get_inode_id(path: impl AsRef<Path>) -> InodeId {
+    InodeId(fs::metadata(path).unwrap().ino())
+}
+
+fn build_creation(directory: InodeId, uid: u32) -> Operation {
+    let inode = NewInode::new(FileKind::Regular, 0o644, uid, 1);
+    Operation::Create { directory, name: create_name("new"), inode }
+}
+
+fn build_truncation(inode: InodeId) -> Operation {
+    let changes = vec![FileChange::SetSize { size: 0 }];
+    Operation::Commit { inode, changes, attributes: Default::default() }
+}
+
+fn build_rename(source_directory: InodeId, target_directory: InodeId) -> Operation {
+    Operation::Rename(Rename {
+        source_directory,
+        source_name: create_name("packed"),
+        target_directory,
+        target_name: create_name("renamed"),
+        target_shard: target_directory.get_shard(),
+        mode: RenameMode::Replace,
+    })
+}
+
+/// `/tenant` and `/secret` each have the files `packed` and `striped`, all created in `/secret`.
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let [tenant, secret] = ["tenant", "secret"].map(|name| cluster.get_mountpoint(0).join(name));
+    [&tenant, &secret].into_iter().for_each(|directory| fs::create_dir(directory).unwrap());
+    for (name, length) in [("packed", PACKED_LENGTH), ("striped", STRIPED_LENGTH)] {
+        fs::write(secret.join("moved"), generate_bytes(1, length)).unwrap();
+        fs::write(secret.join(name), generate_bytes(2, length)).unwrap();
+        fs::rename(secret.join("moved"), tenant.join(name)).unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    fs::write(root.join("tenant/left"), "text").unwrap();
+    fs::rename(root.join("tenant/left"), root.join("secret/left")).unwrap();
+    let [tenant, secret, packed, striped, left] =
+        ["tenant", "secret", "secret/packed", "secret/striped", "secret/left"]
+            .map(|path| get_inode_id(root.join(path)));
+    let unrestricted = Caller::connect(&cluster, "unrestricted", &[]);
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
+    let own_file = caller.look_up_name(tenant, "packed").unwrap().entry.inode;
+
+    // Neither a tag of another file nor one of another certificate is accepted.
+    let other = Caller::connect(&cluster, "other", &["--subtree", "/secret"]);
+    other.look_up_name(secret, "striped").unwrap();
+    let [table, other_table] =
+        [&caller, &other].map(|caller| caller.cluster.get_rpc().get_capabilities().unwrap());
+    let [own, foreign] = [(table, own_file), (other_table, striped)].map(|(table, inode)| {
+        table.find_capability(&Access::Inode(inode, Permission::Read)).unwrap()
+    });
+    table.insert_capability(Capability { resource: Resource::from_file(packed), ..own });
+    table.insert_capability(foreign);
+
+    for inode in [InodeId::ROOT, secret, packed, striped, left] {
+        let shard = inode.get_shard();
+        assert_denied(
+            caller.call_shard(shard, GetInodes { shard, inodes: vec![inode], cache: CACHE }),
+        );
+        assert_denied(caller.call_shard(shard, GetXattrs { inode }));
+        assert_denied(caller.read_first_extent(inode));
+        assert_denied(caller.send_operation(inode, build_truncation(inode)));
+        let (name, target) = (create_name("link"), Entry { inode, kind: FileKind::Regular });
+        assert_denied(
+            caller.send_operation(tenant, Operation::Link { directory: tenant, name, target }),
+        );
+        let (session, lock) =
+            (caller.open_session(shard), FileLock::for_range(LockMode::Shared, 0, 1));
+        let kind = LockRequestKind::Try;
+        assert_denied(
+            caller.call_shard(shard, RequestLock { session, inode, lock, kind, ticket: None }),
+        );
+    }
+    for directory in [InodeId::ROOT, secret] {
+        let (shard, name) = (directory.get_shard(), create_name("packed"));
+        assert_denied(caller.look_up_name(directory, "packed"));
+        assert_denied(caller.send_operation(directory, build_creation(directory, 1)));
+        assert_denied(caller.send_operation(directory, Operation::Unlink { directory, name }));
+        assert_denied(caller.send_operation(directory, build_rename(directory, tenant)));
+        assert_denied(caller.send_operation(tenant, build_rename(tenant, directory)));
+        let request =
+            ReadTree { shard, directories: vec![directory], max_weight: 99, cache: CACHE };
+        let items = caller.call_shard(shard, request).unwrap().value;
+        assert!(matches!(&items[..], [TreeItem { content: None, .. }]), "{items:?}");
+        let keys = [LeaseKey::Contents, LeaseKey::Attributes, LeaseKey::Exclusive]
+            .map(|build_key| build_key(directory));
+        let request = AcquireLeases {
+            session: caller.open_session(shard),
+            cache: CACHE,
+            keys: keys.into(),
+            urgent_keys: keys.into(),
+        };
+        assert_eq!(caller.call_shard(shard, request).unwrap(), [None; 3]);
+    }
+
+    let (pack, own_range) = caller.wait_for_stripe(own_file);
+    let range = own_range.start..own_range.start + 1;
+    let index = pack.locate_range(&range).unwrap().0;
+    let bytes = caller.call_holder(pack, index, ReadStripeRange { stripe: pack, range }).unwrap();
+    assert_eq!(bytes, generate_bytes(1, PACKED_LENGTH)[..1]);
+    for inode in [packed, striped] {
+        let (stripe, range) = unrestricted.wait_for_stripe(inode);
+        caller.assert_stripe_refused(stripe, range.start);
+        caller.assert_stripe_refused(stripe, range.end - 1);
+        let data = ExtentData::Stripe { stripe, offset: range.start, length: 1 };
+        let changes = vec![FileChange::Write { offset: 0, data }];
+        let commit = Operation::Commit { inode: own_file, changes, attributes: Default::default() };
+        assert!(matches!(caller.send_operation(own_file, commit), Err(Error::Invalid(_))));
+    }
+
+    // A truncation leaves the removed bytes in the stripe.
+    fs::File::options()
+        .write(true)
+        .open(root.join("secret/striped"))
+        .unwrap()
+        .set_len(9999)
+        .unwrap();
+    fs::rename(root.join("secret"), root.join("tenant/secret")).unwrap();
+    caller.look_up_name(secret, "striped").unwrap();
+    caller.assert_stripe_refused(caller.wait_for_stripe(striped).0, 9999);
+    fs::rename(root.join("tenant/secret"), root.join("secret")).unwrap();
+    wait_until("the moved directory is refused", || {
+        caller.look_up_name(secret, "striped").is_err()
+    });
+}
+
+#[test]
+fn a_subtree_mount_works_with_two_storage_nodes_down() {
+    let cluster = start_cluster();
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
+    let mount = caller.start_mount(&cluster);
+    let (inside, outside) = (&mount.mountpoint, cluster.get_mountpoint(0).join("tenant"));
+    let entry = caller.look_up_name(get_inode_id(inside), "packed").unwrap().entry;
+    let (pack, range) = caller.wait_for_stripe(entry.inode);
+
+    fs::create_dir_all(inside.join("a/b")).unwrap();
+    for length in [10, PACKED_LENGTH, 5 << 20] {
+        let (temporary, content) = (inside.join("a/b/file"), generate_bytes(3, length));
+        fs::write(&temporary, &content).unwrap();
+        fs::rename(&temporary, inside.join("file")).unwrap();
+        assert!(fs::read(outside.join("file")).unwrap() == content);
+        let (mut file, mut bytes) = (fs::File::open(inside.join("file")).unwrap(), Vec::new());
+        fs::remove_file(outside.join("file")).unwrap();
+        assert!(!inside.join("file").exists());
+        file.read_to_end(&mut bytes).unwrap();
+        assert!(bytes == content);
+    }
+
+    let map = caller.cluster.get_map();
+    for slot in
+        pack.iterate_slots().skip((range.start / pack.get_fragment_length()) as usize).take(2)
+    {
+        let holder = map.get_placement_group(pack.group).unwrap().slots[slot].holder;
+        cluster.kill_process(&map.nodes[&holder].name);
+    }
+    assert!(fs::read(inside.join("packed")).unwrap() == generate_bytes(1, PACKED_LENGTH));
+    assert!(fs::read(inside.join("striped")).unwrap() == generate_bytes(1, STRIPED_LENGTH));
+}
+
+#[test]
+fn a_read_only_certificate_changes_nothing() {
+    let cluster = start_cluster();
+    let caller = Caller::connect(&cluster, "reader", &["--read-only"]);
+    let mount = caller.start_mount(&cluster);
+    let path = mount.mountpoint.join("secret/striped");
+    assert!(fs::read(&path).unwrap() == generate_bytes(2, STRIPED_LENGTH));
+    assert_errno(fs::write(&path, ""), libc::EROFS);
+
+    let (file, directory) = (get_inode_id(&path), get_inode_id(path.parent().unwrap()));
+    let errors = [
+        caller.send_operation(file, build_truncation(file)).unwrap_err(),
+        caller.send_operation(directory, build_creation(directory, 1)).unwrap_err(),
+        caller.send_operation(directory, build_rename(directory, directory)).unwrap_err(),
+        caller.write_fragment(caller.wait_for_stripe(file).0).unwrap_err(),
+    ];
+    assert_eq!(errors.map(|error| error.to_errno()), [Errno::ReadOnly; 4]);
+    let result = caller.call_shard(InodeId::ROOT.get_shard(), GetCapabilityKey);
+    assert!(matches!(result, Err(Error::Unauthorized(_))));
+}
+
+#[test]
+fn a_squashed_certificate_lacks_the_rights_of_root() {
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    fs::write(root.join("inline"), "text").unwrap();
+    let unrestricted = Caller::connect(&cluster, "unrestricted", &[]);
+    let build_chown = |inode, id, mode| {
+        let attributes = AttributeChanges {
+            mode: Some(mode),
+            uid: Some(id),
+            gid: Some(id),
+            ..Default::default()
+        };
+        Operation::Commit { inode, changes: vec![], attributes }
+    };
+    let files = [
+        ("inline", 0o600),
+        ("tenant/striped", 0o600),
+        ("tenant/packed", 0o644),
+        ("secret/packed", 0o666),
+        ("secret", 0o700),
+    ];
+    let [inline, private, public, hidden, secret] = files.map(|(path, mode)| {
+        let inode = get_inode_id(root.join(path));
+        wait_until("no write lease conflicts", || {
+            unrestricted.send_operation(inode, build_chown(inode, 0, mode)).is_ok()
+        });
+        inode
+    });
+    let caller = Caller::connect(&cluster, "squashed", &["--squash-root"]);
+    let tenant = get_inode_id(root.join("tenant"));
+    assert_eq!(caller.look_up_name(InodeId::ROOT, "inline").unwrap().inode.unwrap().extents, None);
+    ["striped", "packed"]
+        .into_iter()
+        .for_each(|name| drop(caller.look_up_name(tenant, name).unwrap()));
+    [inline, private, hidden]
+        .into_iter()
+        .for_each(|inode| assert_denied(caller.read_first_extent(inode)));
+    caller.assert_stripe_refused(unrestricted.wait_for_stripe(private).0, 0);
+    assert_denied(caller.look_up_name(secret, "packed"));
+    assert_denied(caller.send_operation(public, build_truncation(public)));
+    for (inode, operation) in [
+        (public, build_chown(public, 1, 0o666)),
+        (tenant, build_chown(tenant, 0, 0o777)),
+        (InodeId::ROOT, build_creation(InodeId::ROOT, 0)),
+        (
+            InodeId::ROOT,
+            Operation::Unlink { directory: InodeId::ROOT, name: create_name("inline") },
+        ),
+    ] {
+        assert_eq!(
+            caller.send_operation(inode, operation).unwrap_err(),
+            Errno::NotPermitted.into()
+        );
+    }
+
+    let mount = caller.start_mount(&cluster);
+    let get_path = |path| mount.mountpoint.join(path);
+    assert!(fs::read(get_path("tenant/packed")).unwrap() == generate_bytes(1, PACKED_LENGTH));
+    assert_errno(fs::read(get_path("inline")), libc::EACCES);
+    assert_errno(fs::write(get_path("tenant/packed"), ""), libc::EACCES);
+    assert_errno(
+        fs::set_permissions(get_path("inline"), Permissions::from_mode(0o666)),
+        libc::EPERM,
+    );
+    fs::create_dir(get_path("own")).unwrap();
+    fs::write(get_path("own/file"), "text").unwrap();
+    assert_errno(chown(get_path("own/file"), Some(0), None), libc::EPERM);
+    assert_ne!(root.join("own/file").metadata().unwrap().uid(), 0);
+    fs::remove_dir_all(get_path("own")).unwrap();
+}
+
+#[test]
+fn a_mounted_subdirectory_is_coherent_and_survives_a_rename() {
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    let mut mount = HelperMount::configure(&cluster, "subdirectory=/tenant/jobs");
+    assert!(run_failing_command(&mut mount.command).contains("no entry \"jobs\""));
+    fs::create_dir(root.join("tenant/jobs")).unwrap();
+    run_command(&mut mount.command);
+    fs::rename(root.join("tenant/jobs"), root.join("jobs")).unwrap();
+    for round in 0..20 {
+        let path = mount.mountpoint.join("file");
+        assert!((0..10).all(|_| !path.exists()));
+        fs::write(root.join("jobs/file"), [round]).unwrap();
+        assert!((0..10).all(|_| fs::read(&path).unwrap() == [round]));
+        assert_eq!(fs::read_dir(&mount.mountpoint).unwrap().count(), 1);
+        fs::remove_file(root.join("jobs/file")).unwrap();
+    }
+    fs::set_permissions(root.join("jobs"), Permissions::from_mode(0o701)).unwrap();
+    assert_eq!(mount.mountpoint.metadata().unwrap().mode() & 0o777, 0o701);
+}

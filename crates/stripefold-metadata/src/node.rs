@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_client::{ImageReader, PackStore};
 use stripefold_controller::Member;
-use stripefold_platform::{NodePlatform, Task};
+use stripefold_platform::{Network, NodePlatform, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
@@ -46,6 +46,7 @@ pub struct Shards {
     pub member: Member<ShardState>,
     pub guard: Arc<Guard>,
     pub clock: Arc<NodeClock>,
+    pub network: Arc<dyn Network>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
@@ -70,6 +71,7 @@ pub async fn start_metadata_node(
             guard: Arc::new(Guard::new(shards.clone(), member.get_cluster().clone())),
             member: member.clone(),
             clock: NodeClock::new(member.get_cluster().clone()),
+            network: platform.network.clone(),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),

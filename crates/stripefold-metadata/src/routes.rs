@@ -46,6 +46,7 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     let mut routes = Routes { shards, router };
     add_session_routes(&mut routes);
     add_query_routes(&mut routes);
+    add_snapshot_routes(&mut routes);
     add_mutation_routes(&mut routes);
     add_lock_routes(&mut routes);
     add_space_routes(&mut routes);
@@ -396,6 +397,35 @@ async fn check_disk_space(leader: &Leader, request: &Mutate) -> Result<bool> {
         Err(Error::Posix(Errno::NoSpace)) => Ok(true),
         result => result.map(|()| false),
     }
+}
+
+fn add_snapshot_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &ReadCapture| request.shard,
+        |leader, _, request| async move {
+            check_length("roots", request.roots.len(), MAX_BATCH_LENGTH)?;
+            leader.read_capture(request).await
+        },
+    );
+    routes.add(
+        |request: &EndCapture| request.shard,
+        |leader, _, request| async move {
+            leader.end_capture(request.capture);
+            Ok(())
+        },
+    );
+    routes.add(
+        |_| InodeId::ROOT.get_shard(),
+        |leader, _, ListSnapshots { after }| async move {
+            leader.query(move |reader| Ok(reader.state.snapshots.list_page(after))).await
+        },
+    );
+    routes.add(
+        |_| InodeId::ROOT.get_shard(),
+        |leader, _, ListSnapshotSchedules { after }| async move {
+            leader.query(move |reader| Ok(reader.state.snapshot_schedules.list_page(after))).await
+        },
+    );
 }
 
 fn add_lock_routes(routes: &mut Routes<'_>) {

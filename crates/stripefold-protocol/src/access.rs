@@ -182,6 +182,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::SetPinned { inodes, is_pinned: true } => {
             inodes.iter().map(|inode| Inode(*inode, Inspect)).collect()
         }
+        Operation::ChangeSnapshots(_) => return None,
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
         Operation::CreateAndCommit { .. } => return None,

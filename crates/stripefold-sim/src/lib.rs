@@ -23,4 +23,4 @@ pub use kernel::LocalChange;
 pub use mount::{Location, OpenHandle, SimulatedMount, create_location, describe_new_inode};
 pub use plan::Overrides;
 pub use run::{Report, run_seed};
-pub use workloads::{WorkloadKind, generate_content};
+pub use workloads::{WorkloadKind, generate_content, read_snapshot};

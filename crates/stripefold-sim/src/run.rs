@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stripefold_protocol::{InodeId, NodeKind};
+use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
@@ -83,6 +83,10 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     cluster.wait_until_ok("namespace", REPAIR_TIMEOUT, || check_namespace(&cluster, &mount)).await;
 
     tracing::info!("deleting everything");
+    for snapshot in mount.client.list_snapshots().await.expect("[availability] snapshot list") {
+        let result = mount.client.delete_snapshot(snapshot.key, &UserCredentials::ROOT).await;
+        result.expect("[snapshot] a listed snapshot can be deleted");
+    }
     let result = remove_tree(&mount, InodeId::ROOT).await;
     result.unwrap_or_else(|error| panic!("[namespace] cannot delete everything: {error}"));
     injector.check_divergence(&cluster.wait_until_healthy(REPAIR_TIMEOUT).await);

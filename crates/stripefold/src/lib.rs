@@ -12,6 +12,7 @@ pub mod config;
 pub mod demo;
 pub mod local;
 pub mod monitoring;
+pub mod snapshot;
 pub mod status;
 pub mod tree;
 
@@ -56,6 +57,9 @@ pub enum Command {
     /// Own a directory tree on a mount, so that its small changes do not wait
     #[command(subcommand)]
     Tree(tree::TreeCommand),
+    /// Create, list, delete and schedule read-only snapshots of directories on a mount
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     /// Show health, capacity and rebuild progress
     Status(status::StatusArguments),
     /// Wait until the health is ok
@@ -83,6 +87,7 @@ impl Command {
             Self::Storage(arguments) => arguments.run(NodeKind::Storage),
             Self::Mount(arguments) => arguments.run(),
             Self::Tree(command) => command.run(),
+            Self::Snapshot(command) => command.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Wait(arguments) => arguments.run(),
             Self::Generate(command) => command.run(),

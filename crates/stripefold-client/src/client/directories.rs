@@ -4,7 +4,7 @@
 //! returns each entry that exists throughout exactly once, and holds only one page.
 
 use stripefold_protocol::metadata::{DirectoryPosition, LeaseKey, OwnershipChange};
-use stripefold_protocol::{InodeId, Result, get_partition_index, get_partition_start};
+use stripefold_protocol::{Errno, InodeId, Name, Result, get_partition_index, get_partition_start};
 
 use super::Client;
 use crate::cache::Partition;
@@ -23,6 +23,10 @@ pub(super) struct DirectoryStream {
 }
 
 impl DirectoryStream {
+    fn new(directory: InodeId) -> Self {
+        Self { directory, start_cookie: None, entries: Vec::new(), next_position: None }
+    }
+
     /// The index in `entries` of the entry after `cookie`. A cookie outside the page is a seek.
     fn seek_to_cookie(&mut self, cookie: u64) -> usize {
         if let Ok(index) = self.entries.binary_search_by_key(&cookie, |entry| entry.cookie) {
@@ -57,13 +61,28 @@ impl DirectoryStream {
 
 impl Client {
     pub fn open_directory(&self, directory: InodeId) -> DirectoryHandle {
-        let stream = DirectoryStream {
-            directory,
-            start_cookie: None,
-            entries: Vec::new(),
-            next_position: None,
-        };
-        DirectoryHandle(self.0.directory_handles.insert(stream.into()))
+        DirectoryHandle(self.0.directory_handles.insert(DirectoryStream::new(directory).into()))
+    }
+
+    /// Fails with `NotFound` unless an entry of `directory` refers to `inode`.
+    pub(super) async fn find_entry_name(&self, directory: InodeId, inode: InodeId) -> Result<Name> {
+        let mut stream = DirectoryStream::new(directory);
+        stream.seek_to_cookie(0);
+        while self.read_next_page(&mut stream).await? {
+            if let Some(found) = stream.entries.iter().find(|found| found.entry.inode == inode) {
+                return Ok(found.name.clone());
+            }
+        }
+        Err(Errno::NotFound.into())
+    }
+
+    /// Returns false at the end of the directory.
+    async fn read_next_page(&self, stream: &mut DirectoryStream) -> Result<bool> {
+        let Some(position) = &stream.next_position else { return Ok(false) };
+        let attempt = || self.read_page(stream.directory, position);
+        let (page, next_partition) = self.0.metadata.follow_splits(attempt).await?;
+        stream.replace_page(page, next_partition);
+        Ok(true)
     }
 
     /// Up to `max_count` entries after `cookie`, without `.` and `..`. Empty at the end. Under a
@@ -76,13 +95,8 @@ impl Client {
     ) -> Result<Vec<DirectoryEntry>> {
         let stream = self.0.directory_handles.get(handle.0)?;
         let mut stream = stream.lock().await;
-        let (directory, mut index) = (stream.directory, stream.seek_to_cookie(cookie));
-        while index == stream.entries.len()
-            && let Some(position) = stream.next_position.clone()
-        {
-            let attempt = || self.read_page(directory, &position);
-            let (page, next_partition) = self.0.metadata.follow_splits(attempt).await?;
-            stream.replace_page(page, next_partition);
+        let mut index = stream.seek_to_cookie(cookie);
+        while index == stream.entries.len() && self.read_next_page(&mut stream).await? {
             index = 0;
         }
         Ok(stream.entries[index..].iter().take(max_count).cloned().collect())

@@ -1,6 +1,7 @@
 //! The public API.
 
 mod attributes;
+mod capture;
 mod directories;
 mod files;
 mod growth;
@@ -8,10 +9,12 @@ mod images;
 mod locks;
 mod mappings;
 mod names;
+mod paths;
 mod pins;
 mod removal;
 mod rename;
 mod scope;
+mod snapshots;
 mod statistics;
 mod xattrs;
 

@@ -39,7 +39,7 @@ fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
 }
 
 /// Completes the inode of a split directory with the attributes of all its partitions.
-fn merge_partitions(inode: &mut Inode, partitions: &[PartitionAttributes]) {
+pub(super) fn merge_partitions(inode: &mut Inode, partitions: &[PartitionAttributes]) {
     let counts = partitions.iter().map(|partition| partition.subdirectory_count);
     inode.link_count = counts.fold(2, u32::saturating_add);
     let times = partitions.iter().map(|partition| partition.change_time);

@@ -71,7 +71,7 @@ impl Metadata {
     }
 
     /// The kernel does not learn the result of a cancelled call, so it must drop what that changed.
-    pub(super) fn invalidate_unreported_effects(self: &Arc<Self>, effects: &Effects) {
+    pub fn invalidate_unreported_effects(self: &Arc<Self>, effects: &Effects) {
         if self.get_kernel_cache().is_none() {
             return;
         }

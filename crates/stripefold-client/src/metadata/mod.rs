@@ -1,5 +1,6 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
+mod capture;
 mod directory_attributes;
 mod effects;
 mod exposure;
@@ -30,6 +31,7 @@ use stripefold_protocol::{CacheId, Error, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
+pub(crate) use self::capture::CapturedTree;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;

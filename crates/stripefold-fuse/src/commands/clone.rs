@@ -1,16 +1,32 @@
 //! `tree clone`, which runs on the parent of its target.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::image::AttachOptions;
-use stripefold_protocol::{Capability, EXECUTE_ACCESS, Name, WRITE_ACCESS};
+use stripefold_client::ImageWriter;
+use stripefold_protocol::image::{AttachOptions, ImageTree};
+use stripefold_protocol::{Capability, EXECUTE_ACCESS, Error, InodeId, Name, WRITE_ACCESS};
 
+use super::snapshots::describe_capture_error;
 use super::{CommandContext, DirectoryToken, MountCommand};
 
 #[derive(Serialize, Deserialize)]
 pub struct CloneTree {
     pub source: DirectoryToken,
     pub name: Name,
+}
+
+/// The writer pins the image.
+async fn capture_source(
+    context: &CommandContext,
+    source: InodeId,
+) -> Result<(ImageTree, ImageWriter), Error> {
+    let (client, report_progress) = (&context.client, |count| context.report_progress(count, None));
+    let writer = client.begin_image(source.get_shard()).await?;
+    let builder =
+        client.capture_tree(source, &context.credentials, &writer, &report_progress).await?;
+    // `tree remove` empties a tree after it has lost its path.
+    client.find_directory_path(source).await?;
+    Ok((writer.seal(builder, source.0).await?, writer))
 }
 
 impl MountCommand for CloneTree {
@@ -24,7 +40,14 @@ impl MountCommand for CloneTree {
         context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
         let tree = client.find_image_tree(source).await?;
         let tree = tree.filter(|tree| tree.is_readable_by(credentials));
-        let tree = tree.context("the source is not a snapshot that the caller can read")?;
+        let (tree, _writer) = match tree {
+            Some(tree) => (tree, None),
+            None => {
+                let capture = context.run_until_cancelled(capture_source(context, source)).await?;
+                let (tree, writer) = describe_capture_error(context, capture)?;
+                (tree, Some(writer))
+            }
+        };
         ensure!(
             !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
             "the source contains a device file, which only root can create"

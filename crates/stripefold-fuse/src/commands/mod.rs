@@ -8,6 +8,7 @@ mod messages;
 mod ownership;
 mod removal;
 mod server;
+mod snapshots;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,6 +20,7 @@ pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
 pub(crate) use self::server::CommandServer;
+pub use self::snapshots::{CreateSnapshot, DeleteSnapshot, ListSnapshots, SetSnapshotSchedule};
 
 /// The mount trusts no field of a command: any local process can send any value.
 pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
@@ -38,6 +40,10 @@ pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
 }
 
 fn register_commands(server: &mut CommandServer) {
+    server.register_command::<CreateSnapshot>();
+    server.register_command::<DeleteSnapshot>();
+    server.register_command::<ListSnapshots>();
+    server.register_command::<SetSnapshotSchedule>();
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
     server.register_command::<CloneTree>();

@@ -1,5 +1,6 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
+mod captures;
 mod cold_reads;
 mod contention;
 mod directory_writers;
@@ -17,6 +18,7 @@ mod pack_compaction;
 mod packing;
 mod removal;
 mod sessions;
+mod snapshot_schedules;
 mod staging_credits;
 mod transactions;
 mod tree_reads;
@@ -132,6 +134,9 @@ impl Leader {
         leader.spawn(leader.clone().delete_detached_trees());
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
+        if shard == InodeId::ROOT.get_shard() {
+            leader.spawn(leader.clone().run_snapshot_schedules(node.network.clone()));
+        }
         leader
     }
 

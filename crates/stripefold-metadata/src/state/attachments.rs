@@ -67,6 +67,17 @@ impl Applier<'_> {
         tree: ImageTree,
         options: AttachOptions,
     ) -> Result<Workflow> {
+        let attachment = self.prepare_attachment(parent, tree, options)?;
+        let home_shard = self.choose_home_shard(parent, &name);
+        Ok(Workflow::AttachImage { name, attachment, home_shard })
+    }
+
+    pub(super) fn prepare_attachment(
+        &self,
+        parent: InodeId,
+        tree: ImageTree,
+        options: AttachOptions,
+    ) -> Result<Box<NewAttachment>> {
         tree.root.validate()?;
         let attachment = NewAttachment { pin: self.create_pin_id(), parent, tree, options };
         let ImageTree { image, root, directory } = &attachment.tree;
@@ -79,8 +90,7 @@ impl Applier<'_> {
             )));
         }
         self.validate_shard(image.shard)?;
-        let home_shard = self.choose_home_shard(parent, &name);
-        Ok(Workflow::AttachImage { name, attachment: Box::new(attachment), home_shard })
+        Ok(Box::new(attachment))
     }
 
     /// Creates the root directory, still without a name. The image must have the pin.

@@ -165,6 +165,7 @@ impl Applier<'_> {
         directory: InodeId,
         name: Name,
     ) -> Result<NameState> {
+        self.state.captures.check_not_frozen(directory)?;
         self.get_reader().check_no_fence(directory)?;
         self.check_no_exclusive_lease(directory, Some(self.cache))?;
         match self.get_reader().read_unlocked_name(directory, name) {
@@ -235,11 +236,14 @@ impl Applier<'_> {
             let (shard, time) = (self.state.id, self.entry_time);
             self.effects.entries.push(EntryChange { shard, index, time, directory, name, entry });
         }
-        self.check_split(
-            directory,
-            &mut partition,
-            previous.entry.is_none() && record.entry.is_some(),
-        );
+        // The snapshot directory has to stay in the shard of the registry.
+        if !partition.is_read_only {
+            self.check_split(
+                directory,
+                &mut partition,
+                previous.entry.is_none() && record.entry.is_some(),
+            );
+        }
         self.write_partition(directory, &partition);
         Ok(())
     }

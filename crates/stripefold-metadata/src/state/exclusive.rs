@@ -72,6 +72,7 @@ impl Applier<'_> {
         Ok(is_cache_current
             && leases.list_holders(key).all(|holder| holder == (session, cache))
             && !leases.has_revocations(key)
+            && !self.state.captures.is_write_lease_frozen(directory)
             && partition.status == PartitionStatus::Open
             && partition.locked_entry_count == 0
             && reader.find_fence(directory)?.is_none()
@@ -124,6 +125,7 @@ impl Applier<'_> {
     /// Fails with `ReadOnly` in a snapshot.
     pub(super) fn check_no_other_writer(&mut self, inode: &Inode) -> Result<()> {
         inode.check_writable()?;
+        self.state.captures.check_not_frozen(inode.id)?;
         match find_covering_directory(inode).filter(|_| !self.is_format_1) {
             Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
             None => Ok(()),

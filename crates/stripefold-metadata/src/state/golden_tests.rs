@@ -21,6 +21,8 @@ stripefold_golden::define_golden_tests!(
     revocation: ((SessionId, Revocation), CacheId),
     lock_grant: ((InodeId, SessionId), file_locks::SessionLocks),
     transaction: (u64, Transaction),
+    snapshot: (u64, Snapshot),
+    snapshot_schedule: (u64, SnapshotSchedule),
     packer: (packs::PackSource, SessionId),
     step_result: (StepId, Outcome),
     dirty_partition: (InodeId, PartitionSummary),

@@ -31,6 +31,8 @@ pub enum Prefix {
     LockGrants = 50,
     MiscountedStripeCount = 60,
     IncreaseMarkers = 110,
+    Snapshots = 111,
+    SnapshotSchedules = 112,
     StagedWindows = 70,
     Packers = 71,
     PackMembers = 72,

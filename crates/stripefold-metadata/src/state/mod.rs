@@ -2,6 +2,7 @@
 
 mod attachments;
 mod capability_key;
+mod captures;
 mod command;
 mod commits;
 mod directories;
@@ -24,6 +25,7 @@ mod prefetch;
 mod queries;
 mod removal;
 mod sessions;
+mod snapshots;
 mod splits;
 mod staging;
 mod steps;
@@ -53,12 +55,13 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::image::ImageId;
-use stripefold_protocol::metadata::{Effects, LeaseKey};
+use stripefold_protocol::metadata::{Effects, LeaseKey, Snapshot, SnapshotSchedule};
 use stripefold_protocol::{
     CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
+pub use self::captures::{Capture, Captures};
 pub use self::command::*;
 pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
@@ -113,6 +116,10 @@ pub struct ShardState {
     fences: Table<InodeId, removal::Fence>,
     pins: Table<(InodeId, SessionId), ()>,
     pub transactions: Table<u64, Transaction>,
+    /// By the log index of their creation.
+    pub snapshots: Table<u64, Snapshot>,
+    pub snapshot_schedules: Table<u64, SnapshotSchedule>,
+    pub captures: Captures,
     step_results: Table<StepId, Outcome>,
     /// Each coordinator's `finished_below`.
     coordinators: Table<ShardId, u64>,
@@ -166,6 +173,9 @@ impl ShardState {
             fences,
             pins,
             transactions,
+            snapshots,
+            snapshot_schedules,
+            captures,
             step_results,
             coordinators,
             dirty_partitions,
@@ -187,6 +197,9 @@ impl ShardState {
         fences.observe_change(key, value)?;
         pins.observe_change(key, value)?;
         transactions.observe_change(key, value)?;
+        snapshots.observe_change(key, value)?;
+        snapshot_schedules.observe_change(key, value)?;
+        captures.observe_change(key, value)?;
         step_results.observe_change(key, value)?;
         coordinators.observe_change(key, value)?;
         dirty_partitions.observe_change(key, value)?;
@@ -244,6 +257,9 @@ impl StateMachine for ShardState {
             fences: Table::load(Prefix::Fences, store)?,
             pins: Table::load(Prefix::Pins, store)?,
             transactions: Table::load(Prefix::Transactions, store)?,
+            snapshots: Table::load(Prefix::Snapshots, store)?,
+            snapshot_schedules: Table::load(Prefix::SnapshotSchedules, store)?,
+            captures: Captures::default(),
             step_results: Table::load(Prefix::StepResults, store)?,
             coordinators: Table::load(Prefix::Coordinators, store)?,
             dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,

@@ -111,6 +111,7 @@ impl Applier<'_> {
                 self.change_ownership(session, directory, change)?
             }
             Operation::AdvanceWatermarks => {}
+            Operation::ChangeSnapshots(change) => return self.change_snapshots(*change),
             Operation::ChangeImage { image, change } => {
                 return self.change_image(session, image, change);
             }

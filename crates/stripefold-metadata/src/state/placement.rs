@@ -1,7 +1,7 @@
 //! Chooses the shard of a new directory.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{LeaseKey, NewInode};
+use stripefold_protocol::metadata::{LeaseKey, NewInode, is_snapshot_directory};
 use stripefold_protocol::{CacheId, InodeId, Name, Result, SessionId, ShardId};
 
 use super::Applier;
@@ -27,7 +27,10 @@ impl Applier<'_> {
         inode: NewInode,
     ) -> Result<Workflow> {
         inode.validate()?;
-        let home_shard = self.choose_home_shard(directory, &name);
+        let (inode, home_shard) = match is_snapshot_directory(directory, &name) {
+            true => (NewInode::new(inode.kind, 0o555, 0, 0), InodeId::ROOT.get_shard()),
+            false => (inode, self.choose_home_shard(directory, &name)),
+        };
         Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })
     }
 

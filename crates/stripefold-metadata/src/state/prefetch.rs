@@ -55,6 +55,7 @@ impl Prefetch {
             Operation::ChangeOwnership { .. }
             | Operation::SetPinned { .. }
             | Operation::ChangeImage { .. }
+            | Operation::ChangeSnapshots(_)
             | Operation::AdvanceWatermarks => Vec::new(),
         }
     }

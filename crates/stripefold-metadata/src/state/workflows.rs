@@ -66,6 +66,7 @@ pub enum Workflow {
         home_shard: ShardId,
     },
     Image(ImageWorkflow),
+    Snapshot(super::snapshots::SnapshotWorkflow),
 }
 
 /// A name and the shard that holds it.
@@ -105,6 +106,7 @@ impl Workflow {
                 let entry = execution.run_step(home_shard, step)?.to_entry();
                 execution.finish(vec![location.build_resolve_step(entry)])
             }
+            Self::Snapshot(workflow) => execution.run_snapshot_workflow(workflow),
             Self::Image(workflow) => execution.run_image_workflow(workflow),
             Self::Link { directory, name, target } => {
                 let location = locate(directory, name);

@@ -1,17 +1,21 @@
 //! Requests to the leader of a metadata shard.
 
 mod attributes;
+mod capture;
 mod lock;
 mod log;
 mod mutation;
 mod query;
 mod session;
+mod snapshot;
 mod tree;
 
 pub use attributes::*;
+pub use capture::*;
 pub use lock::*;
 pub use log::*;
 pub use mutation::*;
 pub use query::*;
 pub use session::*;
+pub use snapshot::*;
 pub use tree::*;

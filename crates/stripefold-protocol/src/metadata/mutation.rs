@@ -131,6 +131,8 @@ pub enum Operation {
         tree: Box<ImageTree>,
         options: AttachOptions,
     },
+    /// In the root directory's shard.
+    ChangeSnapshots(Box<super::SnapshotChange>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod packs;
 mod records;
 mod regions;
 mod replacement;
+mod snapshots;
 mod tree_removal;
 mod trees;
 mod write_back;
@@ -22,6 +23,7 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::{InodeId, Result};
 use stripefold_sim_platform::World;
 
+pub use self::snapshots::read_snapshot;
 use crate::SimulatedMount;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -46,6 +48,8 @@ pub enum WorkloadKind {
     Trees,
     /// Whole trees are removed while other mounts change them.
     TreeRemoval,
+    /// Snapshots of a tree that spans shards, while all mounts change it.
+    Snapshots,
     /// Small files that share packs, and are overwritten or deleted while those are written.
     Packs,
     /// Removals and attribute changes under write leases, while other mounts read the tree.
@@ -77,6 +81,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::TreeRemoval => Arc::new(tree_removal::TreeRemoval::new(root)),
+        WorkloadKind::Snapshots => Arc::new(snapshots::Snapshots::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
         WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),

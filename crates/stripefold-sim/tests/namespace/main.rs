@@ -14,6 +14,7 @@ mod owned_trees;
 mod races;
 mod sessions;
 mod settings;
+mod snapshots;
 mod times;
 mod write_back;
 

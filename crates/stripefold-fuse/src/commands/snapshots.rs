@@ -1,0 +1,137 @@
+//! `stripefold snapshot`.
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey, SnapshotSchedule};
+use stripefold_protocol::{Errno, Error, Name};
+
+use super::{CommandContext, MountCommand};
+
+/// The path from the root of the file system. `removed_names` follow the command's directory.
+async fn build_path(context: &CommandContext, removed_names: Vec<Name>) -> Result<Vec<Name>> {
+    Ok([context.client.find_directory_path(context.directory).await?, removed_names].concat())
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CreateSnapshot(pub Name);
+
+impl MountCommand for CreateSnapshot {
+    type Reply = Snapshot;
+    const NAME: &'static str = "create-snapshot";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<Snapshot> {
+        let key = SnapshotKey { source: build_path(context, Vec::new()).await?, name: self.0 };
+        let (client, report_progress) =
+            (&context.client, |count| context.report_progress(count, None));
+        let preparation = client.prepare_snapshot(key, &context.credentials, &report_progress);
+        let prepared =
+            describe_capture_error(context, context.run_until_cancelled(preparation).await?)?;
+        match client.publish_snapshot(prepared).await {
+            Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
+            result => Ok(result?),
+        }
+    }
+}
+
+/// Those of a path and of the paths below it.
+#[derive(Serialize, Deserialize)]
+pub struct ListSnapshots {
+    pub removed_names: Vec<Name>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotListing {
+    pub path: Vec<Name>,
+    pub snapshots: Vec<Snapshot>,
+    pub schedules: Vec<SnapshotSchedule>,
+}
+
+impl MountCommand for ListSnapshots {
+    type Reply = SnapshotListing;
+    const NAME: &'static str = "list-snapshots";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<SnapshotListing> {
+        let (path, user) = (build_path(context, self.removed_names).await?, &context.credentials);
+        let mut snapshots = context.client.list_snapshots().await?;
+        snapshots.retain(|row| row.key.source.starts_with(&path) && row.is_visible_to(user));
+        let mut schedules = context.client.list_snapshot_schedules().await?;
+        schedules.retain(|row| row.key.source.starts_with(&path) && user.is_owner(row.creator.uid));
+        Ok(SnapshotListing { path, snapshots, schedules })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DeleteSnapshot {
+    pub removed_names: Vec<Name>,
+    /// Without it the path is that of the snapshot, instead of its source.
+    pub name: Option<Name>,
+}
+
+impl MountCommand for DeleteSnapshot {
+    type Reply = ();
+    const NAME: &'static str = "delete-snapshot";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let path = build_path(context, self.removed_names).await?;
+        let key = match self.name {
+            Some(name) => SnapshotKey { source: path, name },
+            None => {
+                let mut snapshots = context.client.list_snapshots().await?.into_iter();
+                match snapshots.find(|snapshot| snapshot.get_path().as_ref() == Ok(&path)) {
+                    Some(snapshot) => snapshot.key,
+                    None => bail!("that is not the path of a snapshot; a source needs a NAME"),
+                }
+            }
+        };
+        describe_refusal(
+            context.client.delete_snapshot(key, &context.credentials).await,
+            "snapshot",
+        )
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SetSnapshotSchedule {
+    pub removed_names: Vec<Name>,
+    pub name: Name,
+    pub policy: Option<SchedulePolicy>,
+}
+
+impl MountCommand for SetSnapshotSchedule {
+    type Reply = ();
+    const NAME: &'static str = "set-snapshot-schedule";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let source = build_path(context, self.removed_names).await?;
+        let (key, user) = (SnapshotKey { source, name: self.name }, &context.credentials);
+        let result = context.client.set_snapshot_schedule(key, user, self.policy).await;
+        describe_refusal(result, if self.policy.is_some() { "directory" } else { "schedule" })
+    }
+}
+
+fn describe_refusal(result: Result<(), Error>, missing_kind: &str) -> Result<()> {
+    match result {
+        Err(Error::Posix(Errno::NotFound)) => bail!("there is no such {missing_kind}"),
+        Err(Error::Posix(Errno::NotPermitted)) => bail!("another user has created it"),
+        result => Ok(result?),
+    }
+}
+
+pub(super) fn describe_capture_error<T>(
+    context: &CommandContext,
+    result: Result<T, Error>,
+) -> Result<T> {
+    match result {
+        Err(Error::Posix(Errno::AccessDenied)) => {
+            bail!("Permission denied: uid {} cannot read all of it", context.credentials.uid)
+        }
+        Err(Error::Posix(Errno::Busy)) => {
+            bail!("a silent mount owns a part of it; see `stripefold tree take-over`")
+        }
+        result => Ok(result?),
+    }
+}

@@ -1,0 +1,338 @@
+//! The captures that a leader serves: what each has read, and what has changed since.
+//!
+//! None of this is replicated. A capture is correct because it observes every applied write set. A
+//! freeze only makes it finish, so it may begin and end at any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_protocol::metadata::{
+    CapturePage, CaptureRecord, CaptureRoot, CapturedInode, LeaseKey, MAX_CAPTURE_INODE_COUNT,
+    MAX_PAGE_LENGTH, is_snapshot_directory,
+};
+use stripefold_protocol::{
+    Errno, Error, FileKind, Inode, InodeId, Name, Result, SessionId, decode, encode,
+};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::directories::EntryRecord;
+use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_entry_key, build_key, parse_key};
+use super::{Reader, find_covering_directory};
+
+/// Per shard. Each adds a hash lookup to every applied change.
+const MAX_CAPTURE_COUNT: usize = 32;
+const MAX_PAGE_SIZE: usize = 4 << 20;
+/// Limits the time for which a capture holds the shard's read lock.
+const MAX_BATCH_READ_COUNT: usize = 1024;
+
+/// Shared by a replica's state and its copy for execution.
+#[derive(Clone, Default)]
+pub struct Captures(Arc<RwLock<BTreeMap<u64, Arc<Capture>>>>);
+
+#[derive(Default)]
+pub struct Capture {
+    pub is_frozen: AtomicBool,
+    /// Signals a request, and the end of the capture.
+    pub requested: Arc<Notify>,
+    pub progress: Mutex<CaptureProgress>,
+}
+
+/// In the order of reading, so that inodes are read in the order of their keys.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Item {
+    WriteLease(InodeId),
+    /// The names of a partition after the given one.
+    Listing(InodeId, Option<Name>),
+    Entry(InodeId, Name),
+    Extents(InodeId, u64),
+    Inode(InodeId),
+}
+
+#[derive(Default)]
+pub struct CaptureProgress {
+    next_sequence: u64,
+    /// The digest of each inode that has been read.
+    inodes: FxHashMap<InodeId, Option<u64>>,
+    partitions: FxHashSet<InodeId>,
+    /// The directories whose write lease covers any of the above.
+    covering_directories: FxHashSet<InodeId>,
+    round: BTreeSet<Item>,
+    next_round: BTreeSet<Item>,
+    records: Vec<CaptureRecord>,
+    page_size: usize,
+}
+
+/// Ignores the changes that a freeze cannot refuse, such as those of a hard link outside the tree.
+fn compute_digest(inode: &Inode) -> u64 {
+    xxh3_64(&encode(&Inode {
+        version: 0,
+        atime: Default::default(),
+        ctime: Default::default(),
+        link_count: inode.link_count.min(1),
+        parent: InodeId::ROOT,
+        is_volatile: false,
+        ..inode.clone()
+    }))
+}
+
+impl Captures {
+    pub fn start_capture(&self, id: u64) -> Result<Arc<Capture>> {
+        let mut captures = self.0.write();
+        if captures.len() >= MAX_CAPTURE_COUNT {
+            return Err(Error::Busy);
+        }
+        Ok(captures.entry(id).or_default().clone())
+    }
+
+    pub fn get_capture(&self, id: u64) -> Result<Arc<Capture>> {
+        self.0.read().get(&id).cloned().ok_or(Errno::Stale.into())
+    }
+
+    pub fn end_capture(&self, id: u64) {
+        if let Some(capture) = self.0.write().remove(&id) {
+            capture.requested.notify_waiters();
+        }
+    }
+
+    /// Fails with `Conflict` if a frozen capture has read the inode or entries of `id`.
+    pub(super) fn check_not_frozen(&self, id: InodeId) -> Result<()> {
+        let is_read =
+            |read: &CaptureProgress| read.inodes.contains_key(&id) || read.partitions.contains(&id);
+        if self.has_frozen_capture(is_read) { Err(Error::Conflict) } else { Ok(()) }
+    }
+
+    pub(super) fn is_write_lease_frozen(&self, directory: InodeId) -> bool {
+        self.has_frozen_capture(|read| read.covering_directories.contains(&directory))
+    }
+
+    fn has_frozen_capture(&self, predicate: impl Fn(&CaptureProgress) -> bool) -> bool {
+        self.0.read().values().any(|capture| {
+            capture.is_frozen.load(Ordering::Relaxed) && predicate(&capture.progress.lock())
+        })
+    }
+
+    pub(super) fn observe_change(&self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let captures = self.0.read();
+        captures.values().try_for_each(|capture| capture.progress.lock().observe_change(key, value))
+    }
+}
+
+impl CaptureProgress {
+    fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let has_prefix = |prefix: Prefix| key.first() == Some(&(prefix as u8));
+        let item = if self.next_round.len() > MAX_CAPTURE_INODE_COUNT {
+            // The next page fails.
+            None
+        } else if has_prefix(Prefix::Entry) {
+            let ([directory, _], name) = parse_key(key)?;
+            let directory = InodeId(directory);
+            let name = self.partitions.contains(&directory).then(|| Name::new(name));
+            name.transpose()?.map(|name| Item::Entry(directory, name))
+        } else if [Prefix::Inode, Prefix::Extent, Prefix::Xattrs].into_iter().any(has_prefix) {
+            let id = InodeId(parse_key::<1>(key)?.0[0]);
+            let Some(&Some(digest)) = self.inodes.get(&id) else { return Ok(()) };
+            let record = value.filter(|_| has_prefix(Prefix::Inode)).map(decode::<InodeRecord>);
+            let new_digest = record.transpose()?.map(|record| compute_digest(&record.inode));
+            (new_digest != Some(digest)).then_some(Item::Inode(id))
+        } else if has_prefix(Prefix::Leases)
+            && let (LeaseKey::Exclusive(directory), SessionId(_)) = decode(&key[1..])?
+        {
+            self.covering_directories.contains(&directory).then_some(Item::WriteLease(directory))
+        } else {
+            None
+        };
+        self.next_round.extend(item);
+        Ok(())
+    }
+
+    pub fn begin_page(&mut self, sequence: u64, roots: &[CaptureRoot]) -> Result<()> {
+        if sequence != self.next_sequence || self.next_round.len() > MAX_CAPTURE_INODE_COUNT {
+            return Err(Errno::Stale.into());
+        }
+        self.next_sequence += 1;
+        // Changes wait for the next round, so that writers cannot prolong this one.
+        if self.round.is_empty() {
+            self.round = take(&mut self.next_round);
+        }
+        for root in roots {
+            match *root {
+                CaptureRoot::Inode(id) => self.add_inode(id),
+                CaptureRoot::Partition(directory) => self.add_partition(directory),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_page_complete(&self) -> bool {
+        self.round.is_empty() || self.page_size >= MAX_PAGE_SIZE
+    }
+
+    pub fn take_page(&mut self) -> CapturePage {
+        self.page_size = 0;
+        let is_last = self.round.is_empty();
+        let is_current = is_last && self.next_round.is_empty();
+        CapturePage { records: take(&mut self.records), is_last, is_current }
+    }
+
+    /// Adds to the page. `check_write_lease` fails with `Conflict` while a directory has one.
+    /// Returns the directories to materialize before the next call.
+    pub fn read_batch(
+        &mut self,
+        reader: Reader<'_>,
+        check_write_lease: impl Fn(InodeId) -> Result<()>,
+    ) -> Result<Vec<InodeId>> {
+        let (mut read_count, mut cold_items, mut lazy_directories) = (0, Vec::new(), Vec::new());
+        while read_count < MAX_BATCH_READ_COUNT
+            && !self.is_page_complete()
+            && let Some(item) = self.round.pop_first()
+        {
+            let previous_length = self.round.len();
+            let result = match &item {
+                Item::WriteLease(directory) => check_write_lease(*directory),
+                Item::Listing(directory, name) => self.read_listing(reader, *directory, name),
+                Item::Entry(directory, name) => self.read_entry(reader, *directory, name),
+                Item::Extents(id, offset) => self.read_extents(reader, *id, *offset),
+                Item::Inode(id) => self.read_inode(reader, *id),
+            };
+            match result {
+                Err(Error::Conflict) => drop(self.next_round.insert(item)),
+                Err(Error::Busy) => cold_items.push(item),
+                Err(Error::LazyDirectory(directory)) => {
+                    lazy_directories.push(directory);
+                    cold_items.push(item);
+                }
+                // The caller repeats a read that has missed the cache, whatever its result.
+                Err(error) => {
+                    self.round.extend(cold_items.into_iter().chain([item]));
+                    return Err(error);
+                }
+                Ok(()) => {}
+            }
+            read_count += 1 + self.round.len() - previous_length;
+        }
+        self.round.extend(cold_items);
+        if self.inodes.len() + self.partitions.len() > 2 * MAX_CAPTURE_INODE_COUNT {
+            return Err(Error::Invalid(format!(
+                "the tree has more than {MAX_CAPTURE_INODE_COUNT} inodes"
+            )));
+        }
+        Ok(lazy_directories)
+    }
+
+    fn add_inode(&mut self, id: InodeId) {
+        self.inodes.entry(id).or_insert_with(|| {
+            self.round.insert(Item::Inode(id));
+            None
+        });
+    }
+
+    fn add_partition(&mut self, directory: InodeId) {
+        if self.partitions.insert(directory) {
+            self.round.insert(Item::Listing(directory, None));
+            self.add_covering_directory(directory);
+        }
+    }
+
+    fn add_covering_directory(&mut self, directory: InodeId) {
+        if self.covering_directories.insert(directory) {
+            self.round.insert(Item::WriteLease(directory));
+        }
+    }
+
+    fn add_record(&mut self, record: CaptureRecord) {
+        self.page_size += record.estimate_size();
+        self.records.push(record);
+    }
+
+    fn read_inode(&mut self, reader: Reader<'_>, id: InodeId) -> Result<()> {
+        let Some(inode) = reader.read_inode(id)? else {
+            self.add_record(CaptureRecord::Inode(id, None));
+            return Ok(());
+        };
+        let xattrs = if inode.has_xattrs { reader.get_xattrs(id)? } else { Vec::new() };
+        // A volatile file can return to its directory's lease without a change of its digest.
+        let inode = Inode { is_volatile: false, ..inode };
+        self.inodes.insert(id, Some(compute_digest(&inode)));
+        if let Some(directory) = find_covering_directory(&inode) {
+            self.add_covering_directory(directory);
+        }
+        if inode.kind == FileKind::Directory {
+            self.add_partition(id);
+        } else if inode.extents.is_none() {
+            self.round.insert(Item::Extents(id, 0));
+        }
+        self.add_record(CaptureRecord::Inode(id, Some(Box::new(CapturedInode { inode, xattrs }))));
+        Ok(())
+    }
+
+    fn read_extents(&mut self, reader: Reader<'_>, id: InodeId, offset: u64) -> Result<()> {
+        let page = match reader.read_extents(id, offset, u64::MAX) {
+            // The purge is a change for the next round.
+            Err(Error::Posix(Errno::Stale)) => return Ok(()),
+            result => result?,
+        };
+        if page.covered_end < u64::MAX {
+            self.round.insert(Item::Extents(id, page.covered_end));
+        }
+        self.add_record(CaptureRecord::Extents(id, page.extents));
+        Ok(())
+    }
+
+    fn read_entry(&mut self, reader: Reader<'_>, directory: InodeId, name: &Name) -> Result<()> {
+        let record = reader.store.get_record(&build_entry_key(directory, name))?;
+        self.add_entries(reader, directory, vec![(name.clone(), record.unwrap_or_default())])
+    }
+
+    fn read_listing(
+        &mut self,
+        reader: Reader<'_>,
+        directory: InodeId,
+        previous_name: &Option<Name>,
+    ) -> Result<()> {
+        if reader.find_partition(directory)?.is_some_and(|partition| partition.is_lazy) {
+            return Err(Error::LazyDirectory(directory));
+        }
+        let start_key = match previous_name {
+            Some(name) => [build_entry_key(directory, name), vec![0]].concat(),
+            None => build_key(Prefix::Entry, &[directory.0], &[]),
+        };
+        let mut entries = Vec::new();
+        reader.scan_entries(directory, &start_key, |name, record| {
+            entries.push((name, record));
+            entries.len() < MAX_PAGE_LENGTH
+        })?;
+        let last_name = entries.get(MAX_PAGE_LENGTH - 1).map(|(name, _)| name.clone());
+        self.add_entries(reader, directory, entries)?;
+        self.round.extend(last_name.map(|name| Item::Listing(directory, Some(name))));
+        Ok(())
+    }
+
+    fn add_entries(
+        &mut self,
+        reader: Reader<'_>,
+        directory: InodeId,
+        records: Vec<(Name, EntryRecord)>,
+    ) -> Result<()> {
+        let attributes = reader.read_partition_attributes(directory)?;
+        let mut entries = Vec::with_capacity(records.len());
+        for (name, record) in records {
+            if record.is_locked {
+                self.next_round.insert(Item::Entry(directory, name));
+            } else if !is_snapshot_directory(directory, &name) {
+                let id = record.entry.map(|entry| entry.inode);
+                if let Some(id) = id.filter(|id| id.get_shard() == reader.state.id) {
+                    self.add_inode(id);
+                }
+                entries.push((name, id));
+            }
+        }
+        self.add_record(CaptureRecord::Entries(directory, attributes, entries));
+        Ok(())
+    }
+}

@@ -1,0 +1,231 @@
+//! The registry of snapshots and schedules, and the directory that shows the snapshots. Both are in
+//! the root directory's shard, so one entry changes them together.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{AttachOptions, ImageTree};
+use stripefold_protocol::metadata::{
+    SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotSchedule,
+};
+use stripefold_protocol::{
+    Errno, Error, InodeId, Name, Result, ShardId, Timestamp, UserCredentials, encode,
+};
+
+use super::attachments::NewAttachment;
+use super::directories::PartitionStatus;
+use super::images::ImageStep;
+use super::transactions::{Execution, WorkflowResult};
+use super::workflows::Workflow;
+use super::{Applier, ShardState, Step, Table};
+
+/// Of snapshots, and of schedules.
+const MAX_ROW_COUNT: usize = 16_384;
+/// Does not apply to root.
+const MAX_USER_ROW_COUNT: usize = 1024;
+const MAX_ROW_LENGTH: usize = 8 << 10;
+const MAX_PAGE_ROW_COUNT: usize = 256;
+const MAX_KEEP_COUNT: u32 = 1000;
+/// The resolution of the time in a scheduled snapshot's name.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum SnapshotWorkflow {
+    /// The name is locked and the image is pinned.
+    Attach {
+        name: Name,
+        attachment: Box<NewAttachment>,
+        home_shard: ShardId,
+    },
+    Detach {
+        directory: InodeId,
+        name: Name,
+        root: InodeId,
+    },
+}
+
+impl Execution<'_, '_> {
+    pub(super) fn run_snapshot_workflow(&mut self, workflow: SnapshotWorkflow) -> WorkflowResult {
+        let (shard, step) = match workflow {
+            SnapshotWorkflow::Attach { name, attachment, home_shard } => {
+                let directory = attachment.parent;
+                let step = Step::Image(ImageStep::Attach(attachment));
+                let entry = self.run_step(home_shard, step)?.to_entry();
+                (self.get_local_shard(), Step::ResolveEntry { directory, name, entry })
+            }
+            SnapshotWorkflow::Detach { directory, name, root } => {
+                let step = Step::ResolveEntry { directory, name, entry: None };
+                self.run_step(self.get_local_shard(), step)?;
+                (root.get_shard(), Step::DetachTrees(vec![root]))
+            }
+        };
+        self.run_step(shard, step).map(drop)
+    }
+}
+
+impl<V: Clone> Table<u64, V> {
+    pub fn list_page(&self, after: Option<u64>) -> Vec<(u64, V)> {
+        let rows = self.range(after.map_or(0, |number| number.saturating_add(1))..);
+        rows.take(MAX_PAGE_ROW_COUNT).map(|(number, row)| (*number, row.clone())).collect()
+    }
+}
+
+impl ShardState {
+    /// The schedules without a snapshot in their interval that contains `now`.
+    pub fn list_due_schedules(&self, now: Timestamp) -> Vec<u64> {
+        let latest_times: FxHashMap<_, _> = (self.snapshots.values())
+            .filter_map(|row| Some(((&row.key.source, row.schedule.as_ref()?), row.time)))
+            .collect();
+        self.snapshot_schedules.find_keys(|_, SnapshotSchedule { key, policy, .. }| {
+            let get_period = |time: &Timestamp| time.0 / policy.interval.as_nanos() as i128;
+            latest_times.get(&(&key.source, &key.name)).map(get_period) < Some(get_period(&now))
+        })
+    }
+}
+
+/// `uids` are those of the existing rows of a `kind`.
+fn check_room(
+    kind: &str,
+    uids: impl ExactSizeIterator<Item = u32>,
+    uid: u32,
+    row: &impl Serialize,
+) -> Result<()> {
+    let problem = if uids.len() >= MAX_ROW_COUNT {
+        format!("the file system has the limit of {MAX_ROW_COUNT} {kind}s")
+    } else if uid != 0 && uids.filter(|other| *other == uid).count() >= MAX_USER_ROW_COUNT {
+        format!("uid {uid} has the limit of {MAX_USER_ROW_COUNT} {kind}s")
+    } else if encode(row).len() > MAX_ROW_LENGTH {
+        format!("the path and permissions of the {kind} exceed {MAX_ROW_LENGTH} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(problem))
+}
+
+impl Applier<'_> {
+    pub(super) fn change_snapshots(&mut self, change: SnapshotChange) -> Result<Option<Workflow>> {
+        let workflow = match change {
+            SnapshotChange::Create(snapshot, tree) => Some(self.create_snapshot(snapshot, *tree)?),
+            SnapshotChange::Delete(key, user) => self.delete_snapshot(&key, &user)?,
+            SnapshotChange::SetSchedule(key, user, policy) => {
+                self.set_schedule(key, user, policy).map(|()| None)?
+            }
+        };
+        Ok(workflow.map(Workflow::Snapshot))
+    }
+
+    fn create_snapshot(&mut self, snapshot: Snapshot, tree: ImageTree) -> Result<SnapshotWorkflow> {
+        snapshot.key.validate()?;
+        let (directory, name) = (snapshot.directory, snapshot.get_entry_name()?);
+        let snapshots = self.state.snapshots.values();
+        if snapshots.clone().any(|other| other.key == snapshot.key) {
+            return Err(Errno::Exists.into());
+        }
+        check_room(
+            "snapshot",
+            snapshots.map(|row| row.creator_uid),
+            snapshot.creator_uid,
+            &snapshot,
+        )?;
+        let options = AttachOptions { is_read_only: true, new_owner: None };
+        let attachment = self.prepare_attachment(directory, tree, options)?;
+        self.claim_snapshot_directory(directory)?;
+        let state = self.get_reader().read_name(directory, name.clone())?;
+        if state.record.is_locked || state.record.entry.is_some() {
+            return Err(Errno::Exists.into());
+        }
+        let (image, home_shard) = (attachment.tree.image, self.choose_home_shard(directory, &name));
+        self.execute_image_step(ImageStep::Pin { image, pin: attachment.pin, shard: home_shard })?;
+        self.write_name(state, None, true)?;
+        self.state.snapshots.insert(self.store, self.index, snapshot);
+        Ok(SnapshotWorkflow::Attach { name, attachment, home_shard })
+    }
+
+    /// Makes an empty directory of root read-only.
+    fn claim_snapshot_directory(&mut self, directory: InodeId) -> Result<()> {
+        let create_error = || {
+            Error::Invalid(
+                ".snapshots in the file system's root is not the snapshot directory; remove it"
+                    .into(),
+            )
+        };
+        if directory.get_shard() != self.state.id {
+            return Err(create_error());
+        }
+        let record = self.get_reader().find_inode(directory)?;
+        let mut record =
+            record.filter(|record| record.inode.link_count > 0).ok_or(Errno::NotFound)?;
+        let mut partition =
+            self.get_reader().find_partition(directory)?.ok_or_else(create_error)?;
+        self.get_reader().check_no_fence(directory)?;
+        if partition.status != PartitionStatus::Open {
+            return Err(Error::Conflict);
+        }
+        if partition.is_read_only {
+            return Ok(());
+        }
+        self.check_no_exclusive_lease(directory, None)?;
+        let name_count = partition.entry_count + u64::from(partition.locked_entry_count);
+        if record.inode.uid != 0 || name_count > 0 || !partition.shards.is_empty() {
+            return Err(create_error());
+        }
+        (partition.is_read_only, record.inode.is_read_only) = (true, true);
+        self.write_partition(directory, &partition);
+        self.update_inode(record);
+        Ok(())
+    }
+
+    fn delete_snapshot(
+        &mut self,
+        key: &SnapshotKey,
+        user: &UserCredentials,
+    ) -> Result<Option<SnapshotWorkflow>> {
+        let row = self.state.snapshots.iter().find(|(_, snapshot)| snapshot.key == *key);
+        let (&number, snapshot) = row.ok_or(Errno::NotFound)?;
+        if !user.is_owner(snapshot.creator_uid) {
+            return Err(Errno::NotPermitted.into());
+        }
+        let (directory, name) = (snapshot.directory, snapshot.get_entry_name()?);
+        let entry = match self.get_reader().read_name(directory, name.clone()) {
+            // Root has moved the snapshot directory into a tree, and removed that.
+            Err(Error::Posix(Errno::NotFound)) => None,
+            Ok(state) if state.record.is_locked => return Err(Error::Conflict),
+            result => result?.record.entry,
+        };
+        self.state.snapshots.remove(self.store, number);
+        Ok(entry.map(|entry| SnapshotWorkflow::Detach { directory, name, root: entry.inode }))
+    }
+
+    fn set_schedule(
+        &mut self,
+        key: SnapshotKey,
+        creator: UserCredentials,
+        policy: Option<SchedulePolicy>,
+    ) -> Result<()> {
+        key.validate()?;
+        let schedules = &mut self.state.snapshot_schedules;
+        let previous = schedules.iter().find(|(_, schedule)| schedule.key == key);
+        if previous.is_some_and(|(_, schedule)| !creator.is_owner(schedule.creator.uid)) {
+            return Err(Errno::NotPermitted.into());
+        }
+        let number = previous.map_or(self.index, |(number, _)| *number);
+        let Some(policy) = policy else {
+            return schedules.remove(self.store, number).map(drop).ok_or(Errno::NotFound.into());
+        };
+        if policy.interval < MIN_INTERVAL || !(1..=MAX_KEEP_COUNT).contains(&policy.keep_count) {
+            return Err(Error::Invalid(format!(
+                "a schedule needs an interval of at least {MIN_INTERVAL:?} and keeps 1 to \
+                 {MAX_KEEP_COUNT} snapshots, but has {:?} and {}",
+                policy.interval, policy.keep_count
+            )));
+        }
+        key.append_time(self.time)?.validate()?;
+        let others = schedules.iter().filter(|(other_number, _)| **other_number != number);
+        let uids: Vec<_> = others.map(|(_, schedule)| schedule.creator.uid).collect();
+        let schedule = SnapshotSchedule { key, creator, policy };
+        check_room("schedule", uids.into_iter(), schedule.creator.uid, &schedule)?;
+        schedules.insert(self.store, number, schedule);
+        Ok(())
+    }
+}

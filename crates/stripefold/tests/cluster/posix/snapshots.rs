@@ -1,0 +1,108 @@
+//! `stripefold snapshot`, and `tree clone` of a live tree.
+
+use std::path::Path;
+
+use super::support::*;
+use crate::harness::{TestCluster, run_command, wait_until};
+
+const CREATE_TREE: &str = "
+    mkdir -p parent/tree/{split/{1..30},empty}; cd parent/tree
+    for index in {1..30}; do head -c ${index}000 /dev/urandom > split/$index/packed; done
+    head -c 5M /dev/urandom > large; ln large split/link; ln -s large symlink; mkfifo fifo
+    for index in {1..20}; do dd if=large of=sparse bs=70k count=1 seek=${index}0 conv=notrunc status=none; done
+    touch $'\\xff\\nname'; chmod 4751 large; head -c 9000 /dev/urandom > staged";
+
+fn describe_tree(path: &Path) -> String {
+    let script = "find . -printf '%p %y %m %U %n %T@ %l\\n' -type f -printf '%p %s %b\\n' \
+                  -exec sha256sum {} + | LC_ALL=C sort | cat -v";
+    run_script(path, script)
+}
+
+#[test]
+fn snapshot_undoes_a_recursive_removal_and_returns_its_space() {
+    let cluster = TestCluster::configure()
+        .with_setting("garbage_retention=1s")
+        .with_setting("directory_split_entries=16")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, CREATE_TREE);
+    warm_caches(|| [&a, &b].iter().for_each(|mount| assert!(!mount.join(".snapshots").exists())));
+    let path = run_cli_script(&a, "stripefold snapshot create parent/tree first");
+    let other_path = b.join(Path::new(&path).strip_prefix(&a).unwrap());
+    let expected = describe_tree(&a.join("parent/tree"));
+    assert_eq!(describe_tree(&other_path), expected);
+    run_cli_script(&b, "stripefold tree clone parent/tree live");
+    assert_eq!(describe_tree(&a.join("live")), expected);
+    let output = run_cli_script(&a, "! stripefold snapshot create parent/tree first 2>&1");
+    assert!(output.contains("exists"), "{output}");
+    assert_errno(save_file(other_path.join("large"), "x"), libc::EROFS);
+    assert_errno(std::fs::remove_file(other_path.join("large")), libc::EROFS);
+    // The whole file system, without the first snapshot.
+    assert_eq!(run_cli_script(&a, "ls -A $(stripefold snapshot create . first)"), "live\nparent");
+
+    let script = format!(
+        "rm -r parent live; stripefold snapshot delete . first
+        stripefold tree clone {path} restored; stripefold snapshot list parent/tree"
+    );
+    let listing = run_cli_script(&a, &script);
+    assert!(listing.starts_with("first ") && listing.ends_with(&path), "{listing}");
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    run_cli_script(&a, &format!("stripefold snapshot delete {path}"));
+    assert!(!Path::new(&path).exists() && !other_path.exists());
+    assert_eq!(describe_tree(&b.join("restored")), expected);
+    run_script(&a, "rm -r restored");
+    wait_until("all space returns", || cluster.get_status().stored_bytes == 0);
+}
+
+#[test]
+fn snapshot_exposes_nothing_that_its_source_or_an_ancestor_hid() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    let run_as = |uid, script: &str| {
+        let user = format!("setpriv --reuid {uid} --regid {uid} --clear-groups");
+        run_cli_script(&a, &format!("{user} sh -ec '{script}' 2>&1 || true"))
+    };
+    run_as(
+        1000,
+        "mkdir -p home/tree public; echo text | tee home/tree/file > public/file; chmod 700 home",
+    );
+    let [hidden, public] = ["home/tree", "public"]
+        .map(|path| run_as(1000, &format!("stripefold snapshot create {path} name")));
+    run_as(1000, "touch public/private; chmod 600 public/private; rm -r home");
+    assert_eq!(run_as(1000, &format!("cat {hidden}/file")), "text");
+    assert_eq!(run_as(1001, &format!("cat {public}/file")), "text");
+    let listing = run_as(1001, "stripefold snapshot list");
+    assert!(listing.contains(&public) && !listing.contains("tree"), "{listing}");
+    for (script, expected) in [
+        (format!("cat {hidden}/file"), "Permission denied"),
+        (format!("stripefold tree clone {hidden} copy"), "Permission denied"),
+        (format!("stripefold tree clone $(dirname $(dirname {hidden})) copy"), "Permission denied"),
+        ("stripefold tree clone public copy".into(), "Permission denied"),
+        ("stripefold snapshot create public other".into(), "Permission denied"),
+        (format!("stripefold snapshot delete {public}"), "another user"),
+    ] {
+        let output = run_as(1001, &script);
+        assert!(output.contains(expected), "{script}: {output}");
+    }
+    assert_eq!(run_as(1000, "stripefold snapshot delete home/tree name"), "");
+}
+
+#[test]
+fn cluster_runs_a_schedule() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_cli_script(&a, "mkdir tree; stripefold snapshot schedule tree often --every 1s --keep 1");
+    let list_registry = || -> serde_json::Value {
+        serde_json::from_str(&run_cli_script(&b, "stripefold snapshot list --json")).unwrap()
+    };
+    let get_oldest_name = || list_registry()["snapshots"][0]["name"].clone();
+    wait_until("a snapshot exists", || get_oldest_name().is_string());
+    let first_name = get_oldest_name();
+    wait_until("it is replaced", || get_oldest_name() != first_name);
+    run_cli_script(&b, "stripefold snapshot unschedule tree often");
+    assert_eq!(list_registry()["schedules"], serde_json::json!([]));
+    assert!(get_oldest_name().as_str().unwrap().starts_with("often-2"));
+}

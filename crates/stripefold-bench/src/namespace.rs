@@ -4,14 +4,17 @@ use std::collections::HashSet;
 use std::io::{Write, stdout};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use hdrhistogram::Histogram;
 
+use crate::measurements::Measurements;
+use crate::pacer::{Pacer, Schedule};
+use crate::report::{PhaseReport, Report};
 use crate::{ContentKey, FileSystem, OpenMode};
 
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const ROOT: &str = "namespace";
 const DIRECTORIES_PER_PARENT: u64 = 1000;
 /// `unlink` removes only files with a lower index, and the other workloads read none of them.
@@ -62,7 +65,7 @@ pub struct NamespaceArguments {
 
 struct Run {
     arguments: NamespaceArguments,
-    start: Instant,
+    schedule: Arc<Schedule>,
     next_operation: AtomicU64,
 }
 
@@ -78,46 +81,61 @@ pub async fn run_namespace_workload<F: FileSystem>(
             clients[0].create_directory(&format!("{ROOT}/{parent}")).await?;
         }
     }
-    let run = Arc::new(Run { arguments, start: Instant::now(), next_operation: 0.into() });
+    let (workload, seed) = (arguments.workload, arguments.round as u64);
+    let (start_time, rate) = (SystemTime::now(), arguments.rate.map(|rate| rate as f64));
+    let schedule = Schedule::new(
+        *arguments.duration,
+        STALL_THRESHOLD,
+        0,
+        rate,
+        ContentKey(seed),
+        Instant::now(),
+    );
+    let run = Arc::new(Run { arguments, schedule: schedule.into(), next_operation: 0.into() });
     let workers = (0..run.arguments.worker_count as usize).map(|index| {
         let (run, clients) = (run.clone(), clients.clone());
         let worker = async move { run.run_worker(index, &clients[index % clients.len()]).await };
         async { tokio::spawn(worker).await? }
     });
-    let latencies: Histogram<u64> = try_join_all(workers).await?.into_iter().sum();
-    let get_quantile = |quantile| Duration::from_micros(latencies.value_at_quantile(quantile));
-    writeln!(
-        stdout(),
-        "{} operations, {:.0}/s, p50 {:.1?}, p99 {:.1?}, longest {:.1?}",
-        latencies.len(),
-        latencies.len() as f64 / run.start.elapsed().as_secs_f64(),
-        get_quantile(0.5),
-        get_quantile(0.99),
-        get_quantile(1.0),
-    )?;
+    let mut measurements = Measurements::default();
+    for part in try_join_all(workers).await? {
+        measurements.add(&part, 0)?;
+    }
+    let phase = PhaseReport {
+        workload,
+        start_time,
+        end_time: SystemTime::now(),
+        // All workers share one schedule.
+        client_count: 1,
+        stall_threshold: STALL_THRESHOLD,
+        errors: Vec::new(),
+        measurements,
+    };
+    Report::new(seed, 0, 1).print_heading()?;
+    writeln!(stdout(), "{phase}")?;
     try_join_all(clients.iter().map(F::shut_down)).await?;
     Ok(())
 }
 
 impl Run {
-    async fn run_worker(&self, index: usize, client: &impl FileSystem) -> Result<Histogram<u64>> {
+    async fn run_worker(&self, index: usize, client: &impl FileSystem) -> Result<Measurements> {
         use NamespaceWorkload::*;
-        let NamespaceArguments { workload, duration, rate, round, .. } = self.arguments;
+        let NamespaceArguments { workload, round, .. } = self.arguments;
         let directory_count = self.arguments.directory_count as u64;
         let new_directory = format!("{ROOT}/new-{round}-{index}");
         if workload == CreateNew {
             client.create_directory(&new_directory).await?;
         }
-        let mut latencies = Histogram::new(2)?;
-        while workload == Load || self.start.elapsed() < *duration {
+        let mut pacer = Pacer::new(self.schedule.clone(), false);
+        loop {
+            if workload == Load {
+                pacer.start_operation().await;
+            } else if !pacer.start_timed_operation().await {
+                break;
+            }
             let number = self.next_operation.fetch_add(1, Ordering::Relaxed);
             if matches!(workload, Load | Unlink) && number >= directory_count {
                 break;
-            }
-            let mut start = Instant::now();
-            if let Some(rate) = rate {
-                start = self.start + Duration::from_secs_f64(number as f64 / rate as f64);
-                tokio::time::sleep_until(start.into()).await;
             }
             let key = ContentKey(round as u64).derive_key(workload as u64).derive_key(number);
             let directory = match workload {
@@ -141,9 +159,9 @@ impl Run {
                 }
             }
             .with_context(|| format!("operation {number} in {path}"))?;
-            latencies.record(start.elapsed().as_micros() as u64)?;
+            pacer.finish_operation(0);
         }
-        Ok(latencies)
+        Ok(pacer.measurements)
     }
 }
 

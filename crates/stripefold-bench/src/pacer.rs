@@ -8,7 +8,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
-use crate::RunArguments;
 use crate::content::ContentKey;
 use crate::measurements::{CompletedOperation, Measurements};
 
@@ -33,7 +32,8 @@ struct Arrivals {
 impl Schedule {
     /// `rate` is in operations per second of this client.
     pub fn new(
-        arguments: &RunArguments,
+        duration: Duration,
+        stall_threshold: Duration,
         client_id: u64,
         rate: Option<f64>,
         key: ContentKey,
@@ -47,8 +47,8 @@ impl Schedule {
         Self {
             client_id,
             start,
-            duration: *arguments.duration,
-            stall_threshold: *arguments.stall_threshold,
+            duration,
+            stall_threshold,
             arrivals: rate.map(create_arrivals).map(Mutex::new),
         }
     }

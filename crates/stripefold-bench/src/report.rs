@@ -14,8 +14,8 @@ use crate::measurements::Measurements;
 use crate::{MergeArguments, Workload};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PhaseReport {
-    pub workload: Workload,
+pub struct PhaseReport<W = Workload> {
+    pub workload: W,
     #[serde(with = "humantime_serde")]
     pub start_time: SystemTime,
     #[serde(with = "humantime_serde")]
@@ -30,8 +30,8 @@ pub struct PhaseReport {
 
 /// The figures that follow from a [`PhaseReport`], for scripts.
 #[derive(Serialize)]
-struct PhaseSummary {
-    workload: Workload,
+struct PhaseSummary<W = Workload> {
+    workload: W,
     seconds: f64,
     operations_per_second: f64,
     mebibytes_per_second: f64,
@@ -42,12 +42,12 @@ struct PhaseSummary {
     stalled_client_percent: f64,
 }
 
-impl PhaseReport {
+impl<W: Copy> PhaseReport<W> {
     fn get_duration(&self) -> Duration {
         self.end_time.duration_since(self.start_time).unwrap_or_default()
     }
 
-    fn summarize(&self) -> PhaseSummary {
+    fn summarize(&self) -> PhaseSummary<W> {
         let (measurements, seconds) = (&self.measurements, self.get_duration().as_secs_f64());
         let stalled_client_count = measurements.count_stalled_clients(self.stall_threshold);
         let get_milliseconds = |quantile| measurements.get_latency(quantile).as_secs_f64() * 1e3;
@@ -63,7 +63,9 @@ impl PhaseReport {
             stalled_client_percent: 100.0 * stalled_client_count as f64 / self.client_count as f64,
         }
     }
+}
 
+impl PhaseReport {
     /// The merged phase lasts from the first start to the last end, so a late generator lowers the rate.
     fn add(&mut self, other: &Self) -> Result<()> {
         let start_time = self.start_time.min(other.start_time);
@@ -103,13 +105,13 @@ impl PhaseReport {
 }
 
 /// One row below [`Report::print_heading`].
-impl fmt::Display for PhaseReport {
+impl<W: Copy + clap::ValueEnum> fmt::Display for PhaseReport<W> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let summary = self.summarize();
         write!(
             formatter,
             "{:<13} {:>7.2} {:>10.0} {:>8.1} {:>9.3} {:>9.3} {:>9.3} {:>9.1} {:>7.0}%",
-            self.workload.get_name(),
+            self.workload.to_possible_value().ok_or(fmt::Error)?.get_name(),
             summary.seconds,
             summary.operations_per_second,
             summary.mebibytes_per_second,

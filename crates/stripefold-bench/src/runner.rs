@@ -210,7 +210,8 @@ fn create_pacers<F: FileSystem>(
         let key = plan.derive_key(KeyDomain::Arrivals, client_id, stage_number);
         let own_worker_count = (worker_count - index).div_ceil(client_count);
         let rate = rate.map(|rate| rate * own_worker_count as f64 / worker_count as f64);
-        Arc::new(Schedule::new(&plan.arguments, client_id, rate, key, start))
+        let RunArguments { duration, stall_threshold, .. } = plan.arguments;
+        Arc::new(Schedule::new(*duration, *stall_threshold, client_id, rate, key, start))
     };
     let schedules: Vec<_> = (0..client_count.min(worker_count)).map(create_schedule).collect();
     let schedules = schedules.iter().cycle().take(worker_count);

@@ -4,18 +4,22 @@
 //! runs in the seeded simulator. To keep a simulation repeatable, that logic also uses
 //! `tokio::select!` only with `biased;` and never iterates a map with a randomly seeded hasher.
 
+mod backoff;
 mod deferred;
 mod disk;
 mod executor;
+mod latency;
 mod network;
 mod runtime;
 mod system;
 
 use std::sync::Arc;
 
+pub use backoff::Backoff;
 pub use disk::*;
 pub use executor::ThreadingOptions;
 pub use futures::future::BoxFuture;
+pub use latency::DecayingLatency;
 pub use network::*;
 pub use runtime::*;
 pub use system::FATAL_LOG_TARGET;

@@ -14,15 +14,6 @@ use stripefold_protocol::{Error, Result, Timestamp};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub Duration);
 
-/// A duration that was measured at some time, halved for each `half_life` since then.
-pub fn apply_decay(
-    (value, time): (Duration, Instant),
-    half_life: Duration,
-    now: Instant,
-) -> Duration {
-    value.mul_f64((-(now - time).div_duration_f64(half_life)).exp2())
-}
-
 impl Add<Duration> for Instant {
     type Output = Self;
 

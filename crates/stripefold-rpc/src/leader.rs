@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Request, Result, ShardId};
 use tokio::sync::Notify;
 
@@ -121,7 +121,7 @@ impl ClusterClient {
         let (route, start) = (self.get_route(group), runtime.now());
         let mut attempts = FuturesUnordered::new();
         let mut retry_times = RetryTimes::default();
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_PROBE_INTERVAL);
         let mut last_error = None;
         let mut used_relay = None;
         loop {
@@ -173,11 +173,11 @@ impl ClusterClient {
             match result {
                 Err(error) if error.is_transient() => {
                     self.update_route(&route, node, &error);
-                    retry_times.set(node, Some(runtime.now() + runtime.add_jitter(retry_delay)));
                     // The delay of a search stays short, so that a new leader is used at once.
                     let max_delay =
                         if error == Error::Busy { MAX_RETRY_DELAY } else { probe_interval };
-                    retry_delay = (retry_delay * 2).min(max_delay);
+                    let delay = runtime.add_jitter(backoff.record_failure().min(max_delay));
+                    retry_times.set(node, Some(runtime.now() + delay));
                     last_error = Some(error);
                 }
                 result => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stripefold_platform::{Instant, apply_decay};
+use stripefold_platform::{DecayingLatency, Instant};
 use stripefold_protocol::NodeId;
 use stripefold_protocol::storage::LatencySample;
 
@@ -65,9 +65,9 @@ pub(super) struct HedgePolicy {
     /// In units of one response.
     budget: u32,
     /// The margin at the time of the last false alarm.
-    margin: (Duration, Instant),
-    /// The longest recent silence of a node during a bulk request, and the time of its last change.
-    peak_gap: (Duration, Instant),
+    margin: DecayingLatency,
+    /// The longest recent silence of a node during a bulk request.
+    peak_gap: DecayingLatency,
     /// The last two nodes with a stall, newest first.
     stalls: [Option<(NodeId, Instant)>; 2],
 }
@@ -89,7 +89,7 @@ impl HedgePolicy {
     pub fn record_response(&mut self, class: RequestClass, start: Instant, now: Instant) {
         self.budget = (self.budget + 1).min(MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE);
         if class.is_bulk() {
-            self.peak_gap.0 = self.peak_gap.0.mul_f64(PEAK_DECAY_FACTOR);
+            self.peak_gap.value = self.peak_gap.value.mul_f64(PEAK_DECAY_FACTOR);
         }
         let microseconds = (now - start).as_micros().try_into().unwrap_or(u32::MAX);
         self.samples[class.0] = Some(LatencySample { class: class.0 as u8, microseconds });
@@ -140,24 +140,25 @@ impl HedgePolicy {
         let has_estimate = self.estimates[class.0].is_some();
         let latency =
             if has_estimate { self.get_expected_latency(class) } else { INITIAL_GAP_LIMIT };
-        latency.max(2 * apply_decay(self.peak_gap, PEAK_HALF_LIFE, now))
+        latency.max(2 * self.peak_gap.get_estimate(PEAK_HALF_LIFE, now))
     }
 
     pub fn record_gap(&mut self, gap: Duration, now: Instant) {
-        self.peak_gap = (gap.max(apply_decay(self.peak_gap, PEAK_HALF_LIFE, now)), now);
+        self.peak_gap.update_estimate(PEAK_HALF_LIFE, now, |peak| peak.max(gap));
     }
 
     /// Extends the delays of the hedges that are exempt from the budget. On a saturated network
     /// healthy nodes look silent or stalled, and each such hedge would saturate it further.
     pub fn get_margin(&self, now: Instant) -> Duration {
-        apply_decay(self.margin, MARGIN_HALF_LIFE, now)
+        self.margin.get_estimate(MARGIN_HALF_LIFE, now)
     }
 
     /// A healthy node has looked faulty for `delay`.
     pub fn record_false_alarm(&mut self, delay: Duration, now: Instant) {
-        let margin = self.get_margin(now);
-        let raised_margin = (2 * margin + MARGIN_STEP).min(2 * delay).min(MAX_MARGIN);
-        self.margin = (margin.max(raised_margin), now);
+        let raise = |margin: Duration| {
+            margin.max((2 * margin + MARGIN_STEP).min(2 * delay).min(MAX_MARGIN))
+        };
+        self.margin.update_estimate(MARGIN_HALF_LIFE, now, raise);
     }
 
     pub fn record_stall(&mut self, node: NodeId, delay: Duration, now: Instant) {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
+use stripefold_platform::Backoff;
 use stripefold_protocol::image::{GetImageExtents, ImageId};
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 use stripefold_rpc::ClusterClient;
@@ -16,7 +17,6 @@ use tokio::sync::OnceCell;
 
 use super::PackStore;
 use super::read::concatenate;
-use crate::metadata::Backoff;
 
 const CHUNK_LENGTH: u64 = 256 << 10;
 /// 64 MiB, or about 400,000 entries of a source tree.
@@ -75,7 +75,7 @@ impl ImageReader {
     }
 
     async fn load_chunk(&self, image: ImageId, start: u64) -> Result<Bytes> {
-        let (cluster, mut backoff) = (&self.cluster, Backoff::new());
+        let (cluster, mut backoff) = (&self.cluster, Backoff::FOREGROUND);
         let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
         let load_extents = async {
             let request = GetImageExtents { image };

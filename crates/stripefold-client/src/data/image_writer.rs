@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use stripefold_platform::Backoff;
 use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, ShardId, Stripe, StripeId};
@@ -13,7 +14,7 @@ use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, ShardId, Str
 use super::placement::SpaceClass;
 use super::stripe_writer::store_data;
 use super::{Context, Files};
-use crate::metadata::{Backoff, Session, StripeReservation};
+use crate::metadata::{Session, StripeReservation};
 
 /// Limits the time for which one entry occupies a shard's state machine.
 const MAX_HOLD_COUNT: usize = 1024;
@@ -127,7 +128,7 @@ impl Drop for ImageWriter {
         let (metadata, session) = (self.context.metadata.clone(), self.session.clone());
         let operation = Operation::ChangeImage { image: self.image, change: ImageChange::Release };
         self.context.metadata.spawn_background(async move {
-            let mut backoff = Backoff::new();
+            let mut backoff = Backoff::FOREGROUND;
             // An abandoned `Begin` must not follow the release.
             while !session.is_expired()
                 && (metadata.fence_abandoned_mutations(&session).await.is_err()

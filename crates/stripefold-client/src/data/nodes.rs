@@ -14,7 +14,7 @@ use futures::future::{Either, select};
 use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_platform::{Instant, Runtime, apply_decay};
+use stripefold_platform::{DecayingLatency, Instant, Runtime};
 use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
@@ -65,8 +65,7 @@ struct NodeState {
     full_until: Instant,
     /// The start times of bulk requests, oldest first. Each running request owns its entry.
     bulk_starts: Vec<Weak<Instant>>,
-    /// Smoothed, with the time of its last sample.
-    bulk_latency: (Duration, Instant),
+    bulk_latency: DecayingLatency,
     last_bulk_class: Option<RequestClass>,
     /// `Some` while a probe runs.
     silence: Option<Silence>,
@@ -163,7 +162,7 @@ impl StorageNodes {
     /// Grows with the recent latency and with the number of this client's bulk requests to `node`.
     pub fn estimate_load(&self, node: NodeId, now: Instant) -> Duration {
         self.update_node(node, |state| {
-            let latency = apply_decay(state.bulk_latency, BULK_LATENCY_HALF_LIFE, now);
+            let latency = state.bulk_latency.get_estimate(BULK_LATENCY_HALF_LIFE, now);
             (latency + MIN_CHECK_INTERVAL) * (state.count_bulk_requests() as u32 + 1)
         })
     }
@@ -215,8 +214,8 @@ impl StorageNodes {
             policy.record_response(call.class, start, now);
             if call.class.is_bulk() {
                 let latency = &mut nodes.entry(call.node.id).or_default().bulk_latency;
-                let previous = apply_decay(*latency, BULK_LATENCY_HALF_LIFE, now);
-                *latency = ((previous + (now - start)) / 2, now);
+                let add_sample = |previous| (previous + (now - start)) / 2;
+                latency.update_estimate(BULK_LATENCY_HALF_LIFE, now, add_sample);
             }
         }
         result.map(|(_, payload)| payload)

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 
 use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
 use super::stripe_reader::{Piece, read_piece};
-use crate::metadata::Backoff;
 
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Duration = Duration::from_secs(1);
@@ -59,7 +58,7 @@ impl File {
         let runtime = &self.context.runtime;
         let deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
-        let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::new());
+        let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::FOREGROUND);
         if position == 0 {
             let inode = self.state.lock().inode.clone();
             self.context.prefetch_siblings(&inode);

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use metrics::counter;
 use stripefold_erasure::EncodedStripe;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::storage::WriteFragment;
 use stripefold_protocol::{
     Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe, StripeId,
@@ -22,7 +22,7 @@ use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::hedge::RequestClass;
 use super::nodes::{Call, StorageNodes};
 use super::placement::{Placement, SpaceClass, choose_placement};
-use crate::metadata::{Backoff, Session, StripeReservation};
+use crate::metadata::{Session, StripeReservation};
 
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
@@ -130,7 +130,7 @@ pub(super) async fn store_stripes<R>(
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut results = FuturesUnordered::new();
     let mut failed_nodes = Vec::new();
-    let (mut next_id, mut backoff) = (0, Backoff::new());
+    let (mut next_id, mut backoff) = (0, Backoff::FOREGROUND);
     let mut next_attempt_time = Instant::default();
     let mut last_error = Error::Timeout;
     loop {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::{
     AcknowledgeLockRecall, FileLock, LONG_POLL_DURATION, LockGrant, LockRecall, LockRecallId,
     PollLockRecalls, ReturnLocks, SessionHandle,
@@ -10,7 +11,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{Error, Result};
 
 use super::{InodeLocks, Locks};
-use crate::metadata::{Backoff, Session};
+use crate::metadata::Session;
 
 /// A grant is returned after one to two of these without a request. If this client dies, others
 /// cannot tell an unused grant from a held lock, and wait for `session_timeout`.
@@ -28,7 +29,7 @@ impl Locks {
     }
 
     async fn poll_recalls(self: Arc<Self>, session: SessionHandle) {
-        let (mut cursor, mut backoff) = (LockRecallId::default(), Backoff::new());
+        let (mut cursor, mut backoff) = (LockRecallId::default(), Backoff::FOREGROUND);
         while self.metadata.find_session(session).is_some() {
             let request = PollLockRecalls { session, cursor };
             let Ok(recalls) = self.call_shard(session, &request, LONG_POLL_DURATION).await else {
@@ -58,7 +59,7 @@ impl InodeLocks {
             let state = self.state.lock();
             runtime.now() - state.grant_time < INITIALIZATION_TIMEOUT && state.has_downgraded_lock()
         };
-        let (start, mut backoff) = (runtime.now(), Backoff::new());
+        let (start, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
         while is_initializing() && runtime.now() - start < INITIALIZATION_TIMEOUT {
             backoff.wait(runtime).await;
         }
@@ -110,7 +111,7 @@ impl InodeLocks {
     /// as long as the session lives, because nothing else would free the rest.
     async fn return_grant(self: &Arc<Self>, mut min_index: u64) {
         let _returning = self.returning.lock().await;
-        let (metadata, mut backoff) = (&self.locks.metadata, Backoff::new());
+        let (metadata, mut backoff) = (&self.locks.metadata, Backoff::FOREGROUND);
         // The shard can have applied a failed attempt, so the known grant is no longer usable.
         let mut is_in_doubt = false;
         loop {

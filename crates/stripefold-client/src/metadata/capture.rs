@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     CaptureRecord, CaptureRoot, CapturedInode, EndCapture, MAX_BATCH_LENGTH,
     MAX_CAPTURE_INODE_COUNT, MAX_FREEZE_DURATION, PartitionAttributes, ReadCapture,
@@ -16,8 +16,8 @@ use stripefold_protocol::{
     Errno, Error, ExtentData, InodeId, Name, Result, ShardId, Stripe, StripeId,
 };
 
+use super::Metadata;
 use super::directory_attributes::merge_partitions;
-use super::{Backoff, Metadata};
 
 /// A capture starts again after each failover of one of its shards.
 const MAX_ATTEMPT_COUNT: usize = 16;
@@ -150,7 +150,7 @@ impl Metadata {
         hold_stripes: impl Fn(Vec<Stripe>) -> F,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<CapturedTree> {
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::FOREGROUND;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let (id, next_sequences, tree) =
                 (self.get_runtime().generate_u64(), Mutex::default(), Mutex::default());
@@ -177,7 +177,7 @@ impl Capture<'_> {
     ) -> Result<()> {
         let runtime = self.metadata.get_runtime();
         let mut freeze = FreezeSchedule { end: runtime.now(), duration: Duration::ZERO };
-        let (mut complete_round_count, mut deadline, mut backoff) = (0, None, Backoff::new());
+        let (mut complete_round_count, mut deadline, mut backoff) = (0, None, Backoff::FOREGROUND);
         let mut max_inode_count = 0;
         for round in 1.. {
             let mut roots = std::mem::take(&mut self.tree.lock().unread_roots);

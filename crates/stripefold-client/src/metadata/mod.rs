@@ -231,25 +231,3 @@ impl Metadata {
         CacheId(self.cache_id.load(Ordering::SeqCst))
     }
 }
-
-/// Exponential backoff between the attempts of one call.
-pub(crate) struct Backoff(Duration);
-
-impl Backoff {
-    const MIN_DELAY: Duration = Duration::from_millis(1);
-    const MAX_DELAY: Duration = Duration::from_millis(200);
-
-    pub fn new() -> Self {
-        Self(Self::MIN_DELAY)
-    }
-
-    pub async fn wait(&mut self, runtime: &Runtime) {
-        runtime.sleep(self.take_delay(runtime)).await;
-    }
-
-    pub fn take_delay(&mut self, runtime: &Runtime) -> Duration {
-        let delay = runtime.add_jitter(self.0);
-        self.0 = (self.0 * 2).min(Self::MAX_DELAY);
-        delay
-    }
-}

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashSet;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
 use stripefold_protocol::{Error, ExtentData, InodeId, Result, ShardId};
 
 use super::effects::{find_changed_inode, list_changed_names};
-use super::{Backoff, Metadata, Session, StripeReservation};
+use super::{Metadata, Session, StripeReservation};
 use crate::continuation::Continuation;
 
 impl Metadata {
@@ -50,7 +50,7 @@ impl Metadata {
 
     /// Returns once the shard refuses each mutation of `session` whose outcome is unknown.
     pub async fn fence_abandoned_mutations(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::FOREGROUND;
         while session.has_unfenced_mutation() {
             self.mutate_in_session(session, Operation::AdvanceWatermarks, Vec::new()).await?;
             // An older mutation that is still pending holds the watermark back.
@@ -149,7 +149,7 @@ impl Metadata {
         operation: &Operation,
         deadline: Instant,
     ) -> Result<Effects> {
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::FOREGROUND;
         loop {
             self.verify_session(session, deadline).await?;
             self.report_loss(session.get_handle().shard, operation)?;

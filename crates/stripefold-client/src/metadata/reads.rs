@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes, GetXattrs,
     LeaseKey, Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
@@ -12,8 +13,8 @@ use stripefold_protocol::{
     Entry, Errno, Error, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
 };
 
+use super::Metadata;
 use super::leases::LEASE_WAIT_TIMEOUT;
-use super::{Backoff, Metadata};
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
 
 impl Metadata {
@@ -70,7 +71,7 @@ impl Metadata {
                 return result;
             }
             match &mut retries {
-                None => retries = Some((self.create_deadline(), Backoff::new())),
+                None => retries = Some((self.create_deadline(), Backoff::FOREGROUND)),
                 Some((deadline, _)) if self.get_runtime().now() >= *deadline => return result,
                 Some((_, backoff)) => backoff.wait(self.get_runtime()).await,
             }

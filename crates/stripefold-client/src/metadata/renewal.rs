@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use futures::future::join3;
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Renewal, SessionHandle,
 };
 use stripefold_protocol::{Error, NodeId, Request, Result};
 use tokio::sync::Notify;
 
-use super::{Backoff, Metadata, Session};
+use super::{Metadata, Session};
 
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
@@ -130,7 +130,7 @@ impl Metadata {
                 runtime.sleep(runtime.add_jitter(REASSIGNMENT_DELAY)).await;
                 match metadata.find_leader(session, metadata.create_deadline()).await {
                     Ok(node) => return metadata.assign_session(node, session),
-                    Err(_) => runtime.sleep(Backoff::MAX_DELAY).await,
+                    Err(_) => runtime.sleep(Backoff::FOREGROUND.get_max_delay()).await,
                 }
             }
         });
@@ -171,7 +171,7 @@ impl Metadata {
         deadline: Instant,
     ) -> Result<()> {
         let time = self.get_runtime().now();
-        let (handle, mut backoff) = (session.get_handle(), Backoff::new());
+        let (handle, mut backoff) = (session.get_handle(), Backoff::FOREGROUND);
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
             let (request, request_time) = (

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use stripefold_platform::Backoff;
 use stripefold_protocol::space::RenewSpaceGrant;
 use stripefold_protocol::{Errno, Error, Result, ShardId};
 
 use super::storage::compute_reclamation_deadline;
-use crate::metadata::{Backoff, Metadata, Session};
+use crate::metadata::{Metadata, Session};
 
 pub(crate) struct Grant {
     state: Mutex<State>,
@@ -94,7 +95,7 @@ pub(super) async fn take_share(
     start_commits: impl Fn(),
 ) -> Result<GrantShare> {
     let runtime = metadata.get_runtime();
-    let (mut deadline, mut backoff) = (None, Backoff::new());
+    let (mut deadline, mut backoff) = (None, Backoff::FOREGROUND);
     loop {
         let session = metadata.get_session(shard).await?;
         if let Some(share) = try_take_share(metadata, session.clone(), bytes) {

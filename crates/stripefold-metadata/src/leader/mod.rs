@@ -30,7 +30,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_client::ImageReader;
-use stripefold_platform::Runtime;
+use stripefold_platform::{Backoff, Runtime};
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
@@ -59,6 +59,7 @@ use crate::stripe_states::confirm_stripe_states;
 const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before background work is retried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETRY_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_millis(200));
 /// The deadline of one attempt to reach another shard.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -11,7 +11,7 @@ use stripefold_client::PackStore;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
 
-use super::{Leader, RETRY_DELAY};
+use super::{Leader, RETRY_BACKOFF};
 use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};
 
 /// Half the interval of checkpoints, so that most staged bytes never reach the store.
@@ -91,14 +91,17 @@ impl Leader {
 
 impl Packer {
     /// `output` is that of a first attempt to log `BeginPacking`.
-    async fn create(leader: Arc<Leader>, source: PackSource, mut output: Result<Output>) -> Self {
-        let session = loop {
-            if let Ok(output) = output {
-                break SessionId(output.index);
+    async fn create(leader: Arc<Leader>, source: PackSource, output: Result<Output>) -> Self {
+        let propose = || leader.propose(Command::BeginPacking(source));
+        let session = SessionId(match output {
+            Ok(output) => output.index,
+            Err(_) => {
+                RETRY_BACKOFF
+                    .retry_until_success(&leader.runtime, "begin packing", propose)
+                    .await
+                    .index
             }
-            leader.runtime.sleep(RETRY_DELAY).await;
-            output = leader.propose(Command::BeginPacking(source)).await;
-        };
+        });
         // A shard that was restored from a copy can assign a session id again (I1).
         let random_bits = leader.runtime.generate_u64() % (StripeId::PACK_BIT / 2);
         let first_sequence = StripeId::PACK_BIT + random_bits;

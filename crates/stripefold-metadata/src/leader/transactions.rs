@@ -10,7 +10,7 @@ use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
-use super::{Leader, RETRY_DELAY, SHARD_CALL_TIMEOUT};
+use super::{Leader, RETRY_BACKOFF, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,
@@ -184,18 +184,9 @@ impl Leader {
             observed_time: transaction.time,
             step: step.clone(),
         };
-        loop {
-            match self
-                .cluster
-                .call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT)
-                .await
-            {
-                Ok(result) => return result,
-                Err(error) => {
-                    tracing::warn!(%shard, ?id, %error, "cannot deliver a transaction step")
-                }
-            }
-            self.runtime.sleep(RETRY_DELAY).await;
-        }
+        let deliver =
+            || self.cluster.call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT);
+        let task = std::fmt::from_fn(|text| write!(text, "deliver step {id:?} to shard {shard}"));
+        RETRY_BACKOFF.retry_until_success(&self.runtime, task, deliver).await
     }
 }

@@ -78,7 +78,9 @@ impl Applier<'_> {
         let mut is_unchanged = record.hole_version <= data_version;
         for change in &changes {
             let FileChange::Write { offset, data } = change else {
-                return Err(Error::Invalid("a compaction can only contain writes".into()));
+                return Err(Error::Invalid(format!(
+                    "the compaction of inode {id} contains {change:?}, which is not a write"
+                )));
             };
             let end = offset + data.get_length();
             is_unchanged &= end <= record.inode.size;

@@ -141,7 +141,12 @@ impl Reader<'_> {
         let end_key = build_key(Prefix::Entry, &[directory.0, u64::MAX], &[1]);
         self.store.scan_records(start_key, &end_key, |key, record| {
             let (_, name) = parse_key::<2>(key)?;
-            let name = Name::new(name).map_err(|_| Error::Corrupt("invalid entry key".into()))?;
+            let name = Name::new(name).map_err(|error| {
+                Error::Corrupt(format!(
+                    "entry key {} has an invalid name: {error}",
+                    key.escape_ascii()
+                ))
+            })?;
             Ok(visitor(name, record))
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
@@ -28,19 +28,22 @@ pub struct DamageQueue {
     has_news: Notify,
 }
 
-#[derive(Default)]
 struct Suspect {
     /// The node has seen the damage itself and could not repair it.
     is_confirmed: bool,
     retry_time: Instant,
-    retry_delay: Duration,
+    backoff: Backoff,
 }
 
 impl DamageQueue {
     pub fn add_suspect(&self, key: FragmentKey) {
         let mut suspects = self.suspects.lock();
         if suspects.len() < MAX_QUEUE_LENGTH {
-            suspects.entry(key).or_default();
+            suspects.entry(key).or_insert(Suspect {
+                is_confirmed: false,
+                retry_time: Instant::default(),
+                backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+            });
             self.has_news.notify_one();
         }
     }
@@ -51,14 +54,13 @@ impl DamageQueue {
 
     /// The number of reports that have not been examined yet.
     pub fn count_unexamined(&self) -> usize {
-        self.suspects.lock().values().filter(|suspect| suspect.retry_delay.is_zero()).count()
+        self.suspects.lock().values().filter(|suspect| !suspect.backoff.has_failed()).count()
     }
 
     fn postpone_repair(&self, key: FragmentKey, now: Instant, is_confirmed: bool) {
         self.suspects.lock().entry(key).and_modify(|suspect| {
             suspect.is_confirmed = is_confirmed;
-            suspect.retry_delay = (suspect.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            suspect.retry_time = now + suspect.retry_delay;
+            suspect.retry_time = now + suspect.backoff.record_failure();
         });
     }
 }

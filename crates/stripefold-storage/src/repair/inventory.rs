@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, PlacementGroup, Result, Slot};
 
@@ -28,7 +29,7 @@ pub async fn check_until_done<F: Future<Output = Result<()>>>(
     mut slots: BTreeSet<SlotId>,
     check: impl Fn(SlotId, Arc<PlacementGroup>) -> F,
 ) {
-    let mut delay = MIN_RETRY_DELAY;
+    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     loop {
         let (map, mut failed_slots) = (node.cluster.get_map(), BTreeSet::new());
         for (slot, group) in node.list_held_slots(&map, true) {
@@ -37,7 +38,7 @@ pub async fn check_until_done<F: Future<Output = Result<()>>>(
             }
             // A repeated listing can find nothing new while a holder is down.
             let is_up = |slot: &Slot| map.nodes.get(&slot.holder).is_some_and(|node| node.is_up);
-            let result = match delay == MIN_RETRY_DELAY || group.slots.iter().all(is_up) {
+            let result = match !backoff.has_failed() || group.slots.iter().all(is_up) {
                 true => check(slot, group).await,
                 false => Err(create_missed_holder_error()),
             };
@@ -50,8 +51,7 @@ pub async fn check_until_done<F: Future<Output = Result<()>>>(
             return;
         }
         slots = failed_slots;
-        node.runtime.sleep(node.runtime.add_jitter(delay)).await;
-        delay = MAX_RETRY_DELAY.min(delay * 2);
+        backoff.wait(&node.runtime).await;
     }
 }
 

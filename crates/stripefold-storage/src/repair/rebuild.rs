@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use stripefold_platform::{Instant, Task};
+use stripefold_platform::{Backoff, Instant, Task};
 use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
 
 use super::fetch::restore_fragments;
@@ -25,7 +25,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// With more unrestored fragments than this, the next attempt lists the group again.
 const MAX_REMAINDER_LENGTH: usize = 4096;
-const ATTEMPTS_PER_WARNING: u32 = 16;
 
 /// The rebuild of one slot in one epoch.
 struct Job {
@@ -34,7 +33,7 @@ struct Job {
     damage: usize,
     /// Of the last attempt, unless that failed.
     outcome: Option<Outcome>,
-    attempt_count: u32,
+    backoff: Backoff,
     state: JobState,
 }
 
@@ -88,7 +87,13 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
             Some(job) => Job { group, damage, ..job },
             None => {
                 let state = JobState::WaitingUntil(node.runtime.now());
-                Job { group, damage, outcome: None, attempt_count: 0, state }
+                Job {
+                    group,
+                    damage,
+                    outcome: None,
+                    backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+                    state,
+                }
             }
         };
         jobs.insert(slot, job);
@@ -120,7 +125,7 @@ fn schedule_jobs(node: &Arc<Node>, jobs: &mut BTreeMap<SlotId, Job>) -> Option<I
     due_jobs.sort_by_key(|(_, job)| Reverse(job.damage));
     for (slot, job) in due_jobs {
         // A job that keeps failing must not keep interrupting others, so retries get extra tasks.
-        let is_retry = job.attempt_count > 0;
+        let is_retry = job.backoff.has_failed();
         if running_jobs.len() >= SLOT_CONCURRENCY + usize::from(is_retry) * RETRY_CONCURRENCY {
             running_jobs.sort_by_key(|running| Reverse(running.damage));
             match running_jobs.pop_if(|running| !is_retry && running.damage < job.damage) {
@@ -171,14 +176,9 @@ impl Job {
             }
             Err(error) => error.to_string(),
         };
-        let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << self.attempt_count.min(8)));
-        self.state = JobState::WaitingUntil(node.runtime.now() + node.runtime.add_jitter(delay));
-        self.attempt_count += 1;
-        if self.attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) {
-            tracing::warn!(?slot, reason, "cannot complete slot");
-        } else {
-            tracing::debug!(?slot, reason, "cannot complete slot yet");
-        }
+        self.state =
+            JobState::WaitingUntil(node.runtime.now() + self.backoff.take_delay(&node.runtime));
+        self.backoff.log_failure(format_args!("complete slot {slot:?}"), reason);
         None
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::{Instant, Runtime, apply_decay};
+use stripefold_platform::{DecayingLatency, Instant, Runtime};
 use stripefold_protocol::NodeId;
 
 /// An unused source's latency halves within this time plus four latencies, so that the source is
@@ -19,8 +19,7 @@ pub struct SourceLoads(Mutex<FxHashMap<NodeId, Load>>);
 #[derive(Clone, Copy, Default)]
 struct Load {
     pull_count: u32,
-    latency: Duration,
-    sample_time: Instant,
+    latency: DecayingLatency,
 }
 
 /// A pull, until it is answered or abandoned.
@@ -33,8 +32,8 @@ pub struct RunningPull<'a> {
 }
 
 impl Load {
-    fn get_latency(&self, now: Instant) -> Duration {
-        apply_decay((self.latency, self.sample_time), MIN_HALF_LIFE + 4 * self.latency, now)
+    fn get_half_life(&self) -> Duration {
+        MIN_HALF_LIFE + 4 * self.latency.value
     }
 }
 
@@ -43,7 +42,8 @@ impl SourceLoads {
     /// choosing the same sources.
     pub fn estimate_delay(&self, runtime: &Runtime, source: NodeId) -> Duration {
         let load = self.0.lock().get(&source).copied().unwrap_or_default();
-        runtime.add_jitter(load.get_latency(runtime.now()).max(MIN_LATENCY) * (load.pull_count + 1))
+        let latency = load.latency.get_estimate(load.get_half_life(), runtime.now());
+        runtime.add_jitter(latency.max(MIN_LATENCY) * (load.pull_count + 1))
     }
 
     pub fn start_pull<'a>(&'a self, runtime: &'a Runtime, source: NodeId) -> RunningPull<'a> {
@@ -68,7 +68,8 @@ impl Drop for RunningPull<'_> {
         }
         let load = loads.entry(self.source).or_default();
         // The estimate rises at once and falls slowly, because one slow source delays a whole batch.
-        load.latency = latency.max((load.get_latency(now) * 3 + latency) / 4);
-        (load.pull_count, load.sample_time) = (load.pull_count - 1, now);
+        let add_sample = |previous| latency.max((previous * 3 + latency) / 4);
+        load.latency.update_estimate(load.get_half_life(), now, add_sample);
+        load.pull_count -= 1;
     }
 }

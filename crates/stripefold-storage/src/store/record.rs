@@ -85,7 +85,12 @@ impl Record {
         let (body, payload) = bytes
             .split_first_chunk()
             .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
-            .ok_or_else(|| Error::Corrupt("log record is shorter than its head".into()))?;
+            .ok_or_else(|| {
+                Error::Corrupt(format!(
+                    "log record of {} bytes is shorter than its head",
+                    bytes.len()
+                ))
+            })?;
         let record = decode(body)?;
         let expected_length = match &record {
             Self::Fragment(fragment) => {

@@ -9,13 +9,16 @@ mod kernel;
 mod locks;
 mod metadata;
 mod page_cache;
+mod quota;
 mod space;
 mod striped;
 mod types;
 
 pub use cache::create_loss_error;
+pub use client::UsageReport;
 pub use client::{Client, DirectChange, Permissions, get_permissions};
 pub use data::{ImageReader, ImageWriter, PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
+pub use quota::QuotaCharge;
 pub use types::*;

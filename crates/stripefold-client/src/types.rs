@@ -83,6 +83,9 @@ pub const FIRST_ENTRY_COOKIE: u64 = 3;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FileSystemStatistics {
     pub capacity_bytes: u64,
+    /// Exceeds `available_bytes` if a quota allows more than the cluster can store.
+    pub free_bytes: u64,
     pub available_bytes: u64,
     pub inode_count: u64,
+    pub free_inode_count: u64,
 }

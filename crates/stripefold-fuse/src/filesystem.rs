@@ -429,7 +429,8 @@ impl Filesystem for RequestHandler {
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
-        respond!(self.begin(request, inode), reply, |adapter| adapter.client.get_statistics().await);
+        let (call, inode) = (self.begin(request, inode), self.get_inode_id(inode));
+        respond!(call, reply, |adapter| adapter.client.get_quota_statistics(inode).await);
     }
 
     fn setxattr(

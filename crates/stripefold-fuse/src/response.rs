@@ -27,8 +27,6 @@ const GENERATION: Generation = Generation(0);
 /// A READDIRPLUS entry without its name, which is padded to 8 bytes.
 const DIRENTPLUS_HEADER_BYTES: usize = 152;
 const STATFS_BLOCK_BYTES: u32 = 4096;
-/// There is no inode table to exhaust, but tools treat 0 free inodes as a full file system.
-const FREE_INODE_COUNT: u64 = 1 << 40;
 
 pub trait ErrorReply: Send + 'static {
     fn send_error(self, errno: Errno);
@@ -290,14 +288,15 @@ impl Response<ReplyLock> for Option<FileLock> {
 
 impl Response<ReplyStatfs> for FileSystemStatistics {
     fn send(&self, reply: ReplyStatfs, _: &Call) {
-        let [block_count, free_count] = [self.capacity_bytes, self.available_bytes]
-            .map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
+        let [block_count, free_count, available_count] =
+            [self.capacity_bytes, self.free_bytes, self.available_bytes]
+                .map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
         reply.statfs(
             block_count,
             free_count,
-            free_count,
-            self.inode_count + FREE_INODE_COUNT,
-            FREE_INODE_COUNT,
+            available_count,
+            self.inode_count + self.free_inode_count,
+            self.free_inode_count,
             STATFS_BLOCK_BYTES,
             MAX_NAME_LENGTH as u32,
             STATFS_BLOCK_BYTES,

@@ -35,6 +35,15 @@ pub struct ReadCommittedInode {
 }
 define_request!(623, ReadCommittedInode => Option<stripefold_protocol::Inode>, Role::NODE);
 
+/// Delivers usage changes to the shard of their inodes. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PushUsage {
+    pub shard: ShardId,
+    pub sender: ShardId,
+    pub batch: crate::state::UsageBatch,
+}
+define_request!(564, PushUsage => (), Role::NODE);
+
 /// Answered by any metadata node that has a replica of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMetadataSpace;

@@ -7,12 +7,13 @@ use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::image::{FindImageTree, GetImageExtents};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
+use stripefold_protocol::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
 use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries};
+use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries, PushUsage};
 use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 use crate::stripe_states::{read_image_states, read_stripe_states};
@@ -48,6 +49,7 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     add_query_routes(&mut routes);
     add_snapshot_routes(&mut routes);
     add_mutation_routes(&mut routes);
+    add_usage_routes(&mut routes);
     add_lock_routes(&mut routes);
     add_space_routes(&mut routes);
     add_image_routes(&mut routes);
@@ -93,6 +95,40 @@ fn add_space_routes(routes: &mut Routes<'_>) {
             leader.authorize(session.id, peer.certificate_id).await?;
             Ok(leader.grant_staging_credit(session.id))
         },
+    );
+}
+
+fn add_usage_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &PushUsage| request.shard,
+        |leader, _, request| leader.receive_usage(request),
+    );
+    routes.add(
+        |request: &GetUsage| request.shard,
+        |leader, _, GetUsage { inodes, .. }| async move {
+            check_length("inodes", inodes.len(), MAX_PAGE_LENGTH)?;
+            leader.flush_usage().await?;
+            leader
+                .query(move |reader| collect_reads(inodes.iter().map(|id| reader.read_usage(*id))))
+                .await
+        },
+    );
+    routes.add(
+        |request: &ListUsage| request.shard,
+        |leader, _, request| async move {
+            leader.flush_usage().await?;
+            leader.query_in_pool(move |reader| reader.list_usage(&request)).await
+        },
+    );
+    routes.add(
+        |request: &GetNameCounts| request.inode.get_shard(),
+        |leader, _, request| async move {
+            leader.query(move |reader| reader.read_name_counts(request.inode)).await
+        },
+    );
+    routes.add(
+        |request: &RequestQuotaCredit| request.directory.get_shard(),
+        |leader, _, request| leader.grant_quota_credit(request),
     );
 }
 

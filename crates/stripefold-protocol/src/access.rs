@@ -11,6 +11,7 @@ use crate::history::{DescribeReplicas, FindLeader};
 use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
+use crate::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
     StripeId, define_request,
@@ -119,6 +120,10 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
         ReturnLocks => vec![Inode(request.inode, Inspect)],
+        GetUsage => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
+        ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
+        GetNameCounts => vec![Inode(request.inode, Inspect)],
+        RequestQuotaCredit => vec![Inode(request.directory, Inspect)],
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {
@@ -185,6 +190,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::ChangeSnapshots(_) => return None,
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
+        Operation::SetQuota { .. } => return None,
         Operation::CreateAndCommit { .. } => return None,
         Operation::ChangeImage { .. } | Operation::AttachImage { .. } => return None,
     })

@@ -61,6 +61,11 @@ impl UserCredentials {
         self.capabilities >> capability as u32 & 1 != 0
     }
 
+    pub fn can_list_every_directory(&self) -> bool {
+        self.has_capability(Capability::DacOverride)
+            || self.has_capability(Capability::DacReadSearch)
+    }
+
     /// `None` if that is unknown.
     pub fn is_in_group(&self, gid: u32) -> Option<bool> {
         if gid == self.gid { Some(true) } else { Some(self.groups.as_ref()?.contains(&gid)) }

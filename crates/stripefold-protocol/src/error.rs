@@ -84,6 +84,7 @@ pub enum Errno {
     AccessDenied = 13,
     Busy = 16,
     ReadOnly = 30,
+    QuotaExceeded = 122,
 }
 
 impl Error {

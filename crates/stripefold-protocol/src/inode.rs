@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::usage::Usage;
 use crate::{InodeId, SecurityXattrs, ShardId, Stripe};
 
 /// The permission, setuid, setgid and sticky bits.
@@ -85,6 +86,12 @@ pub struct Inode {
     /// Set for good in a snapshot.
     #[serde(default)]
     pub is_read_only: bool,
+    /// Set once the inode can have a name outside `parent`.
+    #[serde(default)]
+    pub is_relinked: bool,
+    /// For a directory, the limit of its usage.
+    #[serde(default)]
+    pub quota: Option<Box<Usage>>,
     /// The shards of a split directory, in hash order. Otherwise empty. Set once.
     pub partitions: Vec<ShardId>,
     /// Empty unless the inode is a symlink.
@@ -101,6 +108,10 @@ impl Inode {
     /// True if `mtime` is that of a modification at or after `time`, and not one set to the future.
     pub fn is_modified_since(&self, time: Timestamp) -> bool {
         (time..=self.ctime).contains(&self.mtime)
+    }
+
+    pub fn get_quota(&self) -> Usage {
+        self.quota.as_deref().copied().unwrap_or(Usage::UNLIMITED)
     }
 
     /// Dates a change of this directory's entries. Changes can arrive in any order.

@@ -11,6 +11,7 @@ pub mod image;
 pub mod metadata;
 pub mod space;
 pub mod storage;
+pub mod usage;
 pub mod version_1;
 
 mod acl;

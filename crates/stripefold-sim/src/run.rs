@@ -8,7 +8,7 @@ use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
-    audit_fragments, check_namespace, check_packs, check_reclamation, remove_tree,
+    audit_fragments, check_namespace, check_packs, check_reclamation, check_usage, remove_tree,
 };
 use crate::clients::{ClientMachine, Load};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
@@ -81,6 +81,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
         }
     }
     cluster.wait_until_ok("namespace", REPAIR_TIMEOUT, || check_namespace(&cluster, &mount)).await;
+    cluster.wait_until_ok("usage", REPAIR_TIMEOUT, || check_usage(&cluster, &mount)).await;
 
     tracing::info!("deleting everything");
     for snapshot in mount.client.list_snapshots().await.expect("[availability] snapshot list") {
@@ -91,6 +92,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     result.unwrap_or_else(|error| panic!("[namespace] cannot delete everything: {error}"));
     injector.check_divergence(&cluster.wait_until_healthy(REPAIR_TIMEOUT).await);
     cluster.wait_until_ok("reclamation", REPAIR_TIMEOUT, || check_reclamation(&cluster)).await;
+    cluster.wait_until_ok("usage", REPAIR_TIMEOUT, || check_usage(&cluster, &mount)).await;
     injector.check_processes();
     Report {
         trace_hash: world.get_trace_hash(),

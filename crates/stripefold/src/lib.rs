@@ -31,6 +31,7 @@ mod log_filter;
 mod mount;
 mod mount_helper;
 mod node;
+mod usage;
 mod wait;
 
 use anyhow::Result;
@@ -60,6 +61,9 @@ pub enum Command {
     /// Create, list, delete and schedule read-only snapshots of directories on a mount
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    /// Limit the bytes and inodes of a directory tree on a mount
+    #[command(subcommand)]
+    Quota(usage::QuotaCommand),
     /// Show health, capacity and rebuild progress
     Status(status::StatusArguments),
     /// Wait until the health is ok
@@ -89,6 +93,7 @@ impl Command {
             Self::Tree(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Status(arguments) => arguments.run(),
+            Self::Quota(command) => command.run(),
             Self::Wait(arguments) => arguments.run(),
             Self::Generate(command) => command.run(),
             Self::Admin(arguments) => arguments.run(),

@@ -241,7 +241,7 @@ impl fmt::Display for StatusReport {
 
 /// Starts with an empty line. Writes nothing if there are no rows.
 pub(crate) fn write_table<const WIDTH: usize>(
-    output: &mut fmt::Formatter<'_>,
+    output: &mut impl fmt::Write,
     titles: [&str; WIDTH],
     rows: impl Iterator<Item = [String; WIDTH]>,
 ) -> fmt::Result {

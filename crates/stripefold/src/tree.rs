@@ -19,6 +19,8 @@ pub enum TreeCommand {
     TakeOver { path: PathBuf },
     /// Remove a directory and all below it at once; its space returns in the background
     Remove { path: PathBuf },
+    /// Show the bytes and inodes of a directory tree, with its largest children
+    Usage(crate::usage::UsageArguments),
 }
 
 impl TreeCommand {
@@ -30,6 +32,7 @@ impl TreeCommand {
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
             Self::Remove { path } => remove_tree(&path),
+            Self::Usage(arguments) => arguments.run(),
         }
     }
 }

@@ -76,6 +76,8 @@ fn create_inode(version: u64) -> Inode {
         parent: DIRECTORY,
         is_volatile: false,
         is_read_only: false,
+        is_relinked: false,
+        quota: None,
         partitions: Vec::new(),
         symlink_target: Default::default(),
         extents: None,

@@ -64,6 +64,7 @@ impl Client {
             let (inode, is_dirty) = file.get_overlaid_inode();
             return Ok(self.complete_attribute_reply(inode, is_dirty));
         }
+        size.inspect(|_| self.0.metadata.record_usage_release());
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
         let attributes = self.0.metadata.clock.date_changes(changes, size.is_some());
         let operation = Operation::Commit { inode, changes: size_changes, attributes };

@@ -7,6 +7,7 @@ use stripefold_protocol::image::{
     decode_image_entries,
 };
 use stripefold_protocol::metadata::Operation;
+use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
 
 use super::Client;
@@ -37,6 +38,8 @@ impl Client {
         tree: ImageTree,
         options: AttachOptions,
     ) -> Result<Arc<Inode>> {
+        let usage = TreeUsage::from_image(&tree.directory).to_usage() + Usage::ONE_INODE;
+        let _quota_charge = self.reserve_name_quota(directory, name, usage).await?;
         let create_operation = || Operation::AttachImage {
             directory,
             name: name.clone(),

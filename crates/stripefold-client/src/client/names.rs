@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{Effects, NewInode, Operation};
+use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
@@ -214,6 +215,7 @@ impl Client {
     ) -> Result<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
         let metadata = &self.0.metadata;
         let inode = self.restrict_new_inode(inode)?;
+        let _quota_charge = self.reserve_name_quota(directory, name, Usage::ONE_INODE).await?;
         if let Some(logged) = metadata.log_create(directory, name, &inode, is_excluding) {
             return Ok(logged);
         }
@@ -240,7 +242,10 @@ impl Client {
         name: &Name,
     ) -> Result<EntryReply> {
         self.0.files.commit(inode).await?;
-        let target = Entry { inode, kind: self.0.metadata.get_inode(inode).await?.kind };
+        let attributes = self.0.metadata.get_inode(inode).await?;
+        let usage = TreeUsage::from_inode(&attributes).to_usage();
+        let _quota_charge = self.reserve_name_quota(directory, name, usage).await?;
+        let target = Entry { inode, kind: attributes.kind };
         let create_operation = || Operation::Link { directory, name: name.clone(), target };
         let effects = self.mutate_name(directory, name, create_operation).await?;
         let partition = self.0.metadata.locate_name(directory, name);
@@ -249,6 +254,7 @@ impl Client {
 
     /// Under a write lease, this and [`Self::remove_directory`] return before their commit.
     pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
+        self.0.metadata.record_usage_release();
         if self.0.metadata.log_removal(directory, name, false).await.is_some() {
             return Ok(());
         }
@@ -257,6 +263,7 @@ impl Client {
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
+        self.0.metadata.record_usage_release();
         if self.0.metadata.log_removal(directory, name, true).await.is_some() {
             return Ok(());
         }

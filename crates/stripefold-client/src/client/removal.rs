@@ -30,6 +30,7 @@ impl Client {
             }
             (_, name) => Operation::Unlink { directory, name },
         };
+        self.0.metadata.record_usage_release();
         self.mutate_name(directory, name, create_operation).await.map(drop)
     }
 }

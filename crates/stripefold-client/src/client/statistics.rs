@@ -16,6 +16,8 @@ const STATISTICS_LIFETIME: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The inode count of a cluster with more shards is extrapolated from this many.
 const MAX_SAMPLED_SHARD_COUNT: u16 = 16;
+/// There is no inode table to exhaust, but tools treat 0 free inodes as a full file system.
+const FREE_INODE_COUNT: u64 = 1 << 40;
 
 #[derive(Clone, Copy)]
 pub(super) struct RecentStatistics {
@@ -55,6 +57,8 @@ impl Client {
         let inode_count: u64 = shards.iter().map(|shard| shard.inode_count).sum();
         Ok(FileSystemStatistics {
             capacity_bytes: map.convert_to_user_bytes(status.usage.capacity_bytes),
+            free_bytes: map.convert_to_user_bytes(available_bytes),
+            free_inode_count: FREE_INODE_COUNT,
             available_bytes: map.convert_to_user_bytes(available_bytes),
             inode_count: inode_count * u64::from(map.shard_count) / u64::from(sampled_count),
         })

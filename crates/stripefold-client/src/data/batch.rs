@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use super::budget::Charge;
 use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::stripe_writer::StoredData;
+use crate::QuotaCharge;
 use crate::metadata::Session;
 use crate::space::Reservation;
 
@@ -71,6 +72,7 @@ pub(super) struct Batch {
     pub buffer: Buffer,
     pub charge: Charge,
     pub reservation: Reservation,
+    pub quota_charge: QuotaCharge,
     /// The session that holds the file's locks. No other session may commit the batch.
     pub fence: Option<Arc<Session>>,
     pub start_time: Instant,
@@ -89,6 +91,7 @@ impl Batch {
             buffer: Buffer::Open(PooledBuffer::default()),
             charge: Charge::default(),
             reservation: Reservation::default(),
+            quota_charge: QuotaCharge::default(),
             fence,
             start_time,
             is_acknowledged: false,

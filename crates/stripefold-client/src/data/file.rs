@@ -42,6 +42,7 @@ pub(super) struct FileState {
     pub last_failure: Option<Error>,
     pub pages: ExtentCache,
     pub streams: StreamDetector,
+    pub quotas: Option<super::quota::FileQuotas>,
 }
 
 impl FileState {
@@ -69,6 +70,7 @@ impl File {
                 last_failure: None,
                 pages: ExtentCache::default(),
                 streams: StreamDetector::default(),
+                quotas: None,
             }),
             context,
         }

@@ -93,6 +93,9 @@ impl OpenFile {
         let commit = {
             let mut state = self.file.state.lock();
             let is_deferred = size.is_none() && state.batches.back().is_some_and(Batch::is_open);
+            if size.is_some_and(|size| size < state.inode.size) {
+                self.file.context.metadata.record_usage_release();
+            }
             let batch = self.file.add_attributes(&mut state, attributes, size.is_some());
             batch.is_acknowledged |= is_deferred;
             size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));
@@ -115,6 +118,9 @@ impl OpenFile {
             let inode = self.file.state.lock().inode.clone();
             let present_bytes = inode.allocated_bytes.min(inode.size.saturating_sub(offset));
             self.file.context.space.check_allocation(length.saturating_sub(present_bytes)).await?;
+            self.file.charge_quotas(Some(offset), length).await?.cancel_charge();
+        } else {
+            self.file.context.metadata.record_usage_release();
         }
         let changes = match mode {
             AllocateMode::KeepSize => {
@@ -162,6 +168,7 @@ impl OpenFile {
 
     async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
         let file = &self.file;
+        let quota_charge = file.charge_quotas(offset, data.len() as u64).await?;
         let budget = &file.context.write_budget;
         let seal_batches = || file.context.seal_batches_if_over_budget();
         let charge = budget.charge(&file.budget, data.len(), seal_batches).await;
@@ -186,6 +193,7 @@ impl OpenFile {
         let batch = file.open_batch(&mut state);
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
+        batch.quota_charge.merge_charge(quota_charge);
         batch.add_data(offset, data, &file.context.batch_buffers);
         let total = Demand::for_data(batch.get_bytes().len(), batch.changes.len(), settings);
         batch.reservation.grow(reservation, total);

@@ -18,6 +18,7 @@ mod outage;
 mod overlay;
 mod pack_store;
 mod placement;
+mod quota;
 mod range_reader;
 mod read;
 mod readahead;
@@ -162,6 +163,10 @@ impl Files {
             Some(file) => file.commit().await,
             None => Ok(()),
         }
+    }
+
+    pub fn start_commits(&self) {
+        self.0.seal_open_batches();
     }
 
     pub async fn flush_all(&self) -> Result<()> {

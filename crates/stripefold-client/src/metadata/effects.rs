@@ -115,6 +115,7 @@ pub(super) fn find_changed_inode(operation: &Operation) -> Option<InodeId> {
     match operation {
         Operation::Link { target, .. } => Some(target.inode),
         Operation::Commit { inode, .. }
+        | Operation::SetQuota { directory: inode, .. }
         | Operation::Compact { inode, .. }
         | Operation::SetXattr { inode, .. } => Some(*inode),
         _ => None,

@@ -58,6 +58,7 @@ pub(crate) struct Metadata {
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
     walks: Walks,
+    pub quotas: crate::quota::Quotas,
     /// Set once a shard has lost changes that this client has seen.
     rollback: OnceLock<Error>,
     pub pins_outdated: Notify,
@@ -111,6 +112,7 @@ impl Metadata {
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
             walks: Walks::default(),
+            quotas: Default::default(),
             rollback: OnceLock::new(),
             pins_outdated: Notify::new(),
             stop_sender: Mutex::new(Some(stop_sender)),

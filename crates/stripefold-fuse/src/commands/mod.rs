@@ -9,6 +9,7 @@ mod ownership;
 mod removal;
 mod server;
 mod snapshots;
+mod usage;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,7 @@ pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
 pub(crate) use self::server::CommandServer;
 pub use self::snapshots::{CreateSnapshot, DeleteSnapshot, ListSnapshots, SetSnapshotSchedule};
+pub use self::usage::{ReportUsage, SetQuota};
 
 /// The mount trusts no field of a command: any local process can send any value.
 pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
@@ -47,4 +49,6 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
     server.register_command::<CloneTree>();
+    server.register_command::<ReportUsage>();
+    server.register_command::<SetQuota>();
 }

@@ -41,6 +41,7 @@ impl Leader {
             drop(self.clear_volatile_inodes(&mut volatile_clock).await);
             self.contention.lock().remove_idle_keys(self.runtime.now());
             self.lock_queues.lock().recalls.remove_idle_polls();
+            self.quota_ledgers.lock().remove_expired_holders(self.runtime.now());
             self.directory_writers.lock().remove_idle_directories(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;

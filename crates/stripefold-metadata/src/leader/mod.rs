@@ -16,12 +16,14 @@ mod maintenance;
 mod materialization;
 mod pack_compaction;
 mod packing;
+mod quotas;
 mod removal;
 mod sessions;
 mod snapshot_schedules;
 mod staging_credits;
 mod transactions;
 mod tree_reads;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -81,6 +83,8 @@ pub struct Leader {
     contention: Mutex<ContentionTracker>,
     directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
+    quota_ledgers: Mutex<quotas::QuotaLedgers>,
+    usage_round_due: Notify,
     early_collection: EarlyCollection,
     early_replies: EarlyReplies,
     packing: Packing,
@@ -121,6 +125,8 @@ impl Leader {
             contention: Mutex::default(),
             directory_writers: Mutex::default(),
             drivers: Mutex::default(),
+            quota_ledgers: Mutex::default(),
+            usage_round_due: Notify::new(),
             early_collection: EarlyCollection::default(),
             early_replies: EarlyReplies::default(),
             recalls: Mutex::default(),
@@ -131,6 +137,7 @@ impl Leader {
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
+        leader.spawn(leader.clone().propagate_usage());
         leader.spawn(leader.clone().collect_garbage());
         leader.spawn(leader.clone().delete_detached_trees());
         leader.spawn(leader.clone().monitor_followers());

@@ -85,6 +85,10 @@ pub enum Command {
     Materialize(super::DirectoryRecords),
     ReleaseImages(Vec<(GarbageItem<super::ImageResource>, bool)>),
     PurgeHolds(Vec<GarbageItem<stripefold_protocol::image::ImageId>>),
+    /// Applies usage changes and batches those of other shards. Lists the confirmed batches.
+    PropagateUsage(Vec<(stripefold_protocol::ShardId, u64)>),
+    ReceiveUsage(stripefold_protocol::ShardId, super::UsageBatch),
+    ApplyUsageChanges,
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

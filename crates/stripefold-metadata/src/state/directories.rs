@@ -209,6 +209,10 @@ impl Applier<'_> {
         let index = if entry == previous.entry { previous.index } else { self.index };
         let record = EntryRecord { entry, is_locked, index };
         let key = build_entry_key(directory, &name);
+        if entry != previous.entry {
+            previous.entry.map(|entry| self.count_entry(&key, entry.inode, -1)).transpose()?;
+            entry.map(|entry| self.count_entry(&key, entry.inode, 1)).transpose()?;
+        }
         let is_stored = |record: EntryRecord| record.entry.is_some() || record.is_locked;
         match (is_stored(previous), is_stored(record)) {
             (_, false) => self.store.delete(key),

@@ -157,9 +157,10 @@ impl Applier<'_> {
     fn purge_inode(&mut self, id: InodeId, references: &mut ReferenceChanges) -> Result<()> {
         // The queue alone does not prove that the inode is unlinked (I10).
         let record = self.get_reader().find_inode(id)?;
-        let Some(record) = record.filter(|record| record.inode.link_count == 0) else {
+        let Some(mut record) = record.filter(|record| record.inode.link_count == 0) else {
             return Ok(());
         };
+        self.close_account(&mut record)?;
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
         self.remove_inode_locks(id);

@@ -31,5 +31,7 @@ stripefold_golden::define_golden_tests!(
     image_source: ImageSource,
     pending_links: materialization::PendingLinks,
     unused_image: ImageResource,
+    usage_change: ((InodeId, usage::ChangeKind), stripefold_protocol::usage::TreeUsage),
+    usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
 );

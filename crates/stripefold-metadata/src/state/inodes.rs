@@ -27,6 +27,8 @@ pub struct InodeRecord {
     /// For an inode from an image, what keeps the stripes of other shards in its extents.
     #[serde(default)]
     pub batch: Option<super::attachments::InodeBatch>,
+    #[serde(default)]
+    pub account: super::usage::Account,
 }
 
 impl InodeRecord {
@@ -37,6 +39,7 @@ impl InodeRecord {
             hole_version: 0,
             summaries: Vec::new(),
             batch: None,
+            account: Default::default(),
         }
     }
 }
@@ -111,8 +114,17 @@ impl Applier<'_> {
     /// Stores a change that the inode's own lease does not cover.
     pub(super) fn write_inode(&mut self, mut record: InodeRecord) {
         record.inode.version = self.index;
-        self.store.put(build_inode_key(record.inode.id), encode(&record));
+        self.store_inode(&mut record);
         self.effects.inodes.push(record.inode);
+    }
+
+    /// Stores `record` with its version unchanged. Returns its encoded length.
+    pub(super) fn store_inode(&mut self, record: &mut InodeRecord) -> usize {
+        self.update_account(record);
+        let value = encode(record);
+        let length = value.len();
+        self.store.put(build_inode_key(record.inode.id), value);
+        length
     }
 
     /// Returns true if another cache held the inode's lease.
@@ -171,6 +183,7 @@ impl Applier<'_> {
         }
         self.check_no_other_writer(&record.inode)?;
         record.inode.link_count += 1;
+        record.inode.is_relinked = !self.is_format_1;
         self.update_inode(record);
         Ok(())
     }
@@ -191,6 +204,7 @@ impl Applier<'_> {
     pub(super) fn touch_inode(&mut self, id: InodeId, new_parent: Option<InodeId>) -> Result<()> {
         if let Some(mut record) = self.get_reader().find_inode(id)? {
             record.inode.parent = new_parent.unwrap_or(record.inode.parent);
+            record.inode.is_relinked = !self.is_format_1;
             self.update_inode(record);
         }
         Ok(())

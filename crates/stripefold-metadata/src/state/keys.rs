@@ -51,6 +51,11 @@ pub enum Prefix {
     PendingLinks = 107,
     UnusedImages = 108,
     ReleasedHolds = 109,
+    NameCount = 130,
+    UsageChanges = 131,
+    UsageOutbox = 132,
+    UsageReceivedIndexes = 133,
+    UsageBackfillPosition = 134,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -9,6 +9,7 @@ use stripefold_protocol::image::{
     ImageDirectory, ImageEntry, ImageId, ImageInode, ImageRecord, ImageTarget,
     MAX_IMAGE_ENTRY_COUNT, PinId, validate_extents,
 };
+use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{Entry, Errno, Error, Extent, FileKind, InodeId, Result, encode};
 
 use super::attachments::{Attachment, InodeBatch};
@@ -21,6 +22,7 @@ use super::keys::{
 };
 use super::placement::PrivateTree;
 use super::stripes::ReferenceChanges;
+use super::usage::Account;
 use super::{Applier, GarbageQueue, Reader, separate_fatal_error};
 
 /// The origin of a directory that is lazy or read-only.
@@ -34,6 +36,8 @@ pub struct ImageSource {
     pub position: u64,
     /// The file that the next record can continue, and the end of its last extent.
     last_file: Option<(InodeId, u64)>,
+    /// The part of the directory's usage that no entry has replaced yet.
+    lazy_usage: TreeUsage,
 }
 
 /// A file with names that are not materialized yet.
@@ -84,6 +88,7 @@ impl Applier<'_> {
         if records.first().is_none_or(|(range, _)| range.start != source.position) {
             return Ok(());
         }
+        let queued_usage = self.get_queued_contents(directory);
         let mut materializer =
             Materializer::new(self, source.attachment, attachment, partition.private_tree);
         let result = separate_fatal_error(records.into_iter().try_for_each(|(range, record)| {
@@ -103,6 +108,12 @@ impl Applier<'_> {
         }))?;
         materializer.finish()?;
         partition.is_lazy = source.position < source.directory.range.end;
+        let replaced_usage = match partition.is_lazy {
+            true => self.get_queued_contents(directory) - queued_usage,
+            false => source.lazy_usage,
+        };
+        source.lazy_usage -= replaced_usage;
+        self.add_contents(directory, replaced_usage * -1);
         self.write_partition(directory, &partition);
         match partition.is_lazy || partition.is_read_only {
             true => self.store.put(build_source_key(directory), encode(&source)),
@@ -170,13 +181,15 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let previous_inode_count = self.inode_count;
         let entry = match target {
             ImageTarget::Directory(content) => self.create_directory(directory, inode, content),
-            ImageTarget::File => self.create_inode(directory, inode, 1),
+            ImageTarget::File => self.create_inode(directory, inode, 1, TreeUsage::ZERO),
             ImageTarget::HardLink { id, link_count } => {
                 self.link_inode(directory, inode, id, link_count)?
             }
         };
         let record = EntryRecord { entry: Some(entry), is_locked: false, index: self.batch.index };
-        self.applier.store.put_new(build_entry_key(directory, &name), encode(&record));
+        let key = build_entry_key(directory, &name);
+        self.applier.count_entry(&key, entry.inode, 1)?;
+        self.applier.store.put_new(key, encode(&record));
         let is_new_file =
             entry.kind == FileKind::Regular && self.inode_count > previous_inode_count;
         Ok(is_new_file.then_some((entry.inode, data_end)))
@@ -193,7 +206,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let key = build_encoded_key(Prefix::PendingLinks, (self.batch.attachment, link_id));
         let reader = self.applier.get_reader();
         let Some(mut links) = reader.store.get_record::<PendingLinks>(&key)? else {
-            let entry = self.create_inode(directory, inode, link_count);
+            let entry = self.create_inode(directory, inode, link_count, TreeUsage::ZERO);
             let links = PendingLinks { entry, directory, remaining_count: link_count - 1 };
             self.applier.store.put_new(key, encode(&links));
             return Ok(entry);
@@ -230,9 +243,16 @@ impl<'a, 'b> Materializer<'a, 'b> {
             ..Partition::default()
         };
         let (attachment, position) = (self.batch.attachment, directory.range.start);
-        let source =
-            ImageSource { attachment, image: *image, directory, position, last_file: None };
-        let entry = self.create_inode(parent, inode, 2 + partition.subdirectory_count);
+        let lazy_usage = TreeUsage::from_image(&directory) * partition.is_lazy.into();
+        let source = ImageSource {
+            attachment,
+            image: *image,
+            directory,
+            position,
+            last_file: None,
+            lazy_usage,
+        };
+        let entry = self.create_inode(parent, inode, 2 + partition.subdirectory_count, lazy_usage);
         let store = &mut *self.applier.store;
         store.put_new(build_partition_key(entry.inode), encode(&partition));
         if partition.is_lazy || partition.is_read_only {
@@ -241,7 +261,13 @@ impl<'a, 'b> Materializer<'a, 'b> {
         entry
     }
 
-    fn create_inode(&mut self, parent: InodeId, mut source: ImageInode, link_count: u32) -> Entry {
+    fn create_inode(
+        &mut self,
+        parent: InodeId,
+        mut source: ImageInode,
+        link_count: u32,
+        contents: TreeUsage,
+    ) -> Entry {
         let options = &self.attachment.options;
         options.new_owner.iter().for_each(|user| source.restrict_to(user));
         let (id, kind) = (self.applier.allocate_inode_id(), source.kind);
@@ -256,7 +282,8 @@ impl<'a, 'b> Materializer<'a, 'b> {
             inode.has_xattrs = true;
             self.applier.store.put_new(build_xattrs_key(id), encode(&source.xattrs));
         }
-        let mut record = InodeRecord { batch: Some(self.batch), ..InodeRecord::new(inode) };
+        let (batch, account) = (Some(self.batch), Account::new(contents));
+        let mut record = InodeRecord { batch, account, ..InodeRecord::new(inode) };
         self.insert_extents(&mut record, source.extents);
         self.applier.store.put_new(build_inode_key(id), encode(&record));
         self.inode_count += 1;

@@ -34,6 +34,7 @@ mod stored_inode;
 mod stripes;
 mod transactions;
 mod tree_reads;
+mod usage;
 mod version_1;
 mod workflows;
 
@@ -82,6 +83,7 @@ pub use self::steps::{Step, StepId, StepOutput, StepValue};
 use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
+pub use self::usage::UsageBatch;
 pub use self::workflows::{MAX_DIRECTORY_DEPTH, is_outcome_decided};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -125,6 +127,7 @@ pub struct ShardState {
     coordinators: Table<ShardId, u64>,
     /// Partitions whose latest change has not reached their home shard.
     dirty_partitions: Table<InodeId, PartitionSummary>,
+    pub usage: usage::UsageTables,
     /// Files that no lease covers, with the index of their last commit.
     pub volatile_inodes: Table<InodeId, u64>,
     /// The file and number of each window that can have staged extents, with the file's directory.
@@ -179,6 +182,7 @@ impl ShardState {
             step_results,
             coordinators,
             dirty_partitions,
+            usage,
             volatile_inodes,
             staged_windows,
             packers,
@@ -203,6 +207,7 @@ impl ShardState {
         step_results.observe_change(key, value)?;
         coordinators.observe_change(key, value)?;
         dirty_partitions.observe_change(key, value)?;
+        usage.observe_change(key, value)?;
         volatile_inodes.observe_change(key, value)?;
         staged_windows.observe_change(key, value)?;
         packers.observe_change(key, value)?;
@@ -263,6 +268,7 @@ impl StateMachine for ShardState {
             step_results: Table::load(Prefix::StepResults, store)?,
             coordinators: Table::load(Prefix::Coordinators, store)?,
             dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,
+            usage: usage::UsageTables::load(store)?,
             volatile_inodes: Table::load(Prefix::VolatileInodes, store)?,
             staged_windows: Table::load(Prefix::StagedWindows, store)?,
             packers: Table::load(Prefix::Packers, store)?,
@@ -323,7 +329,7 @@ impl<'a> Applier<'a> {
 
     fn apply(&mut self, command: Command) -> Result<Reply> {
         match command {
-            Command::Configure(configuration) => self.configure(configuration),
+            Command::Configure(configuration) => self.configure(configuration)?,
             Command::OpenSession { owner, timeouts } => self.open_session(owner, timeouts),
             Command::CloseSession { session } => self.close_session(session)?,
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
@@ -347,6 +353,9 @@ impl<'a> Applier<'a> {
             }
             Command::MergeSummaries(summaries) => self.merge_summaries(summaries)?,
             Command::MarkPartitionsClean(partitions) => self.mark_partitions_clean(partitions),
+            Command::PropagateUsage(batches) => self.propagate_usage(batches)?,
+            Command::ReceiveUsage(sender, batch) => self.receive_usage(sender, batch)?,
+            Command::ApplyUsageChanges => self.apply_usage_changes()?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::DeleteDetachedNames => self.delete_detached_names()?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,
@@ -370,11 +379,12 @@ impl<'a> Applier<'a> {
         Ok(Reply::Done)
     }
 
-    fn configure(&mut self, configuration: Configuration) {
+    fn configure(&mut self, configuration: Configuration) -> Result<()> {
         let previous = std::mem::replace(&mut self.state.header.configuration, configuration);
         if previous.shard_count == 0 && self.state.id == InodeId::ROOT.get_shard() {
             self.create_root();
         }
+        self.advance_backfill()
     }
 
     fn get_reader(&self) -> Reader<'_> {

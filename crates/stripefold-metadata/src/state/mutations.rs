@@ -104,6 +104,7 @@ impl Applier<'_> {
             Operation::SetXattr { inode, name, value, condition } => {
                 self.set_xattr(inode, name, value, condition)?
             }
+            Operation::SetQuota { directory, limit } => self.set_quota(directory, limit)?,
             Operation::SetPinned { inodes, is_pinned } => {
                 self.set_pinned(session, inodes, is_pinned)?
             }

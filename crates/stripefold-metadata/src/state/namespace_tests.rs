@@ -11,7 +11,7 @@ use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, ShardId}
 use super::Command;
 use super::test_cluster::{TestCluster, build_create};
 
-fn generate_request(
+pub(super) fn generate_request(
     cluster: &mut TestCluster,
     random: &mut ChaCha8Rng,
     known_entries: &[Entry],

@@ -23,6 +23,7 @@ impl Prefetch {
             Command::ExecuteStep(request) => Self::list_for_step(&request.step),
             Command::GrantLeases { keys, .. } => Self::list_for_grants(keys),
             Command::ChangeLocks { inode, .. } => vec![Self::Inode(*inode)],
+            Command::ReceiveUsage(_, batch) => batch.list_inodes().map(Self::Inode).collect(),
             Command::PurgeInodes(items) => Self::list_for_purge(items),
             Command::CommitPack(pack) => {
                 pack.files.iter().map(|file| Self::Inode(file.inode)).collect()
@@ -50,6 +51,7 @@ impl Prefetch {
                 Self::Name(rename.target_directory, rename.target_name.clone()),
             ],
             Operation::Commit { inode, .. }
+            | Operation::SetQuota { directory: inode, .. }
             | Operation::Compact { inode, .. }
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
             Operation::ChangeOwnership { .. }

@@ -129,7 +129,8 @@ impl Applier<'_> {
             self.revoke_lease(LeaseKey::Contents(directory));
             self.revoke_lease(LeaseKey::Attributes(directory));
             let shard_count = self.state.header.configuration.shard_count;
-            self.start_transaction(None, Workflow::Split { directory, shard_count })?;
+            let is_counted = !self.is_format_1;
+            self.start_transaction(None, Workflow::Split { directory, shard_count, is_counted })?;
         }
         Ok(())
     }
@@ -156,7 +157,12 @@ impl Applier<'_> {
     }
 
     /// Switches the home shard to the new partitions, which makes them reachable.
-    pub(super) fn finish_split(&mut self, directory: InodeId, shard_count: u16) -> Result<()> {
+    pub(super) fn finish_split(
+        &mut self,
+        directory: InodeId,
+        shard_count: u16,
+        is_counted: bool,
+    ) -> Result<()> {
         let mut record = self.get_reader().get_inode(directory)?;
         let shards = list_shards(shard_count);
         for (&shard, entries) in
@@ -167,6 +173,7 @@ impl Applier<'_> {
             if shard == self.state.id {
                 self.install_partition(directory, shard_count, &entries);
             } else {
+                self.count_moved_entries(directory, &entries, is_counted, -1);
                 entries
                     .iter()
                     .for_each(|(name, _)| self.store.delete(build_entry_key(directory, name)));

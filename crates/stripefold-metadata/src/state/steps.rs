@@ -67,10 +67,14 @@ pub enum Step {
         directory: InodeId,
         shard_count: u16,
         entries: Vec<(Name, Entry)>,
+        #[serde(default)]
+        is_counted: bool,
     },
     FinishSplit {
         directory: InodeId,
         shard_count: u16,
+        #[serde(default)]
+        is_counted: bool,
     },
     /// Returns the partition's summary if the home shard can lack it.
     ReadSummary(InodeId),
@@ -184,11 +188,12 @@ impl Applier<'_> {
             Step::DetachTrees(directories) => self.detach_trees(directories),
             Step::UnsealPartition(directory) => self.unseal_partition(directory)?,
             Step::RemovePartition(directory) => self.remove_partition(directory)?,
-            Step::InstallPartition { directory, shard_count, entries } => {
+            Step::InstallPartition { directory, shard_count, entries, is_counted } => {
+                self.count_moved_entries(directory, &entries, is_counted, 1);
                 self.install_partition(directory, shard_count, &entries);
             }
-            Step::FinishSplit { directory, shard_count } => {
-                self.finish_split(directory, shard_count)?
+            Step::FinishSplit { directory, shard_count, is_counted } => {
+                self.finish_split(directory, shard_count, is_counted)?
             }
             Step::ReadSummary(directory) => {
                 let summary = self.state.dirty_partitions.get(&directory).copied();

@@ -32,6 +32,10 @@ pub struct StoredInode {
     is_volatile: bool,
     #[serde(default)]
     is_read_only: bool,
+    #[serde(default)]
+    is_relinked: bool,
+    #[serde(default)]
+    quota: Option<Box<stripefold_protocol::usage::Usage>>,
     partitions: Vec<ShardId>,
     symlink_target: Bytes,
     extents: Option<Vec<Extent>>,

@@ -47,6 +47,9 @@ pub enum Workflow {
     Split {
         directory: InodeId,
         shard_count: u16,
+        /// False if the split began in format 1, without usage accounting.
+        #[serde(default)]
+        is_counted: bool,
     },
     SetSplitDirectoryAttributes {
         directory: InodeId,
@@ -153,7 +156,9 @@ impl Workflow {
                 };
                 execution.rename(&source, &target, rename.mode, is_within_split_directory)
             }
-            Self::Split { directory, shard_count } => execution.split(directory, shard_count),
+            Self::Split { directory, shard_count, is_counted } => {
+                execution.split(directory, shard_count, is_counted)
+            }
             Self::SetSplitDirectoryAttributes { directory, shards, attributes } => {
                 let values =
                     execution.run_steps(build_steps(&shards, Step::ReadSummary(directory)))?;
@@ -326,7 +331,7 @@ impl Execution<'_, '_> {
         Err(Errno::NameTooLong.into())
     }
 
-    fn split(&mut self, directory: InodeId, shard_count: u16) -> WorkflowResult {
+    fn split(&mut self, directory: InodeId, shard_count: u16, is_counted: bool) -> WorkflowResult {
         let home_shard = self.get_local_shard();
         self.run_round(|reader| {
             let shards = list_shards(shard_count);
@@ -335,11 +340,11 @@ impl Execution<'_, '_> {
                 shards.into_iter().zip(entries).filter(|(shard, _)| *shard != home_shard);
             Ok(partitions
                 .map(|(shard, entries)| {
-                    (shard, Step::InstallPartition { directory, shard_count, entries })
+                    (shard, Step::InstallPartition { directory, shard_count, entries, is_counted })
                 })
                 .collect())
         })?;
-        self.finish(vec![(home_shard, Step::FinishSplit { directory, shard_count })])
+        self.finish(vec![(home_shard, Step::FinishSplit { directory, shard_count, is_counted })])
     }
 }
 

@@ -133,6 +133,10 @@ pub enum Operation {
     },
     /// In the root directory's shard.
     ChangeSnapshots(Box<super::SnapshotChange>),
+    SetQuota {
+        directory: InodeId,
+        limit: crate::usage::Usage,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,6 +221,8 @@ impl NewInode {
             parent,
             is_volatile: false,
             is_read_only: false,
+            is_relinked: false,
+            quota: None,
             partitions: Vec::new(),
             symlink_target,
             extents: Some(Vec::new()),

@@ -3,6 +3,7 @@
 mod namespace;
 mod packs;
 mod stripes;
+mod usage;
 
 use stripefold_protocol::metadata::{GetExtents, ScanInodes};
 use stripefold_protocol::{Extent, Inode, Result, ShardId};
@@ -11,6 +12,7 @@ use crate::SimulatedCluster;
 pub use namespace::{check_namespace, check_reclamation, list_tree, remove_tree};
 pub use packs::{check_packs, check_staging};
 pub use stripes::{FragmentAudit, audit_fragments};
+pub use usage::check_usage;
 
 fn list_shards(cluster: &SimulatedCluster) -> impl Iterator<Item = ShardId> + use<> {
     (0..cluster.get_admin().get_map().shard_count).map(ShardId)

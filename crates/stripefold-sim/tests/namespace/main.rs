@@ -11,6 +11,7 @@ mod lock_grants;
 mod locks;
 mod outages;
 mod owned_trees;
+mod quotas;
 mod races;
 mod sessions;
 mod settings;

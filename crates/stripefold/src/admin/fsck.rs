@@ -14,12 +14,14 @@ use indicatif::ProgressBar;
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
+use stripefold_protocol::usage::MAX_USAGE_DELAY;
 use stripefold_protocol::{
     CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
 };
 
 use super::link_check::LinkChecker;
 use super::reader::{ClusterReader, FragmentState};
+use super::usage_check::{UsageCheck, is_usage_counted};
 use super::{call_leader, create_progress_bar};
 
 const PASS_COUNT: usize = 3;
@@ -52,6 +54,7 @@ type Directory = (String, Inode);
 struct Pass<'a> {
     reader: &'a ClusterReader<'a>,
     should_check_data: bool,
+    should_check_usage: bool,
     progress: ProgressBar,
     links: RefCell<LinkChecker>,
     totals: RefCell<Totals>,
@@ -62,6 +65,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
     for _ in 1..PASS_COUNT {
         if !errors.is_empty() {
             wait_for_removals(reader).await?;
+            tokio::time::sleep(MAX_USAGE_DELAY / (PASS_COUNT as u32 - 1)).await;
             errors = &errors & &run_pass(reader, false).await?.0;
         }
     }
@@ -113,7 +117,8 @@ async fn run_pass(
             links.get_mut().errors.insert(error);
         }
     }
-    let pass = Pass { reader, should_check_data, progress, links, totals };
+    let should_check_usage = is_usage_counted(reader.cluster).await?;
+    let pass = Pass { reader, should_check_data, should_check_usage, progress, links, totals };
     pass.walk_tree().await?;
     let scans = stream::iter(shards).map(|shard| pass.scan_inodes(shard));
     scans.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
@@ -144,6 +149,7 @@ impl Pass<'_> {
         let mut shards =
             if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] };
         let (mut subdirectories, mut start) = (Vec::new(), DirectoryPosition::AtHash(0));
+        let usage = RefCell::new(UsageCheck::new(inode));
         while let Some(&shard) = shards.first() {
             let request = ReadDirectory {
                 cache: CacheId::default(),
@@ -172,13 +178,17 @@ impl Pass<'_> {
                 shards.remove(0);
             }
             let checks =
-                stream::iter(page.entries).map(|entry| self.check_entry(&directory, entry));
+                stream::iter(page.entries).map(|entry| self.check_entry(&directory, entry, &usage));
             let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
             while let Some(subdirectory) = checks.next().await {
                 subdirectories.extend(subdirectory?);
             }
         }
         self.links.borrow_mut().check_directory(path, inode, subdirectories.len() as u32);
+        if self.should_check_usage {
+            let error = usage.into_inner().find_error(self.reader.cluster, path).await?;
+            self.links.borrow_mut().errors.extend(error);
+        }
         self.totals.borrow_mut().directory_count += 1;
         Ok(subdirectories)
     }
@@ -188,12 +198,14 @@ impl Pass<'_> {
         &self,
         (directory_path, directory): &Directory,
         (name, FoundEntry { entry, inode, .. }): (Name, FoundEntry),
+        usage: &RefCell<UsageCheck>,
     ) -> Result<Option<Directory>> {
         let path = format!("{directory_path}/{}", name.as_bytes().escape_ascii());
         let inode = match inode {
             Some(inode) => Some(inode),
             None => self.reader.get_inode(entry.inode).await?,
         };
+        inode.iter().for_each(|inode| usage.borrow_mut().add_entry(inode));
         let inode = self.links.borrow_mut().check_entry(&path, directory.id, entry, inode);
         let Some(inode) = inode else { return Ok(None) };
         self.progress.inc(1);

@@ -105,6 +105,8 @@ mod tests {
             parent: InodeId::ROOT,
             is_volatile: false,
             is_read_only: false,
+            is_relinked: false,
+            quota: None,
             partitions: Vec::new(),
             symlink_target: Default::default(),
             extents: None,

@@ -6,6 +6,7 @@ mod fsck;
 mod inspect;
 mod link_check;
 mod reader;
+mod usage_check;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

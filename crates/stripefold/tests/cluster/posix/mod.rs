@@ -22,3 +22,4 @@ pub mod support;
 mod times;
 mod tools;
 mod tree_removal;
+mod usage;

@@ -1,0 +1,100 @@
+//! Quotas of directories.
+
+use stripefold_protocol::metadata::{Operation, RenameMode};
+use stripefold_protocol::usage::Usage;
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
+
+use super::Client;
+use crate::quota::QuotaList;
+use crate::{FileSystemStatistics, LookupReply, QuotaCharge};
+
+impl Client {
+    /// [`Usage::UNLIMITED`] removes the quota.
+    pub async fn set_quota(&self, directory: InodeId, limit: Usage) -> Result<()> {
+        let operation = Operation::SetQuota { directory, limit };
+        self.0.metadata.mutate(directory.get_shard(), operation).await.map(drop)
+    }
+
+    /// Fails with `QuotaExceeded` unless `amount` fits below `directory`. Commit it right afterwards.
+    pub async fn reserve_quota(&self, directory: InodeId, amount: Usage) -> Result<QuotaCharge> {
+        self.charge_quotas(&self.0.metadata.list_directory_quotas(directory).await?, amount).await
+    }
+
+    /// Like [`Self::reserve_quota`], but `Exists` takes precedence, as `mkdir -p` needs.
+    pub(super) async fn reserve_name_quota(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        amount: Usage,
+    ) -> Result<QuotaCharge> {
+        let result = self.reserve_quota(directory, amount).await;
+        if let Err(Error::Posix(Errno::QuotaExceeded)) = result
+            && let LookupReply::Found(_) = self.lookup(directory, name).await?
+        {
+            return Err(Errno::Exists.into());
+        }
+        result
+    }
+
+    async fn charge_quotas(&self, quotas: &QuotaList, amount: Usage) -> Result<QuotaCharge> {
+        self.0.metadata.charge_quotas(quotas, amount, || self.0.files.start_commits()).await
+    }
+
+    /// Charges what a rename moves into a quota. `names` are the source and the target.
+    pub(super) async fn reserve_rename_quota(
+        &self,
+        names: [(InodeId, &Name); 2],
+        mode: RenameMode,
+    ) -> Result<QuotaCharge> {
+        let source_quotas = self.0.metadata.list_directory_quotas(names[0].0).await?;
+        let mut target_quotas = self.0.metadata.list_directory_quotas(names[1].0).await?;
+        let source_quotas: QuotaList = source_quotas
+            .into_iter()
+            .filter(|(id, _)| target_quotas.remove(id).is_none())
+            .collect();
+        if target_quotas.is_empty() && (source_quotas.is_empty() || mode != RenameMode::Exchange) {
+            return Ok(QuotaCharge::default());
+        }
+        let (source, target) =
+            (self.get_name_usage(names[0]).await?, self.get_name_usage(names[1]).await?);
+        if mode == RenameMode::NoReplace && target != Usage::ZERO {
+            return Err(Errno::Exists.into());
+        }
+        let mut charge = self.charge_quotas(&target_quotas, source - target).await?;
+        if mode == RenameMode::Exchange {
+            charge.merge_charge(self.charge_quotas(&source_quotas, target - source).await?);
+        }
+        Ok(charge)
+    }
+
+    async fn get_name_usage(&self, (directory, name): (InodeId, &Name)) -> Result<Usage> {
+        let LookupReply::Found(reply) = self.lookup(directory, name).await? else {
+            return Ok(Usage::ZERO);
+        };
+        match &*reply.attributes.inode {
+            inode if inode.kind == FileKind::Directory => self.get_usage(inode.id).await,
+            inode => Ok(Usage::ONE_INODE + Usage::from_bytes(inode.allocated_bytes)),
+        }
+    }
+
+    /// Like [`Self::get_statistics`], under the quotas above `inode` that have the least room.
+    pub async fn get_quota_statistics(&self, inode: InodeId) -> Result<FileSystemStatistics> {
+        let (metadata, mut statistics) = (&self.0.metadata, self.get_statistics().await?);
+        let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
+        let mut min_available = Usage::UNLIMITED;
+        for (directory, (limit, _)) in quotas {
+            let available = limit - self.get_usage(directory).await?;
+            if limit.bytes != u64::MAX && available.bytes < min_available.bytes {
+                min_available.bytes = available.bytes;
+                (statistics.capacity_bytes, statistics.free_bytes) = (limit.bytes, available.bytes);
+                statistics.available_bytes = statistics.available_bytes.min(available.bytes);
+            }
+            if limit.inode_count != u64::MAX && available.inode_count < min_available.inode_count {
+                min_available.inode_count = available.inode_count;
+                statistics.free_inode_count = available.inode_count;
+                statistics.inode_count = limit.inode_count - available.inode_count;
+            }
+        }
+        Ok(statistics)
+    }
+}

@@ -1,0 +1,184 @@
+//! This client's part of one quota.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::{Backoff, Instant, Runtime};
+use stripefold_protocol::usage::{CREDIT_LIFETIME, MAX_USAGE_DELAY, RequestQuotaCredit, Usage};
+use stripefold_protocol::{Errno, InodeId, Result};
+
+use crate::metadata::Metadata;
+
+const MIN_CREDIT: Usage = Usage { bytes: 16 << 20, inode_count: 256 };
+/// Commits within this time share an element of [`State::committed`].
+const TIME_RESOLUTION: Duration = Duration::from_millis(100);
+
+pub(super) struct Credit {
+    runtime: Runtime,
+    directory: InodeId,
+    holder: u64,
+    state: Mutex<State>,
+    renewal: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    limit: Usage,
+    unspent: Usage,
+    total_returned: Usage,
+    expiry_time: Instant,
+    uncommitted: Usage,
+    /// Each amount with the time by which the usage includes it.
+    committed: VecDeque<(Instant, Usage)>,
+}
+
+/// Credit for a change. Drop it after the commit.
+pub(super) struct CreditShare {
+    credit: Arc<Credit>,
+    amount: Usage,
+}
+
+impl State {
+    fn return_unspent_credit(&mut self) {
+        self.total_returned += std::mem::take(&mut self.unspent);
+    }
+
+    fn remove_expired_amounts(&mut self, now: Instant) {
+        if now >= self.expiry_time {
+            self.return_unspent_credit();
+        }
+        let expired_count = self.committed.partition_point(|(time, _)| *time <= now);
+        self.committed.drain(..expired_count);
+    }
+
+    fn sum_held_amounts(&self) -> Usage {
+        let amounts = self.committed.iter().map(|(_, amount)| *amount);
+        amounts.fold(self.unspent + self.uncommitted, |sum, amount| sum + amount)
+    }
+}
+
+impl Credit {
+    pub fn new(runtime: &Runtime, directory: InodeId) -> Arc<Self> {
+        let (runtime, holder) = (runtime.clone(), runtime.generate_u64());
+        let (state, renewal) = Default::default();
+        Arc::new(Self { runtime, directory, holder, state, renewal })
+    }
+
+    fn lock_state(&self) -> parking_lot::MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        state.remove_expired_amounts(self.runtime.now());
+        state
+    }
+
+    pub fn is_unused(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) == 1 && self.lock_state().sum_held_amounts() == Usage::ZERO
+    }
+
+    fn try_take_share(self: &Arc<Self>, amount: Usage) -> Option<CreditShare> {
+        let mut state = self.lock_state();
+        amount.is_within(state.unspent).then(|| {
+            state.unspent -= amount;
+            state.uncommitted += amount;
+            CreditShare { credit: self.clone(), amount }
+        })
+    }
+
+    /// Fails with `QuotaExceeded` if the usage leaves no room at `min_refusal_time` or later. Calls
+    /// `start_commits` before it waits for credits to end.
+    pub async fn take_share(
+        self: &Arc<Self>,
+        metadata: &Arc<Metadata>,
+        amount: Usage,
+        min_refusal_time: Instant,
+        start_commits: &impl Fn(),
+    ) -> Result<CreditShare> {
+        if let Some(share) = self.try_take_share(amount) {
+            return Ok(share);
+        }
+        let (deadline, mut backoff) = (metadata.create_deadline(), Backoff::FOREGROUND);
+        loop {
+            let guard =
+                self.runtime.run_until(metadata.create_deadline(), self.renewal.lock()).await?;
+            if let Some(share) = self.try_take_share(amount) {
+                return Ok(share);
+            }
+            let request_time = self.runtime.now();
+            let available = self.renew_credit(metadata, amount).await?;
+            if let Some(share) = self.try_take_share(amount) {
+                return Ok(share);
+            }
+            drop(guard);
+            if request_time >= if amount.is_within(available) { deadline } else { min_refusal_time }
+            {
+                return Err(Errno::QuotaExceeded.into());
+            }
+            start_commits();
+            backoff.wait(&self.runtime).await;
+        }
+    }
+
+    /// Returns the limit minus the usage.
+    async fn renew_credit(&self, metadata: &Arc<Metadata>, amount: Usage) -> Result<Usage> {
+        let request_time = self.runtime.now();
+        let request = {
+            let mut state = self.lock_state();
+            state.return_unspent_credit();
+            let held = state.sum_held_amounts();
+            RequestQuotaCredit {
+                directory: self.directory,
+                holder: self.holder,
+                held,
+                total_returned: state.total_returned,
+                required: amount,
+                desired: held.combine_fields(MIN_CREDIT, u64::max),
+            }
+        };
+        let credit = metadata.query_shard(self.directory.get_shard(), &request).await?.value;
+        let mut state = self.lock_state();
+        state.unspent += credit.granted;
+        state.expiry_time = request_time + CREDIT_LIFETIME;
+        Ok(credit.available)
+    }
+
+    /// Discards credit that was granted under another limit.
+    pub fn update_limit(&self, limit: Usage) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.limit, limit) != limit {
+            state.return_unspent_credit();
+        }
+    }
+}
+
+impl CreditShare {
+    pub fn cancel_share(mut self) {
+        let (amount, mut state) = (std::mem::take(&mut self.amount), self.credit.state.lock());
+        state.uncommitted -= amount;
+        state.unspent += amount;
+    }
+
+    /// Takes the amount of `other` and returns true if both belong to one quota.
+    pub fn try_merge(&mut self, other: &mut Self) -> bool {
+        let is_same_quota = Arc::ptr_eq(&self.credit, &other.credit);
+        if is_same_quota {
+            self.amount += std::mem::take(&mut other.amount);
+        }
+        is_same_quota
+    }
+}
+
+impl Drop for CreditShare {
+    fn drop(&mut self) {
+        if self.amount == Usage::ZERO {
+            return;
+        }
+        let mut state = self.credit.lock_state();
+        let time = self.credit.runtime.now() + MAX_USAGE_DELAY;
+        state.uncommitted -= self.amount;
+        match state.committed.back_mut() {
+            Some((last_time, amount)) if time <= *last_time => *amount += self.amount,
+            _ => state.committed.push_back((time + TIME_RESOLUTION, self.amount)),
+        }
+    }
+}

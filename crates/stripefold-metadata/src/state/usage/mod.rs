@@ -1,0 +1,253 @@
+//! Recursive usage: each inode adds its usage to every directory that has a name for it.
+//!
+//! Only this module reads or writes accounts. A change is queued in the log entry that causes it,
+//! and reaches the ancestors later. See docs/design/usage.md.
+
+mod backfill;
+mod propagation;
+mod queries;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::usage::{TreeUsage, Usage};
+use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId, encode};
+use stripefold_raft::GroupStore;
+
+pub use self::propagation::UsageBatch;
+use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_key, parse_key};
+use super::store::Table;
+use super::{Applier, Reader};
+
+/// The part of an inode record that belongs to this module.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Account {
+    /// For a directory, the sum over its entries.
+    contents: TreeUsage,
+    /// What each name has added to its directory.
+    reported: TreeUsage,
+    directory: InodeId,
+    /// The names in `directory`. Negative if the removal of a name has overtaken its creation.
+    name_count: i64,
+    /// The number of further directories with a name count, each of which has a key.
+    other_directory_count: u32,
+}
+
+impl Account {
+    pub fn new(contents: TreeUsage) -> Self {
+        Self { contents, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChangeKind {
+    Contents,
+    /// The change's inode count is that of the inode's names in this directory.
+    Names(InodeId),
+    /// A file with names in several directories has to report its size.
+    Size,
+}
+
+#[derive(Clone)]
+pub struct UsageTables {
+    changes: Table<(InodeId, ChangeKind), TreeUsage>,
+    /// The changes that each other shard has to confirm.
+    outbox: Table<ShardId, UsageBatch>,
+    /// The index of the last batch from each other shard.
+    received_indexes: Table<ShardId, u64>,
+    /// One row: the directory and name hash from which entries of format 1 are not counted yet.
+    backfill_position: Table<(), [u64; 2]>,
+}
+
+impl UsageTables {
+    pub(super) fn load(store: &GroupStore) -> Result<Self> {
+        Ok(Self {
+            changes: Table::load(Prefix::UsageChanges, store)?,
+            outbox: Table::load(Prefix::UsageOutbox, store)?,
+            received_indexes: Table::load(Prefix::UsageReceivedIndexes, store)?,
+            backfill_position: Table::load(Prefix::UsageBackfillPosition, store)?,
+        })
+    }
+
+    pub(super) fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let Self { changes, outbox, received_indexes, backfill_position } = self;
+        changes.observe_change(key, value)?;
+        outbox.observe_change(key, value)?;
+        received_indexes.observe_change(key, value)?;
+        backfill_position.observe_change(key, value).map(drop)
+    }
+}
+
+impl InodeRecord {
+    fn get_usage(&self) -> TreeUsage {
+        TreeUsage::from_inode(&self.inode) + self.account.contents
+    }
+}
+
+fn build_name_count_key(inode: InodeId, directory: InodeId) -> Vec<u8> {
+    build_key(Prefix::NameCount, &[inode.0, directory.0], &[])
+}
+
+impl Reader<'_> {
+    fn list_other_directories(
+        &self,
+        record: &InodeRecord,
+        max_count: usize,
+    ) -> Result<Vec<(InodeId, i64)>> {
+        let (id, mut counts) = (record.inode.id, Vec::new());
+        if record.account.other_directory_count > 0 {
+            let [start, end] = [0, u64::MAX].map(|bound| build_name_count_key(id, InodeId(bound)));
+            self.store.scan_records(&start, &end, |key, count| {
+                let ([_, directory], _) = parse_key(key)?;
+                counts.push((InodeId(directory), count));
+                Ok(counts.len() < max_count)
+            })?;
+        }
+        Ok(counts)
+    }
+}
+
+impl Applier<'_> {
+    fn queue_change(&mut self, key: (InodeId, ChangeKind), change: TreeUsage) {
+        if change == TreeUsage::ZERO {
+            return;
+        }
+        let changes = &mut self.state.usage.changes;
+        match changes.get(&key).map_or(change, |queued| *queued + change) {
+            TreeUsage::ZERO => drop(changes.remove(self.store, key)),
+            sum => changes.insert(self.store, key, sum),
+        }
+    }
+
+    /// Changes the usage of `directory`, which can be in any shard.
+    pub(super) fn add_contents(&mut self, directory: InodeId, change: TreeUsage) {
+        self.queue_change((directory, ChangeKind::Contents), change);
+    }
+
+    pub(super) fn get_queued_contents(&self, directory: InodeId) -> TreeUsage {
+        self.state
+            .usage
+            .changes
+            .get(&(directory, ChangeKind::Contents))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Call it before `record` is stored. Reports a change of its size, permissions or parent.
+    pub(super) fn update_account(&mut self, record: &mut InodeRecord) {
+        let usage = record.get_usage();
+        let (inode, account) = (&record.inode, &mut record.account);
+        if account.other_directory_count > 0 {
+            if usage != account.reported {
+                self.queue_change((inode.id, ChangeKind::Size), TreeUsage::from_inode_count(1));
+            }
+        } else if account.name_count > 0 {
+            let mut name_count = account.name_count;
+            if inode.kind == FileKind::Directory {
+                name_count = 1;
+                if account.directory != inode.parent {
+                    let reported = std::mem::take(&mut account.reported);
+                    self.add_contents(account.directory, reported * -1);
+                    account.directory = inode.parent;
+                }
+            }
+            self.add_contents(account.directory, (usage - account.reported) * name_count);
+            account.reported = usage;
+        }
+    }
+
+    fn report_size(&mut self, record: &mut InodeRecord, usage: TreeUsage) -> Result<()> {
+        for (directory, count) in self.get_reader().list_name_counts(record, usize::MAX)? {
+            self.add_contents(directory, (usage - record.account.reported) * count);
+        }
+        record.account.reported = usage;
+        Ok(())
+    }
+
+    /// Call it when `record` is deleted. The removal of its last name can still be queued.
+    pub(super) fn close_account(&mut self, record: &mut InodeRecord) -> Result<()> {
+        self.report_size(record, TreeUsage::ZERO)?;
+        for (directory, _) in self.get_reader().list_other_directories(record, usize::MAX)? {
+            self.store.delete(build_name_count_key(record.inode.id, directory));
+        }
+        Ok(())
+    }
+
+    /// Call it with a `change` of 1 or -1 when the entry with `key` starts or ceases to name `inode`.
+    /// It stores the inode's record, so a copy that the caller has read before is outdated.
+    pub(super) fn count_entry(&mut self, key: &[u8], inode: InodeId, change: i64) -> Result<()> {
+        let (position @ [directory, _], _) = parse_key(key)?;
+        if !self.state.usage.is_counted(position) {
+            return Ok(());
+        }
+        if inode.get_shard() != self.state.id {
+            self.queue_names(inode, InodeId(directory), change);
+        } else if let Some(mut record) = self.get_reader().find_inode(inode)? {
+            self.add_names(&mut record, InodeId(directory), change)?;
+            self.store_inode(&mut record);
+        }
+        Ok(())
+    }
+
+    fn queue_names(&mut self, inode: InodeId, directory: InodeId, change: i64) {
+        let key = (inode, ChangeKind::Names(directory));
+        self.queue_change(key, TreeUsage::from_inode_count(change));
+    }
+
+    fn add_names(
+        &mut self,
+        record: &mut InodeRecord,
+        directory: InodeId,
+        change: i64,
+    ) -> Result<()> {
+        // Format 1 has not recorded its renames and links.
+        record.inode.is_relinked |= directory != record.inode.parent;
+        let (inode, account) = (&record.inode, &mut record.account);
+        if inode.kind == FileKind::Directory {
+            // It counts once, in its parent. Unlike the delayed names, parents never form a cycle.
+            if account.name_count <= 0 {
+                account.reported = TreeUsage::ZERO;
+            } else if account.name_count + change <= 0 {
+                self.add_contents(account.directory, account.reported * -1);
+            }
+            account.name_count += change;
+            return Ok(());
+        }
+        let build_key = || build_name_count_key(inode.id, directory);
+        let stored_count = match account.other_directory_count {
+            0 => None,
+            _ => self.get_reader().store.get_record::<i64>(&build_key())?,
+        };
+        if stored_count.is_none() && account.name_count == 0 {
+            account.directory = directory;
+        }
+        let count = if account.directory == directory {
+            account.name_count += change;
+            account.name_count
+        } else {
+            let count = stored_count.unwrap_or(0) + change;
+            match (stored_count, count) {
+                (None, _) => self.store.put_new(build_key(), encode(&count)),
+                (Some(_), 0) => self.store.delete(build_key()),
+                (Some(_), _) => self.store.put(build_key(), encode(&count)),
+            }
+            account.other_directory_count += u32::from(stored_count.is_none());
+            account.other_directory_count -= u32::from(count == 0);
+            count
+        };
+        self.add_contents(directory, account.reported * (count.max(0) - (count - change).max(0)));
+        Ok(())
+    }
+
+    pub(super) fn set_quota(&mut self, directory: InodeId, limit: Usage) -> Result<()> {
+        let mut record = self.get_reader().get_inode(directory)?;
+        if record.inode.kind != FileKind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        self.check_no_other_writer(&record.inode)?;
+        record.inode.quota = (limit != Usage::UNLIMITED).then(|| Box::new(limit));
+        self.update_inode(record);
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Applies queued changes, and moves them between shards exactly once.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
+use stripefold_protocol::usage::TreeUsage;
+use stripefold_protocol::{InodeId, Result, ShardId};
+
+use super::{ChangeKind, UsageTables};
+use crate::state::Applier;
+
+/// One log entry applies changes until it has written about this much.
+const MAX_ENTRY_BYTES: usize = 128 << 10;
+const QUEUED_CHANGE_BYTES: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsageBatch {
+    /// The sender's log index. It sends the next batch only after this one is confirmed.
+    pub index: u64,
+    changes: Vec<((InodeId, ChangeKind), TreeUsage)>,
+}
+
+impl UsageBatch {
+    pub fn list_inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.changes.iter().map(|((inode, _), _)| *inode)
+    }
+}
+
+fn get_key_range(shard: ShardId) -> RangeInclusive<(InodeId, ChangeKind)> {
+    let last_inode = InodeId::new(shard, InodeId(u64::MAX).get_number());
+    (InodeId::new(shard, 0), ChangeKind::Contents)..=(last_inode, ChangeKind::Size)
+}
+
+impl UsageTables {
+    pub fn list_batches(&self) -> impl Iterator<Item = (&ShardId, &UsageBatch)> {
+        self.outbox.iter()
+    }
+
+    /// The changed inodes of `shard`, in the order in which it applies their changes. Children are
+    /// mostly newer than their parents, so each parent is written once.
+    pub fn list_changed_inodes(&self, shard: ShardId) -> impl Iterator<Item = InodeId> {
+        self.changes.range(get_key_range(shard)).rev().map(|((inode, _), _)| *inode)
+    }
+
+    /// The shards that have queued changes and no unconfirmed batch.
+    pub fn list_ready_shards(&self) -> Vec<ShardId> {
+        let find_shard = |first_shard| {
+            let start = *get_key_range(first_shard).start();
+            self.changes.range(start..).next().map(|((inode, _), _)| inode.get_shard())
+        };
+        std::iter::successors(find_shard(ShardId(0)), |shard| {
+            find_shard(ShardId(shard.0.checked_add(1)?))
+        })
+        .filter(|shard| !self.outbox.contains_key(shard))
+        .collect()
+    }
+
+    pub(super) fn count_changes(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.changes.is_empty() && self.outbox.is_empty() && self.is_backfill_complete()
+    }
+}
+
+impl Applier<'_> {
+    /// `confirmed_batches` are the receivers and indexes of batches that have arrived.
+    pub(in crate::state) fn propagate_usage(
+        &mut self,
+        confirmed_batches: Vec<(ShardId, u64)>,
+    ) -> Result<()> {
+        for (shard, index) in confirmed_batches {
+            if self.state.usage.outbox.get(&shard).is_some_and(|batch| batch.index == index) {
+                self.state.usage.outbox.remove(self.store, shard);
+            }
+        }
+        self.advance_backfill()?;
+        self.apply_usage_changes()?;
+        let usage = &mut self.state.usage;
+        for shard in usage.list_ready_shards().into_iter().filter(|shard| *shard != self.state.id) {
+            let rows = usage.changes.range(get_key_range(shard)).take(MAX_BATCH_LENGTH);
+            let changes: Vec<_> = rows.map(|(key, change)| (*key, *change)).collect();
+            for (key, _) in &changes {
+                usage.changes.remove(self.store, *key);
+            }
+            usage.outbox.insert(self.store, shard, UsageBatch { index: self.index, changes });
+        }
+        Ok(())
+    }
+
+    pub(in crate::state) fn receive_usage(
+        &mut self,
+        sender: ShardId,
+        batch: UsageBatch,
+    ) -> Result<()> {
+        let received_indexes = &mut self.state.usage.received_indexes;
+        if received_indexes.get(&sender).is_some_and(|index| *index >= batch.index) {
+            return Ok(());
+        }
+        received_indexes.insert(self.store, sender, batch.index);
+        for (key, change) in batch.changes {
+            self.queue_change(key, change);
+        }
+        self.apply_usage_changes()
+    }
+
+    /// Applies the changes of this shard's inodes, and those that follow for their ancestors.
+    pub(in crate::state) fn apply_usage_changes(&mut self) -> Result<()> {
+        let (range, mut written_bytes) = (get_key_range(self.state.id), 0);
+        while written_bytes < MAX_ENTRY_BYTES
+            && let Some((&key, &change)) = self.state.usage.changes.range(range.clone()).next_back()
+        {
+            self.state.usage.changes.remove(self.store, key);
+            written_bytes += QUEUED_CHANGE_BYTES;
+            let (inode, kind) = key;
+            let Some(mut record) = self.get_reader().find_inode(inode)? else { continue };
+            match kind {
+                ChangeKind::Contents => {
+                    let previous = record.account.contents;
+                    record.account.contents += change;
+                    if record.account.contents.is_negative() && !previous.is_negative() {
+                        tracing::error!(%inode, ?previous, ?change, "usage has become negative");
+                    }
+                }
+                ChangeKind::Names(directory) => {
+                    self.add_names(&mut record, directory, change.get_inode_count())?
+                }
+                ChangeKind::Size => {
+                    let usage = record.get_usage();
+                    self.report_size(&mut record, usage)?;
+                    written_bytes +=
+                        record.account.other_directory_count as usize * QUEUED_CHANGE_BYTES;
+                }
+            }
+            written_bytes += self.store_inode(&mut record);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads of usage.
+
+use stripefold_protocol::usage::{
+    EntryUsage, ListUsage, MAX_NAME_DIRECTORY_COUNT, TreeUsage, Usage, UsagePage,
+    keep_largest_entries,
+};
+use stripefold_protocol::{FileKind, InodeId, Result};
+
+use crate::state::inodes::InodeRecord;
+use crate::state::keys::{Prefix, build_key};
+use crate::state::{Reader, collect_reads};
+
+/// Bounds the time for which a page holds the shard's lock.
+const PAGE_LENGTH: usize = 2048;
+
+impl Reader<'_> {
+    pub fn read_usage(&self, inode: InodeId) -> Result<Option<TreeUsage>> {
+        Ok(self.find_inode(inode)?.map(|record| record.get_usage()))
+    }
+
+    /// Returns the limit and the usage.
+    pub fn read_quota(&self, directory: InodeId) -> Result<(Usage, Usage)> {
+        let Some(record) = self.find_inode(directory)? else {
+            return Ok((Usage::UNLIMITED, Usage::ZERO));
+        };
+        Ok((record.inode.get_quota(), record.get_usage().to_usage()))
+    }
+
+    pub fn read_name_counts(&self, inode: InodeId) -> Result<Vec<(InodeId, i64)>> {
+        self.list_name_counts(&self.get_inode(inode)?, MAX_NAME_DIRECTORY_COUNT)
+    }
+
+    /// The directories to which the inode adds its usage, and how many times it does.
+    pub(super) fn list_name_counts(
+        &self,
+        record: &InodeRecord,
+        max_count: usize,
+    ) -> Result<Vec<(InodeId, i64)>> {
+        let max_name_count = if record.inode.kind == FileKind::Directory { 1 } else { i64::MAX };
+        let mut counts = self.list_other_directories(record, max_count - 1)?;
+        counts.push((record.account.directory, record.account.name_count.min(max_name_count)));
+        counts.retain(|(_, count)| *count > 0);
+        Ok(counts)
+    }
+
+    pub fn list_usage(&self, request: &ListUsage) -> Result<UsagePage> {
+        let directory = request.directory.id;
+        let partition = self.get_materialized_partition(directory)?;
+        if request.is_split == partition.shards.is_empty() {
+            return Err(partition.create_split_error(directory));
+        }
+        let (mut page, mut entries) = (UsagePage::default(), Vec::new());
+        let start_key = build_key(Prefix::Entry, &[directory.0, request.start_hash], &[]);
+        self.scan_entries(directory, &start_key, |name, record| {
+            if entries.len() >= PAGE_LENGTH {
+                let hash = name.compute_hash(directory);
+                if *page.next_hash.get_or_insert(hash + 1) <= hash {
+                    return false;
+                }
+            }
+            entries.extend(record.entry.map(|entry| (name, entry)));
+            true
+        })?;
+        // Neighboring inodes share a disk block.
+        entries.sort_unstable_by_key(|(_, entry)| entry.inode);
+        let usages = collect_reads(entries.iter().map(|(_, entry)| {
+            let is_local = entry.inode.get_shard() == self.state.id;
+            if is_local { self.read_usage(entry.inode) } else { Ok(None) }
+        }))?;
+        for ((name, entry), usage) in entries.into_iter().zip(usages) {
+            match usage.filter(|usage| usage.is_listable_with(&request.directory)) {
+                Some(usage) => {
+                    let usage = usage.to_usage();
+                    page.total += usage;
+                    page.largest_entries.push(EntryUsage { name, kind: entry.kind, usage });
+                }
+                None => page.other_entries.push((name, entry)),
+            }
+        }
+        keep_largest_entries(&mut page.largest_entries, request.max_entry_count);
+        Ok(page)
+    }
+}

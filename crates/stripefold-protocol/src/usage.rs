@@ -1,0 +1,252 @@
+//! Recursive usage and quotas. See docs/design/usage.md.
+
+use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::image::ImageDirectory;
+use crate::metadata::{MAX_PAGE_LENGTH, Versioned};
+use crate::{
+    AccessRules, Entry, FileKind, Inode, InodeId, Name, Role, ShardId, define_request, encode,
+};
+
+/// How long after its request a client may spend a credit.
+pub const CREDIT_LIFETIME: Duration = Duration::from_secs(1);
+/// Without a failover, a commit has reached the usage of all its ancestors after this time.
+pub const MAX_USAGE_DELAY: Duration = Duration::from_secs(3);
+/// The read and search bits of all three classes.
+const LIST_BITS: u16 = 0o555;
+
+/// An amount or a limit. The arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub bytes: u64,
+    pub inode_count: u64,
+}
+
+impl Usage {
+    pub const ZERO: Self = Self { bytes: 0, inode_count: 0 };
+    pub const ONE_INODE: Self = Self { bytes: 0, inode_count: 1 };
+    pub const UNLIMITED: Self = Self { bytes: u64::MAX, inode_count: u64::MAX };
+
+    pub fn from_bytes(bytes: u64) -> Self {
+        Self { bytes, inode_count: 0 }
+    }
+
+    pub fn combine_fields(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            bytes: combine(self.bytes, other.bytes),
+            inode_count: combine(self.inode_count, other.inode_count),
+        }
+    }
+
+    pub fn is_within(self, limit: Self) -> bool {
+        self - limit == Self::ZERO
+    }
+}
+
+/// The sum over all names in a tree, or a change of it. The arithmetic wraps, so changes commute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeUsage {
+    bytes: i64,
+    inode_count: i64,
+    /// The directories that some user cannot list.
+    restricted_count: i64,
+    /// The sum of a hash of the permissions of each.
+    restricted_checksum: i64,
+}
+
+impl TreeUsage {
+    pub const ZERO: Self = Self::from_inode_count(0);
+
+    pub const fn from_inode_count(inode_count: i64) -> Self {
+        Self { bytes: 0, inode_count, restricted_count: 0, restricted_checksum: 0 }
+    }
+
+    /// What one name of `inode` counts, without the contents of a directory.
+    pub fn from_inode(inode: &Inode) -> Self {
+        let usage = Self { bytes: inode.allocated_bytes as i64, ..Self::from_inode_count(1) };
+        match inode.kind {
+            FileKind::Directory => usage + Self::from_access_rules(&inode.get_access_rules()),
+            _ => usage,
+        }
+    }
+
+    /// The contents of a lazy directory. Restricted directories with equal rules count as one.
+    pub fn from_image(directory: &ImageDirectory) -> Self {
+        let totals = Self {
+            bytes: directory.byte_count as i64,
+            inode_count: directory.inode_count as i64,
+            restricted_count: directory.access_rules.is_none().into(),
+            restricted_checksum: 0,
+        };
+        directory.access_rules.iter().flatten().map(Self::from_access_rules).fold(totals, Add::add)
+    }
+
+    fn from_access_rules(rules: &AccessRules) -> Self {
+        if !rules.is_directory || rules.mode & LIST_BITS == LIST_BITS && rules.acl.is_none() {
+            return Self::ZERO;
+        }
+        Self {
+            restricted_count: 1,
+            restricted_checksum: xxh3_64(&encode(rules)) as i64,
+            ..Self::ZERO
+        }
+    }
+
+    pub fn get_inode_count(self) -> i64 {
+        self.inode_count
+    }
+
+    pub fn is_negative(self) -> bool {
+        self.bytes.min(self.inode_count).min(self.restricted_count) < 0
+    }
+
+    pub fn to_usage(self) -> Usage {
+        Usage { bytes: self.bytes.max(0) as u64, inode_count: self.inode_count.max(0) as u64 }
+    }
+
+    /// True if each user who can list `directory` can list every directory of this tree.
+    pub fn is_listable_with(self, directory: &Inode) -> bool {
+        let checksum = Self::from_inode(directory).restricted_checksum;
+        self.restricted_count == 0
+            || checksum != 0
+                && self.restricted_checksum == checksum.wrapping_mul(self.restricted_count)
+    }
+
+    fn combine_fields(self, other: Self, combine: impl Fn(i64, i64) -> i64) -> Self {
+        Self {
+            bytes: combine(self.bytes, other.bytes),
+            inode_count: combine(self.inode_count, other.inode_count),
+            restricted_count: combine(self.restricted_count, other.restricted_count),
+            restricted_checksum: combine(self.restricted_checksum, other.restricted_checksum),
+        }
+    }
+}
+
+macro_rules! implement_arithmetic {
+    ($type:ty, $integer:ty, $add:ident, $subtract:ident, $multiply:ident) => {
+        impl Add for $type {
+            type Output = Self;
+            fn add(self, other: Self) -> Self {
+                self.combine_fields(other, <$integer>::$add)
+            }
+        }
+        impl Sub for $type {
+            type Output = Self;
+            fn sub(self, other: Self) -> Self {
+                self.combine_fields(other, <$integer>::$subtract)
+            }
+        }
+        impl Mul<$integer> for $type {
+            type Output = Self;
+            fn mul(self, factor: $integer) -> Self {
+                self.combine_fields(self, |value, _| value.$multiply(factor))
+            }
+        }
+        impl AddAssign for $type {
+            fn add_assign(&mut self, other: Self) {
+                *self = *self + other;
+            }
+        }
+        impl SubAssign for $type {
+            fn sub_assign(&mut self, other: Self) {
+                *self = *self - other;
+            }
+        }
+    };
+}
+implement_arithmetic!(Usage, u64, saturating_add, saturating_sub, saturating_mul);
+implement_arithmetic!(TreeUsage, i64, wrapping_add, wrapping_sub, wrapping_mul);
+
+/// Returns the usage of each inode, with the contents of a directory, or `None` if it is gone.
+/// It includes all changes whose path up to the inode stays in the shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUsage {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+}
+define_request!(560, GetUsage => Versioned<Vec<Option<TreeUsage>>>, Role::ANY);
+
+impl GetUsage {
+    /// The requests cover `inodes` in ascending order.
+    pub fn build_requests(mut inodes: Vec<InodeId>) -> Vec<Self> {
+        inodes.sort_unstable();
+        let shards = inodes.chunk_by(|left, right| left.get_shard() == right.get_shard());
+        let pages = shards.flat_map(|inodes| inodes.chunks(MAX_PAGE_LENGTH));
+        pages.map(|inodes| Self { shard: inodes[0].get_shard(), inodes: inodes.to_vec() }).collect()
+    }
+}
+
+/// Sums a page of the entries of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUsage {
+    pub shard: ShardId,
+    /// Subdirectories are left out unless [`TreeUsage::is_listable_with`] this state.
+    pub directory: Inode,
+    pub is_split: bool,
+    pub start_hash: u64,
+    /// The limit of [`UsagePage::largest_entries`].
+    pub max_entry_count: usize,
+}
+define_request!(561, ListUsage => Versioned<UsagePage>, Role::ANY);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UsagePage {
+    pub total: Usage,
+    /// In descending order of bytes, then of inodes.
+    pub largest_entries: Vec<EntryUsage>,
+    /// Not part of `total`: left out, or with their inode in another shard.
+    pub other_entries: Vec<(Name, Entry)>,
+    pub next_hash: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryUsage {
+    pub name: Name,
+    pub kind: FileKind,
+    pub usage: Usage,
+}
+
+/// Sorts `entries` like [`UsagePage::largest_entries`], and keeps the first `max_count`.
+pub fn keep_largest_entries(entries: &mut Vec<EntryUsage>, max_count: usize) {
+    let get_size = |entry: &EntryUsage| (entry.usage.bytes, entry.usage.inode_count);
+    entries.sort_unstable_by(|left, right| {
+        get_size(right).cmp(&get_size(left)).then_with(|| left.name.cmp(&right.name))
+    });
+    entries.truncate(max_count);
+}
+
+/// Returns up to [`MAX_NAME_DIRECTORY_COUNT`] directories with their number of names of `inode`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNameCounts {
+    pub inode: InodeId,
+}
+define_request!(562, GetNameCounts => Versioned<Vec<(InodeId, i64)>>, Role::ANY);
+
+pub const MAX_NAME_DIRECTORY_COUNT: usize = 256;
+
+/// Replaces the part of a quota that the caller can spend within [`CREDIT_LIFETIME`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestQuotaCredit {
+    pub directory: InodeId,
+    /// A random identity of the caller.
+    pub holder: u64,
+    /// What the caller has spent and the usage can still lack.
+    pub held: Usage,
+    /// The sum of the unspent parts of all its earlier credits.
+    pub total_returned: Usage,
+    /// Nothing is granted unless this much is.
+    pub required: Usage,
+    pub desired: Usage,
+}
+define_request!(563, RequestQuotaCredit => Versioned<QuotaCredit>, Role::ANY);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaCredit {
+    pub granted: Usage,
+    /// The limit minus the usage, regardless of credits.
+    pub available: Usage,
+}

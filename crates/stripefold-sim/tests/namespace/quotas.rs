@@ -1,0 +1,168 @@
+//! Quotas under concurrent writers, write leases, renames and failovers.
+
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::usage::{MAX_USAGE_DELAY, Usage};
+use stripefold_protocol::{Errno, Error, Result};
+
+use crate::*;
+
+const EXCEEDED: Error = Error::Posix(Errno::QuotaExceeded);
+const BLOCK: [u8; 10_000] = [1; _];
+
+async fn make_limited_directory(mount: &SimulatedMount, parent: InodeId, limit: Usage) -> InodeId {
+    let directory = mount.make_directory(parent, "limited").await.unwrap();
+    mount.client.set_quota(directory, limit).await.unwrap();
+    directory
+}
+
+fn build_block_limit(block_count: usize) -> Usage {
+    Usage { bytes: (block_count * BLOCK.len()) as u64, ..Usage::UNLIMITED }
+}
+
+/// Appends until `write` is refused, and returns the number of blocks. The close has to succeed.
+async fn fill_file(
+    scenario: &Scenario,
+    mount: &SimulatedMount,
+    location: Location,
+    interval: Duration,
+) -> usize {
+    let (file, mut block_count) = (mount.create_file(&location).await.unwrap(), 0);
+    let error = loop {
+        match mount.client.append(file.handle, &BLOCK).await {
+            Ok(()) => block_count += 1,
+            Err(error) => break error,
+        }
+        scenario.sleep(interval).await;
+    };
+    assert_eq!((error, file.close().await), (EXCEEDED, Ok(())));
+    block_count
+}
+
+/// Four mounts write at different rates, in directories whose paths cross shards.
+async fn fill_concurrently(scenario: &Scenario, mut directory: InodeId) -> usize {
+    let mut writers = Vec::new();
+    for index in 0..4 {
+        let mount = scenario.cluster.add_mount(&format!("writer-{index}")).await;
+        directory = mount.make_directory(directory, "child").await.unwrap();
+        let interval = Duration::from_millis(5 << index);
+        writers.push(async move {
+            fill_file(scenario, &mount, create_location(directory, "file"), interval).await
+        });
+    }
+    join_all(writers).await.into_iter().sum()
+}
+
+#[test]
+fn concurrent_writers_fill_a_quota_exactly() {
+    for seed in 0..3 {
+        run_scenario(
+            seed,
+            |_| {},
+            async |scenario| {
+                let limit = build_block_limit(1000);
+                let directory = make_limited_directory(&scenario.a, ROOT, limit).await;
+                assert_eq!(fill_concurrently(scenario, directory).await, 1000);
+                assert_eq!(
+                    scenario.b.client.get_usage(directory).await.unwrap().bytes,
+                    limit.bytes
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn failover_exceeds_a_quota_by_at_most_the_recent_writes() {
+    const BLOCKS_PER_SECOND: usize = 375;
+    run_default_scenario(async |scenario| {
+        let directory = make_limited_directory(&scenario.a, ROOT, build_block_limit(1000)).await;
+        let kill_leader = async {
+            scenario.sleep(Duration::from_millis(2400)).await;
+            scenario.cluster.find_leader(directory.get_shard()).unwrap().machine.kill();
+        };
+        let (block_count, ()) = futures::join!(fill_concurrently(scenario, directory), kill_leader);
+        assert!((1000..=1000 + BLOCKS_PER_SECOND).contains(&block_count), "{block_count}");
+    });
+}
+
+#[test]
+fn each_of_two_nested_quotas_applies_and_a_removal_makes_room() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let outer = make_limited_directory(a, ROOT, build_block_limit(30)).await;
+        let inner = make_limited_directory(b, outer, build_block_limit(20)).await;
+        let fill = |directory, name| {
+            fill_file(scenario, a, create_location(directory, name), Duration::ZERO)
+        };
+        assert_eq!([fill(inner, "first").await, fill(outer, "second").await], [20, 10]);
+        a.unlink(&create_location(inner, "first")).await.unwrap();
+        assert_eq!([fill(outer, "third").await, fill(inner, "fourth").await], [20, 0]);
+        b.client.set_quota(outer, Usage::UNLIMITED).await.unwrap();
+        assert_eq!(fill(inner, "fifth").await, 20);
+    });
+}
+
+#[test]
+fn logged_creates_stop_at_the_inode_limit() {
+    run_default_scenario(async |Scenario { a, .. }| {
+        let limit = Usage { inode_count: 50, ..Usage::UNLIMITED };
+        let root = make_limited_directory(a, ROOT, limit).await;
+        let (directory, mut files) = (a.make_directory(root, "leased").await.unwrap(), Vec::new());
+        let locate = |index: usize| create_location(directory, index.to_string());
+        for index in 0..48 {
+            files.push(a.create_file(&locate(index)).await.unwrap());
+        }
+        assert_eq!(a.create_file(&locate(48)).await.err(), Some(EXCEEDED));
+        assert_eq!(a.link(files[0].inode, &locate(48)).await, Err(EXCEEDED));
+        assert_eq!(a.make_directory(root, "new").await, Err(EXCEEDED));
+        assert_eq!(a.make_directory(root, "leased").await, Err(Errno::Exists.into()));
+        for file in files {
+            file.close().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn quota_follows_renames_and_links() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let limited = make_limited_directory(a, ROOT, build_block_limit(2)).await;
+        let tree = a.make_directory(ROOT, "tree").await.unwrap();
+        let mut files = Vec::new();
+        for name in ["0", "1", "2"] {
+            files.push(a.write_file(&create_location(tree, name), &BLOCK).await.unwrap());
+        }
+        let rename = async |source: (InodeId, &str), target: (InodeId, &str), mode| {
+            let [source, target] = [source, target].map(|(id, name)| create_location(id, name));
+            a.rename(&source, &target, mode).await
+        };
+        let write_block = async |inode, index: usize| -> Result<()> {
+            let file = b.open_for_writing(inode).await?;
+            b.client.write(file.handle, (index * BLOCK.len()) as u64, &BLOCK).await?;
+            file.close().await
+        };
+        let replace = RenameMode::Replace;
+        assert_eq!(rename((ROOT, "tree"), (limited, "tree"), replace).await, Err(EXCEEDED));
+        rename((tree, "0"), (limited, "0"), replace).await.unwrap();
+        a.link(files[1], &create_location(limited, "1")).await.unwrap();
+        assert_eq!(rename((tree, "2"), (limited, "2"), replace).await, Err(EXCEEDED));
+        assert_eq!(
+            rename((limited, "0"), (ROOT, "tree"), RenameMode::Exchange).await,
+            Err(EXCEEDED)
+        );
+        scenario.sleep(MAX_USAGE_DELAY).await;
+        for inode in &files[..2] {
+            assert_eq!(
+                [write_block(*inode, 0).await, write_block(*inode, 1).await],
+                [Ok(()), Err(EXCEEDED)]
+            );
+        }
+        rename((tree, "2"), (limited, "1"), replace).await.unwrap();
+        rename((limited, "0"), (tree, "0"), replace).await.unwrap();
+        scenario.sleep(MAX_USAGE_DELAY).await;
+        for index in 1..5 {
+            write_block(files[0], index).await.unwrap();
+            write_block(files[1], index).await.unwrap();
+        }
+    });
+}

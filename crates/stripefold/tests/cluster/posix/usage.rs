@@ -1,0 +1,102 @@
+//! `stripefold tree usage` and `stripefold quota`.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use super::support::*;
+use crate::harness::{TestCluster, run_command, wait_until};
+
+fn run_cli(directory: &Path, script: &str) -> String {
+    let function =
+        r#"run_as_user() { setpriv --reuid 1000 --regid 1000 --clear-groups stripefold "$@"; }"#;
+    run_cli_script(directory, &format!("{function}\n{script}"))
+}
+
+fn wait_for_usage(directory: &Path, command: &str, bytes: u64, inode_count: u64) -> Value {
+    let mut report = Value::Null;
+    wait_until(&format!("{command:?} shows {bytes} bytes and {inode_count} inodes"), || {
+        report = serde_json::from_str(&run_cli(directory, &format!("{command} --json"))).unwrap();
+        report["bytes"] == bytes && report["inodes"] == inode_count
+    });
+    report
+}
+
+#[test]
+fn usage_counts_each_name_across_splits_and_renames() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=16").start();
+    let [a, b] = cluster.get_mounts();
+    run_script(
+        &a,
+        "mkdir -p tree/split outside; for i in $(seq 40); do echo -n x > tree/split/$i; done",
+    );
+    run_script(
+        &b,
+        "mkdir outside/moved; head -c 100000 /dev/zero > outside/moved/large
+        ln outside/moved/large tree/link; mv outside/moved tree/split; truncate -s 1G tree/sparse
+        mv tree/split/1 outside; rm tree/split/2; echo -n y >> tree/link",
+    );
+    let report = wait_for_usage(&a, "stripefold tree usage tree --children 2", 200_040, 44);
+    let expected = json!([
+        { "name": "split", "is_directory": true, "bytes": 100_039, "inodes": 41 },
+        { "name": "link", "is_directory": false, "bytes": 100_001, "inodes": 1 },
+    ]);
+    assert_eq!(report["children"], expected);
+    wait_for_usage(&a, "stripefold tree usage tree/split", 100_039, 41);
+    let text = run_cli(&a, "stripefold tree usage tree --children 1");
+    assert!(text.contains("Inodes: 44\n") && text.contains("97.7 KiB  41      split/"), "{text}");
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+}
+
+#[test]
+fn usage_leaves_out_what_the_caller_cannot_list() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    run_script(
+        &a,
+        "mkdir -p tree/open/deep/secret tree/own/sub/foreign tree/own/uniform/sub tree/unsearchable
+        for directory in $(find tree -type d); do echo -n x > $directory/file; done
+        chown -R 1000 tree/own; chown 0 tree/own/sub/foreign
+        chmod -R 700 tree/own tree/open/deep/secret; chmod 744 tree/unsearchable",
+    );
+    wait_for_usage(&a, "stripefold tree usage tree", 10, 20);
+    let report = wait_for_usage(&a, "run_as_user tree usage tree", 7, 17);
+    assert_eq!(report["unlisted_directories"], 3);
+    let error = run_cli(&a, "! run_as_user tree usage tree/unsearchable 2>&1");
+    assert!(error.contains("Permission denied"), "{error}");
+}
+
+#[test]
+fn quota_refuses_the_write_or_create_and_shows_in_df() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_cli(&a, "mkdir -p job/sub; chown 1000 job; stripefold quota set job --bytes 1MiB");
+    run_cli(&a, "stripefold quota set job --inodes 4");
+    let error = run_cli(&a, "! run_as_user quota remove job 2>&1");
+    assert!(error.contains("only root"), "{error}");
+
+    let mut file = File::create(b.join("job/sub/large")).unwrap();
+    (0..16).for_each(|_| file.write_all(&[1; 64 << 10]).unwrap());
+    assert_errno(file.write_all(b"x"), libc::EDQUOT);
+    close_file(file).unwrap();
+    fs::create_dir(b.join("job/last")).unwrap();
+    assert_errno(File::create(b.join("job/sub/refused")), libc::EDQUOT);
+    let report = wait_for_usage(&a, "stripefold quota show job", 1 << 20, 4);
+    assert_eq!(report["quota"], json!({ "bytes": 1 << 20, "inodes": 4 }));
+    let columns =
+        run_script(&a, "df -k --output=size,avail,itotal,iavail job/sub/large | tail -n 1");
+    assert_eq!(Vec::from_iter(columns.split_whitespace()), ["1024", "0", "4", "0"]);
+
+    fs::remove_file(b.join("job/sub/large")).unwrap();
+    save_file(b.join("job/sub/new"), vec![1; 1 << 20]).unwrap();
+    run_cli(&a, "stripefold quota remove job");
+    save_file(b.join("job/sub/unlimited"), "x").unwrap();
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
 use stripefold_protocol::history::FindLeader;
-use stripefold_protocol::image::{FindImageTree, GetImageExtents};
+use stripefold_protocol::image::{FindImageTree, GetImageExtents, ScanReferences};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
@@ -62,6 +62,12 @@ fn add_image_routes(routes: &mut Routes<'_>) {
         |request: &GetImageExtents| request.image.shard,
         |leader, _, request| async move {
             leader.query(move |reader| reader.get_image_extents(request.image)).await
+        },
+    );
+    routes.add(
+        |request: &ScanReferences| request.shard,
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.scan_references(&request)).await
         },
     );
     routes.add(

@@ -15,6 +15,7 @@ mod mount;
 mod plan;
 mod register;
 mod run;
+mod tree_model;
 mod workloads;
 
 pub use cluster::{ClusterOptions, SimulatedCluster, SimulatedNode};
@@ -23,4 +24,5 @@ pub use kernel::LocalChange;
 pub use mount::{Location, OpenHandle, SimulatedMount, create_location, describe_new_inode};
 pub use plan::Overrides;
 pub use run::{Report, run_seed};
+pub use tree_model::{FileModel, TreeModel, locate_path, resolve_path};
 pub use workloads::{WorkloadKind, generate_content, read_snapshot};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
+use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials};
 use stripefold_sim_platform::{Machine, World};
@@ -158,6 +159,16 @@ impl SimulatedMount {
     pub async fn remove_tree(&self, location: &Location, user: &UserCredentials) -> Result<()> {
         let _change = self.begin_entry_change(location);
         self.client.remove_tree(location.0, &location.1, user).await
+    }
+
+    pub async fn attach_image(
+        &self,
+        location: &Location,
+        tree: ImageTree,
+        options: AttachOptions,
+    ) -> Result<InodeId> {
+        let _change = self.begin_entry_change(location);
+        Ok(self.client.attach_image(location.0, &location.1, tree, options).await?.id)
     }
 
     pub async fn rename(

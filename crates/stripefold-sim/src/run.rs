@@ -8,7 +8,8 @@ use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
-    audit_fragments, check_namespace, check_packs, check_reclamation, check_usage, remove_tree,
+    audit_fragments, check_namespace, check_packs, check_reclamation, check_references,
+    check_usage, remove_tree,
 };
 use crate::clients::{ClientMachine, Load};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
@@ -73,6 +74,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     world.sleep(Duration::from_secs(1)).await;
     drop(monitor);
     cluster.wait_until_ok("packing", REPAIR_TIMEOUT, || check_packs(&cluster)).await;
+    cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(&cluster)).await;
     let mount = verify_without_two_storage_nodes(&load, &injector).await;
     for client in &clients {
         let warm_mount = client.mount.lock().take();

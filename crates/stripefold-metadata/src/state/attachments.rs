@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
-    AttachOptions, ImageId, ImageInode, ImageTree, MAX_IMAGE_RECORD_LENGTH, PinId,
+    AttachOptions, ImageId, ImageInode, ImageTree, InodeBatch, MAX_IMAGE_RECORD_LENGTH, PinId,
 };
 use stripefold_protocol::{Entry, Error, FileKind, InodeId, Name, Result, encode};
 
@@ -28,14 +28,6 @@ pub struct NewAttachment {
     pub parent: InodeId,
     pub tree: ImageTree,
     pub options: AttachOptions,
-}
-
-/// The inodes of an attachment that the entry at `index` has materialized. Their count only falls, so
-/// an outdated one keeps the image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct InodeBatch {
-    pub attachment: PinId,
-    pub index: u64,
 }
 
 impl Reader<'_> {

@@ -66,6 +66,24 @@ pub enum ImageWorkflow {
     Notify(Vec<(ShardId, ImageStep)>),
 }
 
+impl Workflow {
+    /// The images whose pins or holds are incomplete while the workflow runs.
+    pub(super) fn list_images(&self) -> Vec<ImageId> {
+        let find_image = |(_, step): &(ShardId, ImageStep)| match step {
+            ImageStep::Unpin { image, .. } | ImageStep::ReleaseHolds(image) => Some(*image),
+            _ => None,
+        };
+        match self {
+            Self::AttachImage { attachment, .. } => vec![attachment.tree.image],
+            Self::Image(ImageWorkflow::HoldStripes { image, .. }) => vec![*image],
+            Self::Image(ImageWorkflow::Notify(steps)) => {
+                steps.iter().filter_map(find_image).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// No encoding is a prefix of another one, so keys with the same leading `fields` are contiguous.
 pub(super) fn build_encoded_key(prefix: Prefix, fields: impl Serialize) -> Vec<u8> {
     build_key(prefix, &[], &encode(&fields))

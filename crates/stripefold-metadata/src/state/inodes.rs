@@ -26,7 +26,7 @@ pub struct InodeRecord {
     pub summaries: Vec<PartitionSummary>,
     /// For an inode from an image, what keeps the stripes of other shards in its extents.
     #[serde(default)]
-    pub batch: Option<super::attachments::InodeBatch>,
+    pub batch: Option<stripefold_protocol::image::InodeBatch>,
     #[serde(default)]
     pub account: super::usage::Account,
 }

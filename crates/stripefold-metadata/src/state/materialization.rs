@@ -6,13 +6,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
-    ImageDirectory, ImageEntry, ImageId, ImageInode, ImageRecord, ImageTarget,
+    ImageDirectory, ImageEntry, ImageId, ImageInode, ImageRecord, ImageTarget, InodeBatch,
     MAX_IMAGE_ENTRY_COUNT, PinId, validate_extents,
 };
 use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{Entry, Errno, Error, Extent, FileKind, InodeId, Result, encode};
 
-use super::attachments::{Attachment, InodeBatch};
+use super::attachments::Attachment;
 use super::directories::{EntryRecord, Partition};
 use super::extents::VersionedExtent;
 use super::images::build_encoded_key;
@@ -43,10 +43,10 @@ pub struct ImageSource {
 /// A file with names that are not materialized yet.
 #[derive(Serialize, Deserialize)]
 pub struct PendingLinks {
-    entry: Entry,
+    pub entry: Entry,
     /// The directory of its first name.
     directory: InodeId,
-    remaining_count: u32,
+    pub remaining_count: u32,
 }
 
 /// Valid and consecutive records of `directory`, each with its range in the image.

@@ -23,6 +23,7 @@ mod packs;
 mod placement;
 mod prefetch;
 mod queries;
+mod reference_scan;
 mod removal;
 mod sessions;
 mod snapshots;

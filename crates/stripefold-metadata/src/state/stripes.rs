@@ -38,6 +38,15 @@ pub(super) fn decode_count(key: &[u8], value: u64) -> Option<u64> {
     Some(value >> CHECKSUM_BITS).filter(|count| add_checksum(key, *count) == value)
 }
 
+/// Returns the count, unless it is damaged, and the index of its marker.
+pub(super) fn decode_stripe_count(key: &[u8], bytes: &[u8]) -> Result<(Option<u64>, Option<u64>)> {
+    // A varint ends with its first byte below 0x80.
+    let length = bytes.iter().position(|byte| *byte < 0x80).map_or(0, |position| position + 1);
+    let (value, marker_index) = bytes.split_at(length);
+    let marker_index = (!marker_index.is_empty()).then(|| decode(marker_index)).transpose()?;
+    Ok((decode_count(key, decode(value)?), marker_index))
+}
+
 fn build_marker_key(stripe: StripeId, index: u64) -> Vec<u8> {
     build_key(
         Prefix::IncreaseMarkers,
@@ -92,13 +101,8 @@ impl Reader<'_> {
         let Some(bytes) = self.store.store.get_or_record(&key, self.store.misses)? else {
             return Ok((StoredCount::Absent, None));
         };
-        // A varint ends with its first byte below 0x80.
-        let length = bytes.iter().position(|byte| *byte < 0x80).map_or(0, |position| position + 1);
-        let (value, marker_index) = bytes.split_at(length);
-        Ok((
-            decode_count(&key, decode(value)?).map_or(StoredCount::Damaged, StoredCount::Bytes),
-            (!marker_index.is_empty()).then(|| decode(marker_index)).transpose()?,
-        ))
+        let (count, marker_index) = decode_stripe_count(&key, &bytes)?;
+        Ok((count.map_or(StoredCount::Damaged, StoredCount::Bytes), marker_index))
     }
 
     fn has_marker(&self, stripe: StripeId) -> Result<bool> {

@@ -35,6 +35,10 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub(super) fn get_workflow(&self) -> &Workflow {
+        &self.workflow
+    }
+
     pub fn is_split(&self) -> bool {
         matches!(self.workflow, Workflow::Split { .. })
     }

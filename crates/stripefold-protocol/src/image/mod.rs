@@ -3,6 +3,7 @@
 
 mod builder;
 mod format;
+mod references;
 mod requests;
 
 #[cfg(test)]
@@ -10,4 +11,5 @@ mod tests;
 
 pub use builder::*;
 pub use format::*;
+pub use references::*;
 pub use requests::*;

@@ -32,6 +32,14 @@ pub struct PinId {
     pub index: u64,
 }
 
+/// The inodes of an attachment that the entry at `index` has materialized. Their count only falls, so
+/// an outdated one keeps the image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InodeBatch {
+    pub attachment: PinId,
+    pub index: u64,
+}
+
 /// A directory of a sealed image that can be attached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageTree {

@@ -11,7 +11,7 @@ use stripefold_protocol::{Extent, Inode, Result, ShardId};
 use crate::SimulatedCluster;
 pub use namespace::{check_namespace, check_reclamation, list_tree, remove_tree};
 pub use packs::{check_packs, check_staging};
-pub use stripes::{FragmentAudit, audit_fragments};
+pub use stripes::{FragmentAudit, audit_fragments, check_references};
 pub use usage::check_usage;
 
 fn list_shards(cluster: &SimulatedCluster) -> impl Iterator<Item = ShardId> + use<> {

@@ -35,6 +35,11 @@ pub async fn check_packs(cluster: &SimulatedCluster) -> anyhow::Result<()> {
             }
         }
     }
+    // An image's packs are not compacted.
+    for (stripe, _) in stripefold_client::audit_references(cluster.get_admin()).await?.holds.keys()
+    {
+        packs.remove(stripe);
+    }
     for (id, (length, referenced_bytes)) in packs {
         ensure!(
             referenced_bytes > length / 2,

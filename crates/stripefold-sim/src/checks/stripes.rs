@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stripefold_client::audit_references;
 use stripefold_erasure::FragmentBlocks;
 use stripefold_protocol::storage::ReadFragment;
 use stripefold_protocol::*;
@@ -32,6 +33,13 @@ async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, S
         }
     }
     Ok(stripes)
+}
+
+/// The check of `fsck`, for a cluster without load.
+pub async fn check_references(cluster: &SimulatedCluster) -> anyhow::Result<()> {
+    let errors = audit_references(cluster.get_admin()).await?.errors;
+    anyhow::ensure!(errors.is_empty(), "{errors:?}");
+    Ok(())
 }
 
 async fn verify_fragment(

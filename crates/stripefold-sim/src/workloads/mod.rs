@@ -1,6 +1,7 @@
 //! Workloads. Each one checks every answer against its history and panics on a wrong one, with the
 //! broken promise in brackets. Errors go to the caller, which knows whether a fault permits them.
 
+mod clones;
 mod contention;
 mod exclusive;
 mod files;
@@ -50,6 +51,8 @@ pub enum WorkloadKind {
     TreeRemoval,
     /// Snapshots of a tree that spans shards, while all mounts change it.
     Snapshots,
+    /// Trees that are imported, snapshotted, cloned, changed and removed in any order.
+    Clones,
     /// Small files that share packs, and are overwritten or deleted while those are written.
     Packs,
     /// Removals and attribute changes under write leases, while other mounts read the tree.
@@ -81,6 +84,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::TreeRemoval => Arc::new(tree_removal::TreeRemoval::new(root)),
+        WorkloadKind::Clones => Arc::new(clones::Clones::new(root)),
         WorkloadKind::Snapshots => Arc::new(snapshots::Snapshots::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),

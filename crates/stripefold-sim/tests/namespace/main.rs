@@ -4,6 +4,7 @@ mod directories;
 mod early_replies;
 mod exclusive;
 mod failover;
+mod images;
 mod kernel;
 mod lapsed_terms;
 mod leases;

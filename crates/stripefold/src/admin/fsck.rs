@@ -11,12 +11,13 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use stripefold_client::{ReferenceAudit, audit_references};
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
 use stripefold_protocol::usage::MAX_USAGE_DELAY;
 use stripefold_protocol::{
-    CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
+    CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId, StripeId,
 };
 
 use super::link_check::LinkChecker;
@@ -38,6 +39,7 @@ struct Totals {
     /// Readable, but with a fragment that is missing, corrupt or unreachable.
     degraded_stripe_count: u64,
     unreadable_file_count: u64,
+    has_unreadable_image: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +60,9 @@ struct Pass<'a> {
     progress: ProgressBar,
     links: RefCell<LinkChecker>,
     totals: RefCell<Totals>,
+    references: ReferenceAudit,
+    /// Of images, whose many clones need not read them again.
+    intact_stripes: RefCell<BTreeSet<StripeId>>,
 }
 
 pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
@@ -82,7 +87,10 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
         "{} namespace errors, {unreadable_count} unreadable files, {degraded_count} degraded stripes",
         errors.len()
     );
-    ensure!(errors.is_empty() && unreadable_count == 0, "the file system is damaged");
+    ensure!(
+        errors.is_empty() && unreadable_count == 0 && !totals.has_unreadable_image,
+        "the file system is damaged"
+    );
     Ok(())
 }
 
@@ -118,7 +126,24 @@ async fn run_pass(
         }
     }
     let should_check_usage = is_usage_counted(reader.cluster).await?;
-    let pass = Pass { reader, should_check_data, should_check_usage, progress, links, totals };
+    let mut references =
+        audit_references(reader.cluster).await.context("cannot read the references")?;
+    links.get_mut().errors.append(&mut references.errors);
+    links.get_mut().extra_name_counts = std::mem::take(&mut references.pending_link_counts);
+    let intact_stripes = RefCell::default();
+    let pass = Pass {
+        reader,
+        should_check_data,
+        should_check_usage,
+        progress,
+        links,
+        totals,
+        references,
+        intact_stripes,
+    };
+    if should_check_data {
+        pass.check_held_stripes().await?;
+    }
     pass.walk_tree().await?;
     let scans = stream::iter(shards).map(|shard| pass.scan_inodes(shard));
     scans.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
@@ -127,6 +152,38 @@ async fn run_pass(
 }
 
 impl Pass<'_> {
+    /// Covers the files of lazy directories, which the walk skips.
+    async fn check_held_stripes(&self) -> Result<()> {
+        let mut holds: Vec<_> = self.references.holds.iter().collect();
+        holds.dedup_by_key(|(_, stripe)| stripe.id);
+        let checks = stream::iter(holds).map(async |(key, stripe)| {
+            self.reader.check_stripe(stripe).await.map(|report| (*key, report))
+        });
+        let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let mut damaged_holds = Vec::new();
+        while let Some((key, report)) = checks.try_next().await? {
+            self.totals.borrow_mut().stripe_count += 1;
+            match report.count_fragments(FragmentState::Ok) == report.fragments.len() {
+                true => _ = self.intact_stripes.borrow_mut().insert(key.0),
+                false => damaged_holds.push((key, report.missing_source_count == 0)),
+            }
+        }
+        if !damaged_holds.is_empty() {
+            // An image can have been deleted meanwhile.
+            let holds = audit_references(self.reader.cluster).await?.holds;
+            damaged_holds.retain(|(key, _)| holds.contains_key(key));
+        }
+        for ((stripe, image), is_readable) in damaged_holds {
+            let mut totals = self.totals.borrow_mut();
+            totals.degraded_stripe_count += u64::from(is_readable);
+            if !is_readable {
+                totals.has_unreadable_image = true;
+                print_line!("unreadable: stripe {stripe} of image {image}");
+            }
+        }
+        Ok(())
+    }
+
     async fn walk_tree(&self) -> Result<()> {
         let root =
             self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
@@ -145,6 +202,9 @@ impl Pass<'_> {
     /// Returns the subdirectories.
     async fn check_directory(&self, directory: Directory) -> Result<Vec<Directory>> {
         let (path, inode) = &directory;
+        if self.references.lazy_directories.contains(&inode.id) {
+            return Ok(Vec::new());
+        }
         let mut is_split = !inode.partitions.is_empty();
         let mut shards =
             if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] };
@@ -255,6 +315,8 @@ impl Pass<'_> {
             ExtentData::Stripe { stripe, .. } => Some((extent, stripe)),
             ExtentData::Inline(_) => None,
         });
+        let stripes =
+            stripes.filter(|(_, stripe)| !self.intact_stripes.borrow().contains(&stripe.id));
         let checks = stream::iter(stripes).map(async |(extent, stripe)| {
             let report = self.reader.check_stripe(stripe).await?;
             let is_intact = report.count_fragments(FragmentState::Ok) == report.fragments.len();

@@ -10,8 +10,9 @@ use stripefold_protocol::{Entry, FileKind, Inode, InodeId};
 pub struct LinkChecker {
     /// About one bit per inode, since a shard numbers its inodes consecutively.
     named_inodes: RoaringTreemap,
-    /// For inodes with several names, the number of names after the first.
-    extra_name_counts: BTreeMap<InodeId, u32>,
+    /// For inodes with several names, the number of names after the first. It starts with their
+    /// names in lazy directories.
+    pub extra_name_counts: BTreeMap<InodeId, u32>,
     /// Each names the version of its inode, so it repeats only while that inode is unchanged.
     pub errors: BTreeSet<String>,
 }

@@ -1,0 +1,179 @@
+//! Attachments, lazy directories and the lifetime of images.
+
+use stripefold_client::{OpenOptions, audit_references};
+use stripefold_protocol::image::{AttachOptions, ImageTree};
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode, XattrCondition};
+use stripefold_protocol::{Errno, UserCredentials};
+use stripefold_sim::checks::{check_reclamation, check_references, remove_tree};
+use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolve_path};
+
+use super::*;
+
+const RETENTION: Duration = Duration::from_secs(2);
+
+fn run_image_scenario(test: impl AsyncFnOnce(&Scenario)) {
+    let configure = |settings: &mut Settings| {
+        (settings.garbage_retention, settings.shard_count) = (RETENTION, Some(4));
+    };
+    run_scenario(1, configure, test);
+}
+
+/// Creates the directories of `paths` too. Equal ids are hard links.
+fn create_model(paths: &[(impl AsRef<str>, u64)], length: usize) -> TreeModel {
+    let mut model = TreeModel::default();
+    for &(ref path, id) in paths {
+        let path = path.as_ref();
+        let file = FileModel { id, content: generate_content(id, length).into() };
+        model.0.extend(path.match_indices('/').skip(1).map(|(end, _)| (path[..end].into(), None)));
+        model.0.insert(path.into(), Some(file));
+    }
+    model
+}
+
+async fn attach_clone(mount: &SimulatedMount, name: &str, tree: &ImageTree) -> InodeId {
+    let location = create_location(ROOT, name);
+    mount.attach_image(&location, tree.clone(), AttachOptions::default()).await.unwrap()
+}
+
+impl Scenario {
+    async fn count_inodes(&self) -> u64 {
+        self.get_shard_statistics().await.iter().map(|shard| shard.inode_count).sum()
+    }
+
+    async fn wait_for_reclamation(&self) {
+        let timeout = Duration::from_secs(300);
+        self.cluster
+            .wait_until_ok("reclamation", timeout, || check_reclamation(&self.cluster))
+            .await;
+    }
+}
+
+#[test]
+fn clones_spread_over_all_shards_and_materialize_only_what_is_used() {
+    run_image_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let paths: Vec<_> = (1..=100).map(|id| (format!("/{}/{id}", id % 10), id)).collect();
+        let writer = a.client.begin_image(ShardId(1)).await.unwrap();
+        let tree = create_model(&paths, 5000).write_image(&writer, 1 << 20).await.unwrap();
+        let names: Vec<_> = (0..40).map(|index| format!("clone-{index}")).collect();
+        let roots = join_all(names.iter().map(|name| attach_clone(a, name, &tree))).await;
+        drop(writer);
+        assert!((0..4).all(|shard| roots.iter().any(|root| root.get_shard() == ShardId(shard))));
+        assert_eq!(scenario.count_inodes().await, 1 + 40);
+
+        let file = resolve_path(b, roots[0], "/7/17").await.unwrap();
+        assert_eq!(b.read_file(file).await.unwrap(), generate_content(17, 5000));
+        assert_eq!(
+            a.make_directory(roots[1], "new").await.unwrap().get_shard(),
+            roots[1].get_shard()
+        );
+        check_references(&scenario.cluster).await.unwrap();
+        let inode_count = 1 + 40 + 20 + 11;
+        assert_eq!(scenario.count_inodes().await, inode_count);
+
+        for name in &names {
+            a.remove_tree(&create_location(ROOT, name), &UserCredentials::ROOT).await.unwrap();
+        }
+        scenario.sleep(RETENTION / 2).await;
+        assert!(scenario.count_inodes().await <= inode_count);
+        scenario.wait_for_reclamation().await;
+    });
+}
+
+#[test]
+fn file_that_leaves_its_clone_keeps_the_image() {
+    run_image_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&[("/d/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
+        let root = attach_clone(a, "clone", &tree).await;
+        assert_ne!(root.get_shard(), ShardId(0), "the clone's shard must not count the stripe");
+        drop(writer);
+        let target = create_location(ROOT, "published");
+        let source = locate_path(a, root, "/d/f").await.unwrap();
+        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        a.remove_tree(&create_location(ROOT, "clone"), &UserCredentials::ROOT).await.unwrap();
+        scenario.sleep(10 * RETENTION).await;
+        let file = b.lookup(&target).await.unwrap().unwrap();
+        assert_eq!(b.read_file(file).await.unwrap(), generate_content(1, 9000));
+
+        b.unlink(&target).await.unwrap();
+        scenario.wait_for_reclamation().await;
+        let result = a.attach_image(&target, tree, AttachOptions::default()).await;
+        assert_eq!(result, Err(Errno::Stale.into()));
+    });
+}
+
+#[test]
+fn hard_link_is_complete_under_each_name_while_its_extents_span_entries() {
+    run_image_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let model = create_model(&[("/a/f", 1), ("/b/f", 1), ("/c/f", 1)], 50_000);
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let root = attach_clone(a, "clone", &model.write_image(&writer, 5).await.unwrap()).await;
+        let read_path = async |mount: &SimulatedMount, path| {
+            let inode = resolve_path(mount, root, path).await.unwrap();
+            let attributes = mount.get_attributes(inode).await.unwrap();
+            assert_eq!((attributes.link_count, attributes.extent_count), (3, 10_000));
+            assert_eq!(mount.read_file(inode).await.unwrap(), generate_content(1, 50_000));
+            inode
+        };
+        let (first, second) = futures::join!(read_path(a, "/a/f"), read_path(b, "/b/f"));
+        assert_eq!(first, second);
+
+        for path in ["/a/f", "/b/f"] {
+            a.unlink(&locate_path(a, root, path).await.unwrap()).await.unwrap();
+        }
+        drop(writer);
+        scenario.sleep(5 * RETENTION).await;
+        assert_eq!(resolve_path(b, root, "/c/f").await.unwrap(), first);
+        assert_eq!(b.get_attributes(first).await.unwrap().link_count, 1);
+        remove_tree(a, ROOT).await.unwrap();
+        scenario.wait_for_reclamation().await;
+    });
+}
+
+#[test]
+fn read_only_attachment_refuses_every_change() {
+    run_image_scenario(async |Scenario { a, .. }| {
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&[("/d/f", 1)], 100).write_image(&writer, 1 << 20).await.unwrap();
+        let options = AttachOptions { is_read_only: true, new_owner: None };
+        let root = a.attach_image(&create_location(ROOT, "snapshot"), tree, options).await.unwrap();
+        let location = locate_path(a, root, "/d/f").await.unwrap();
+        let file = a.lookup(&location).await.unwrap().unwrap();
+        let (inside, outside) = (create_location(root, "new"), create_location(ROOT, "new"));
+        let changes = AttributeChanges { mode: Some(0o600), ..AttributeChanges::default() };
+        let mut results = vec![a.client.set_attributes(file, None, changes).await.map(drop)];
+        let _reader = a.open_file(file, OpenOptions::default()).await.unwrap();
+        results.extend([
+            a.client.set_attributes(file, Some(0), changes).await.map(drop),
+            a.client.set_attributes(root, None, changes).await.map(drop),
+            a.client.set_xattr(file, b"user.a", Some(b"b"), XattrCondition::None).await.map(drop),
+            a.open_for_writing(file).await.map(drop),
+            a.create_file(&inside).await.map(drop),
+            a.make_directory(root, "new").await.map(drop),
+            a.unlink(&location).await,
+            a.link(file, &outside).await,
+            a.rename(&location, &outside, RenameMode::Replace).await,
+        ]);
+        assert_eq!(results, vec![Err(Errno::ReadOnly.into()); 10]);
+
+        let subtree = a.client.find_image_tree(location.0).await.unwrap().unwrap();
+        let clone = attach_clone(a, "clone", &subtree).await;
+        a.unlink(&create_location(clone, "f")).await.unwrap();
+        assert_eq!(a.lookup(&location).await.unwrap(), Some(file));
+    });
+}
+
+#[test]
+fn image_of_a_dead_writer_is_reclaimed() {
+    run_image_scenario(async |scenario| {
+        let writer = scenario.a.client.begin_image(ShardId(2)).await.unwrap();
+        create_model(&[("/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
+        scenario.sleep(5 * RETENTION).await;
+        assert_eq!(audit_references(scenario.cluster.get_admin()).await.unwrap().holds.len(), 2);
+        scenario.a.machine.kill();
+        scenario.wait_for_reclamation().await;
+    });
+}

@@ -3,13 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::{AttributeChanges, NewInode};
-use crate::{Errno, FileKind, Inode, InodeId, Result, SecurityXattr};
+use crate::{SETGID_BIT, STICKY_BIT, UserCredentials, Errno, FileKind, Inode, InodeId, Result, SecurityXattr};
 
 /// The user and the group that replace root.
 pub const NOBODY_ID: u32 = 65_534;
 const SETUID_BIT: u16 = 0o4000;
-const SETGID_BIT: u16 = 0o2000;
-const STICKY_BIT: u16 = 0o1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
@@ -98,6 +96,15 @@ impl Scope {
     /// True if removing an entry of `directory` needs [`Permission::Own`] of the entry's inode.
     pub fn is_removal_restricted(self, directory: &Inode) -> bool {
         self.is_root_squashed && directory.uid == 0 && directory.mode & STICKY_BIT != 0
+    }
+
+    pub fn map_credentials(self, mut user: UserCredentials) -> UserCredentials {
+        if self.is_root_squashed {
+            let ids = user.groups.iter_mut().flatten().chain([&mut user.uid, &mut user.gid]);
+            ids.for_each(|id| *id = self.map_id(*id));
+            user.capabilities = 0;
+        }
+        user
     }
 
     /// The owner or group of what `id` creates.

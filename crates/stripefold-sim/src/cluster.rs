@@ -164,7 +164,11 @@ impl SimulatedCluster {
 
     /// Starts a client on `machine`, after killing its running process.
     pub async fn start_mount(&self, machine: &Machine) -> Result<SimulatedMount> {
-        let platform = machine.start(Role::Client);
+        self.start_restricted_mount(machine, Scope::UNRESTRICTED).await
+    }
+
+    pub async fn start_restricted_mount(&self, machine: &Machine, scope: Scope) -> Result<SimulatedMount> {
+        let platform = machine.start_with_scope(Role::Client, scope);
         let config = self.config.clone();
         let connection = async move {
             let has_disk_cache = config.settings.disk_cache_directory.is_some();

@@ -140,7 +140,7 @@ impl Adapter {
         let (completion_sender, completion) = oneshot::channel();
         let context = CommandContext {
             client: self.client.clone(),
-            credentials,
+            credentials: self.client.get_scope().map_credentials(credentials),
             directory: channel.directory,
             adapter: self.clone(),
             progress: progress_sender,

@@ -64,6 +64,10 @@ groups:
         expr: increase(stripefold_client_expired_sessions_total[15m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} lost a session, and with it its locks"}
+      - alert: StripefoldCertificateExpiring
+        expr: stripefold_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}
       - alert: StripefoldRejectedConnections
         expr: sum(rate(stripefold_rpc_server_rejected_connections_total[5m])) > 0
         for: 15m

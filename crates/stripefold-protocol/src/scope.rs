@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::{AttributeChanges, NewInode};
-use crate::{SETGID_BIT, STICKY_BIT, UserCredentials, Errno, FileKind, Inode, InodeId, Result, SecurityXattr};
+use crate::{
+    Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, STICKY_BIT, SecurityXattr, UserCredentials,
+};
 
 /// The user and the group that replace root.
 pub const NOBODY_ID: u32 = 65_534;

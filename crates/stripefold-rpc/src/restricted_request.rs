@@ -75,7 +75,7 @@ async fn check_accesses(
 ) -> Result<()> {
     let accesses = accesses.ok_or_else(|| {
         Error::Unauthorized(format!(
-            "a restricted certificate cannot send this {method_name} request"
+            "a restricted certificate does not permit this {method_name} request"
         ))
     })?;
     if accesses.len() > MAX_ACCESS_COUNT {

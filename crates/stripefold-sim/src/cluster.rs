@@ -167,7 +167,11 @@ impl SimulatedCluster {
         self.start_restricted_mount(machine, Scope::UNRESTRICTED).await
     }
 
-    pub async fn start_restricted_mount(&self, machine: &Machine, scope: Scope) -> Result<SimulatedMount> {
+    pub async fn start_restricted_mount(
+        &self,
+        machine: &Machine,
+        scope: Scope,
+    ) -> Result<SimulatedMount> {
         let platform = machine.start_with_scope(Role::Client, scope);
         let config = self.config.clone();
         let connection = async move {

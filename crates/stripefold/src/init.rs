@@ -36,7 +36,7 @@ impl InitArguments {
         print_line!(
             "Created cluster {cluster_id} in {}:\n  \
              cluster.toml  copy to every machine\n  \
-             node.pem      copy to metadata and storage nodes\n  \
+             node.pem      copy to metadata and storage nodes, or issue a certificate for each\n  \
              client.pem    copy to machines that mount the file system\n  \
              admin.pem     for `stripefold admin`\n  \
              ca.pem        issues further certificates; keep it private",

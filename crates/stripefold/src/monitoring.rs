@@ -29,9 +29,11 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_raft_divergent_replicas_total",
             "stripefold_raft_elections_won_total",
             "stripefold_raft_snapshots_sent_total",
+            "stripefold_rpc_server_refused_requests_total",
             "stripefold_rpc_server_rejected_connections_total",
         ],
         "storage" => &[
+            "stripefold_rpc_server_refused_requests_total",
             "stripefold_rpc_server_rejected_connections_total",
             "stripefold_storage_compacted_segments_total",
             "stripefold_storage_repaired_fragments_total",

@@ -14,6 +14,7 @@ mod outages;
 mod owned_trees;
 mod quotas;
 mod races;
+mod scopes;
 mod sessions;
 mod settings;
 mod snapshots;

@@ -110,7 +110,12 @@ pub fn to_attribute_changes(changes: &SetAttr) -> AttributeChanges {
     }
 }
 
-pub fn to_rename_mode(flags: RenameFlags) -> Result<RenameMode> {
+pub fn to_rename_mode(flags: RenameFlags, owner: Option<Owner>) -> Result<RenameMode> {
+    if flags - RenameFlags::RENAME_NOREPLACE == RenameFlags::RENAME_WHITEOUT {
+        let Owner { uid, gid, .. } = owner.ok_or(Errno::InvalidArgument)?;
+        let can_replace = !flags.contains(RenameFlags::RENAME_NOREPLACE);
+        return Ok(RenameMode::Whiteout { can_replace, uid, gid });
+    }
     match flags {
         RenameFlags::RENAME_NOREPLACE => Ok(RenameMode::NoReplace),
         RenameFlags::RENAME_EXCHANGE => Ok(RenameMode::Exchange),

@@ -271,11 +271,11 @@ impl Filesystem for RequestHandler {
 
     fn rename(
         &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo,
-        new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+        new_name: &OsStr, flags: RenameFlags, owner: Option<Owner>, reply: ReplyEmpty,
     ) {
         let name = validate!(reply, parse_name(name));
         let new_name = validate!(reply, parse_name(new_name));
-        let mode = validate!(reply, to_rename_mode(flags));
+        let mode = validate!(reply, to_rename_mode(flags, owner));
         let (mut call, parent) = self.begin_change(request, parent, &name);
         let rename_target = Some(((self.0.invalidator.to_kernel_id(new_parent), new_name.clone()), mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
@@ -294,6 +294,18 @@ impl Filesystem for RequestHandler {
         let (call, parent) = self.begin_change(request, parent, &name);
         let caller = call.caller;
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
+    }
+
+    fn tmpfile(
+        &self, request: &Request, parent: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags,
+        _: bool, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
+        let directory = self.get_inode_id(parent);
+        respond!(self.begin(request, parent), reply, |adapter| {
+            let (inode, file) = adapter.client.create_unlinked(directory, inode).await?;
+            Ok((inode, adapter.describe_open_file(file, flags)?))
+        });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {

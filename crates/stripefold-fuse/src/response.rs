@@ -16,7 +16,7 @@ use stripefold_client::{
 };
 use stripefold_coherence::{EntryTimeouts, ReplyKind};
 use stripefold_protocol::metadata::{FileLock, LockMode};
-use stripefold_protocol::{Errno, InodeId, MAX_NAME_LENGTH, Name};
+use stripefold_protocol::{Errno, Inode, InodeId, MAX_NAME_LENGTH, Name};
 
 use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
@@ -69,6 +69,13 @@ impl Call {
             timeouts.attribute_timeout = Duration::ZERO;
         }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))
+    }
+
+    /// See [`Adapter::opening_files`].
+    fn record_opening_file(&self, inode: InodeId) {
+        if self.caller.is_visible() {
+            self.adapter.opening_files.lock().insert(inode, self.caller.thread_id);
+        }
     }
 
     /// For the name in the request.
@@ -181,9 +188,8 @@ impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
         let (entry, file) = self;
         let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
             call.grant_own_entry(entry);
-        if attribute_timeout.is_zero() && call.caller.is_visible() {
-            let inode = entry.attributes.inode.id;
-            call.adapter.opening_files.lock().insert(inode, call.caller.thread_id);
+        if attribute_timeout.is_zero() {
+            call.record_opening_file(entry.attributes.inode.id);
         }
         let handle = fuser::FileHandle(file.handle.0);
         reply.created_with_ttls(
@@ -194,6 +200,21 @@ impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
             handle,
             file.flags,
         );
+    }
+
+    fn discard(self, adapter: &Arc<Adapter>) {
+        self.1.discard(adapter);
+    }
+}
+
+/// The reply to TMPFILE. No lease covers a file without a name.
+impl Response<ReplyCreate> for (Arc<Inode>, OpenedFile) {
+    fn send(&self, reply: ReplyCreate, call: &Call) {
+        let (inode, file) = self;
+        call.record_opening_file(inode.id);
+        let (attributes, handle) =
+            (call.adapter.export_attributes(inode), fuser::FileHandle(file.handle.0));
+        reply.created(&Duration::ZERO, &attributes, GENERATION, handle, file.flags);
     }
 
     fn discard(self, adapter: &Arc<Adapter>) {

@@ -151,6 +151,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
     use Permission::*;
     Some(match operation {
         Operation::Create { directory, inode, .. }
+        | Operation::CreateUnlinked { directory, inode }
         | Operation::MakeDirectory { directory, inode, .. } => {
             list_creation_accesses(*directory, inode)
         }
@@ -167,10 +168,18 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             accesses.extend(is_privileged.then_some(Access::Superuser));
             accesses
         }
-        Operation::Rename(rename) => vec![
-            Removal(rename.source_directory, rename.source_name.clone()),
-            Removal(rename.target_directory, rename.target_name.clone()),
-        ],
+        Operation::Rename(rename) => {
+            let mut accesses = vec![
+                Removal(rename.source_directory, rename.source_name.clone()),
+                Removal(rename.target_directory, rename.target_name.clone()),
+            ];
+            if let RenameMode::Whiteout { uid: 0, .. } | RenameMode::Whiteout { gid: 0, .. } =
+                rename.mode
+            {
+                accesses.push(Access::Superuser);
+            }
+            accesses
+        }
         Operation::Commit { inode, changes, attributes } => {
             let mut accesses = list_attribute_accesses(*inode, attributes);
             accesses.extend((!changes.is_empty()).then_some(Inode(*inode, Write)));

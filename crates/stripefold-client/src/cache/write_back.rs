@@ -127,7 +127,7 @@ impl ShardCache {
             (self.find_name(source.0, source.1)??, self.find_name(target.0, target.1)?);
         let is_valid = match replaced {
             Some(replaced) => mode == RenameMode::Replace && replaced != entry,
-            None => mode != RenameMode::Exchange,
+            None => matches!(mode, RenameMode::Replace | RenameMode::NoReplace),
         };
         let [source, target] =
             [source, target].map(|(partition, name)| (partition.directory, name));

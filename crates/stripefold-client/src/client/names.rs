@@ -172,6 +172,26 @@ impl Client {
         self.create_and_open(directory, name, inode, true).await
     }
 
+    /// `O_TMPFILE`: creates and opens a regular file that has no name until [`Self::link`].
+    pub async fn create_unlinked(
+        &self,
+        directory: InodeId,
+        inode: NewInode,
+    ) -> Result<(Arc<Inode>, OpenReply)> {
+        let inode = self.apply_inheritance(directory, inode).await?;
+        let shard = match self.0.metadata.get_partitions(directory) {
+            Some(shards) => shards[self.get_runtime().generate_index(shards.len())],
+            None => directory.get_shard(),
+        };
+        let mut effects =
+            self.0.metadata.mutate(shard, Operation::CreateUnlinked { directory, inode }).await?;
+        let inode = effects.inodes.pop().map(Arc::new).ok_or_else(|| {
+            Error::Corrupt(format!("the result of creating a file in {directory} lacks its inode"))
+        })?;
+        let options = OpenOptions { is_writable: true, should_truncate: false };
+        Ok((inode.clone(), self.add_handle(self.0.files.open(inode), options)))
+    }
+
     async fn create_and_open(
         &self,
         directory: InodeId,

@@ -1,8 +1,8 @@
 //! Rename.
 
 use futures::future::OptionFuture;
-use stripefold_protocol::metadata::{Operation, Rename, RenameMode};
-use stripefold_protocol::{InodeId, Name, Result};
+use stripefold_protocol::metadata::{NewInode, Operation, Rename, RenameMode};
+use stripefold_protocol::{FileKind, InodeId, Name, Result};
 
 use super::Client;
 
@@ -13,8 +13,12 @@ impl Client {
         source_name: &Name,
         target_directory: InodeId,
         target_name: &Name,
-        mode: RenameMode,
+        mut mode: RenameMode,
     ) -> Result<()> {
+        if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
+            let whiteout = NewInode::new(FileKind::CharacterDevice, 0, *uid, *gid);
+            *gid = self.apply_inheritance(source_directory, whiteout).await?.gid;
+        }
         let metadata = &self.0.metadata;
         let source_shard = metadata.locate_name(source_directory, source_name).shard;
         // A file that is renamed before it is closed appears under its new name with its data.

@@ -90,6 +90,12 @@ impl Applier<'_> {
         self.enqueue(GarbageQueue::UnlinkedInodes, &inode.0.to_be_bytes(), &inode);
     }
 
+    /// Removes the item that was added at the log index `index`, if it is still there.
+    pub(super) fn dequeue_unlinked_inode(&mut self, inode: InodeId, index: u64) -> Result<()> {
+        let item = GarbageItem { queue: GarbageQueue::UnlinkedInodes, index, value: () };
+        self.dequeue(&item, &inode.0.to_be_bytes()).map(drop)
+    }
+
     pub(super) fn enqueue_stripe(&mut self, queue: GarbageQueue, stripe: Stripe) {
         self.enqueue(queue, &stripe.id.to_bytes(), &stripe);
     }

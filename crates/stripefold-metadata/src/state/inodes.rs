@@ -22,6 +22,9 @@ pub struct InodeRecord {
     pub generations: ExtentGenerations,
     /// The log index of the last commit that removed bytes without replacing them.
     pub hole_version: u64,
+    /// For a file that has never had a name, the log index of its creation.
+    #[serde(default)]
+    pub unnamed_index: Option<u64>,
     /// For a split directory, the last report of each partition.
     pub summaries: Vec<PartitionSummary>,
     /// For an inode from an image, what keeps the stripes of other shards in its extents.
@@ -36,7 +39,7 @@ impl InodeRecord {
         Self {
             inode,
             generations: ExtentGenerations::default(),
-            hole_version: 0,
+            hole_version: 0, unnamed_index: None,
             summaries: Vec::new(),
             batch: None,
             account: Default::default(),
@@ -168,10 +171,30 @@ impl Applier<'_> {
         }
     }
 
+    pub(super) fn create_unlinked_inode(
+        &mut self,
+        directory: InodeId,
+        inode: NewInode,
+    ) -> Result<()> {
+        inode.validate()?;
+        if inode.kind != FileKind::Regular {
+            return Err(Errno::InvalidArgument.into());
+        }
+        self.get_reader().get_partition(directory)?;
+        let id = self.create_inode(directory, inode).inode;
+        let mut record = self.get_reader().get_inode(id)?;
+        (record.inode.link_count, record.unnamed_index) = (0, Some(self.index));
+        self.effects.inodes.clear();
+        self.write_inode(record);
+        self.enqueue_unlinked_inode(id);
+        Ok(())
+    }
+
     pub(super) fn add_link(&mut self, target: Entry) -> Result<()> {
         let record = self.get_reader().find_inode(target.inode)?;
-        let mut record =
-            record.filter(|record| record.inode.link_count > 0).ok_or(Errno::NotFound)?;
+        let mut record = record
+            .filter(|record| record.inode.link_count > 0 || record.unnamed_index.is_some())
+            .ok_or(Errno::NotFound)?;
         if record.inode.kind == FileKind::Directory {
             return Err(Errno::NotPermitted.into());
         }
@@ -182,6 +205,10 @@ impl Applier<'_> {
             return Err(Errno::TooManyLinks.into());
         }
         self.check_no_other_writer(&record.inode)?;
+        if let Some(index) = record.unnamed_index.take() {
+            // That item would shorten the retention after a later unlink.
+            self.dequeue_unlinked_inode(target.inode, index)?;
+        }
         record.inode.link_count += 1;
         record.inode.is_relinked = !self.is_format_1;
         self.update_inode(record);

@@ -14,6 +14,7 @@ pub fn needs_space(operation: &Operation) -> bool {
     match operation {
         Operation::Create { .. }
         | Operation::CreateAndCommit { .. }
+        | Operation::CreateUnlinked { .. }
         | Operation::MakeDirectory { .. }
         | Operation::AttachImage { .. }
         | Operation::Link { .. } => true,
@@ -62,6 +63,9 @@ impl Applier<'_> {
                 }
                 let location = (directory, name);
                 return self.make_directory(session, location, inode, is_write_lease_requested);
+            }
+            Operation::CreateUnlinked { directory, inode } => {
+                self.create_unlinked_inode(directory, inode)?
             }
             Operation::Link { directory, name, target } => {
                 self.validate_shard(target.inode.get_shard())?;

@@ -36,9 +36,14 @@ pub(super) fn generate_request(
             target_directory,
             target_name,
             target_shard,
-            mode: *[RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange]
-                .choose(random)
-                .unwrap(),
+            mode: *[
+                RenameMode::Replace,
+                RenameMode::NoReplace,
+                RenameMode::Exchange,
+                RenameMode::Whiteout { can_replace: true, uid: 0, gid: 0 },
+            ]
+            .choose(random)
+            .unwrap(),
         }),
     };
     cluster.build_request(shard, random.random_range(0..2), operation)

@@ -58,6 +58,7 @@ impl Prefetch {
             | Operation::SetPinned { .. }
             | Operation::ChangeImage { .. }
             | Operation::ChangeSnapshots(_)
+            | Operation::CreateUnlinked { .. }
             | Operation::AdvanceWatermarks => Vec::new(),
         }
     }

@@ -49,6 +49,12 @@ pub enum Step {
         parent: InodeId,
         inode: NewInode,
     },
+    /// Unlocks a name and makes it refer to a new inode.
+    ResolveWithNewInode {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+    },
     AddLink(Entry),
     DropLink(InodeId),
     TouchInode {
@@ -168,6 +174,11 @@ impl Applier<'_> {
                 return Ok(StepValue::Entry(self.create_inode(parent, inode)));
             }
             Step::Image(step) => return self.execute_image_step(step),
+            Step::ResolveWithNewInode { directory, name, inode } => {
+                let state = self.get_reader().read_name(directory, name)?;
+                let entry = self.create_inode(directory, inode);
+                self.write_name(state, Some(entry), false)?;
+            }
             Step::AddLink(target) => self.add_link(target)?,
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,

@@ -81,6 +81,16 @@ struct Location {
 }
 
 impl Location {
+    /// Resolves the source of a rename, with a whiteout or else with `entry`.
+    fn build_source_step(&self, mode: RenameMode, entry: Option<Entry>) -> (ShardId, Step) {
+        let RenameMode::Whiteout { uid, gid, .. } = mode else {
+            return self.build_resolve_step(entry);
+        };
+        let Self { shard, directory, name } = self.clone();
+        let inode = NewInode::new(FileKind::CharacterDevice, 0, uid, gid);
+        (shard, Step::ResolveWithNewInode { directory, name, inode })
+    }
+
     fn build_resolve_step(&self, entry: Option<Entry>) -> (ShardId, Step) {
         (
             self.shard,
@@ -229,23 +239,25 @@ impl Execution<'_, '_> {
     ) -> WorkflowResult {
         let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
         let must_exist = match mode {
-            RenameMode::Replace => None,
-            RenameMode::NoReplace => Some(false),
+            RenameMode::Replace | RenameMode::Whiteout { can_replace: true, .. } => None,
+            RenameMode::NoReplace | RenameMode::Whiteout { can_replace: false, .. } => Some(false),
             RenameMode::Exchange => Some(true),
         };
         if (source.directory, &source.name) == (target.directory, &target.name) {
-            return if mode == RenameMode::NoReplace {
+            return if must_exist == Some(false) {
                 Err(Errno::Exists.into())
             } else {
                 self.release_locks()
             };
         }
         if entry.kind == FileKind::Directory || mode == RenameMode::Exchange {
-            return self.rename_with_two_locks(source, target, entry, must_exist);
+            return self.rename_with_two_locks(source, target, entry, mode, must_exist);
         }
         // Write-then-rename in a hot directory is answered after two log writes. That leaves no
         // room for a third shard, so the inode's ctime stays as it is.
-        let is_answered_early = is_within_split_directory && target.shard != source.shard;
+        let is_answered_early = is_within_split_directory
+            && target.shard != source.shard
+            && !matches!(mode, RenameMode::Whiteout { .. });
         if is_answered_early {
             let Location { shard, directory, name } = source.clone();
             let time = Default::default();
@@ -260,7 +272,7 @@ impl Execution<'_, '_> {
         if previous == Some(entry) {
             return self.release_locks();
         }
-        let mut steps = vec![source.build_resolve_step(None)];
+        let mut steps = vec![source.build_source_step(mode, None)];
         steps.extend(build_remote_drop_step(previous, shard));
         if !is_answered_early {
             steps.push(build_touch_step(entry, None));
@@ -273,13 +285,14 @@ impl Execution<'_, '_> {
         source: &Location,
         target: &Location,
         entry: Entry,
+        mode: RenameMode,
         must_exist: Option<bool>,
     ) -> WorkflowResult {
         let target_entry = self.lock_entry(target, must_exist)?;
         if target_entry == Some(entry) {
             return self.release_locks();
         }
-        let is_exchange = must_exist == Some(true);
+        let is_exchange = mode == RenameMode::Exchange;
         let exchanged_entry = target_entry.filter(|_| is_exchange);
         let moves = [(Some(entry), target.directory), (exchanged_entry, source.directory)];
         let changes_parent = |entry| source.directory != target.directory && is_directory(entry);
@@ -291,7 +304,7 @@ impl Execution<'_, '_> {
         }
         let mut steps = vec![
             target.build_resolve_step(Some(entry)),
-            source.build_resolve_step(exchanged_entry),
+            source.build_source_step(mode, exchanged_entry),
         ];
         for (entry, parent) in moves {
             let new_parent = changes_parent(entry).then_some(parent);

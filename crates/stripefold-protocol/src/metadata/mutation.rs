@@ -114,6 +114,12 @@ pub enum Operation {
         inode: NewInode,
         is_write_lease_requested: bool,
     },
+    /// A regular file without a name, as for `O_TMPFILE`. It is purged like an unlinked file, unless
+    /// a `Link` names it first.
+    CreateUnlinked {
+        directory: InodeId,
+        inode: NewInode,
+    },
     /// Fails with `Busy` if another session's ownership forbids the change.
     ChangeOwnership {
         directory: InodeId,
@@ -246,6 +252,12 @@ pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+    /// Leaves a character device with number 0 and this owner under the source name.
+    Whiteout {
+        can_replace: bool,
+        uid: u32,
+        gid: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

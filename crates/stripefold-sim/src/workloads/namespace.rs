@@ -85,7 +85,7 @@ impl Tree {
         let [first, second] = [(); 2].map(|()| self.choose_location(world).expect("a root"));
         let file = self.get_entry(&first).filter(|object| !self.is_directory(*object));
         let has_room = self.list_directories().len() < MAX_DIRECTORY_COUNT;
-        match (world.generate_in_range(0..12), file.and_then(|file| self.objects[file].inode)) {
+        match (world.generate_in_range(0..13), file.and_then(|file| self.objects[file].inode)) {
             (0 | 1, _) if has_room => Operation::Create(first, FileKind::Directory),
             (2 | 3, Some(inode)) => Operation::Link(inode, second),
             (0..=3, _) => Operation::Create(first, FileKind::Regular),
@@ -93,6 +93,11 @@ impl Tree {
             (5..=7, Some(_)) => Operation::Unlink(first),
             (5..=7, None) => Operation::RemoveDirectory(first),
             (8, _) => Operation::Rename(first, second, RenameMode::NoReplace),
+            (10, _) => Operation::Rename(
+                first,
+                second,
+                RenameMode::Whiteout { can_replace: true, uid: 0, gid: 0 },
+            ),
             (9, _) => Operation::Rename(first, second, RenameMode::Exchange),
             _ => Operation::Rename(first, second, RenameMode::Replace),
         }
@@ -134,11 +139,15 @@ impl Tree {
             (_, Some(replaced)) if replaced == moved => return Some(Vec::new()),
             (_, None) => true,
             (RenameMode::Exchange, Some(replaced)) => !self.is_ancestor_or_self(replaced, source.0),
-            (RenameMode::Replace, Some(replaced)) => {
+            (RenameMode::Replace | RenameMode::Whiteout { .. }, Some(replaced)) => {
                 self.is_directory(moved) == self.is_directory(replaced) && self.is_empty(replaced)
             }
         };
-        let source_value = replaced.filter(|_| mode == RenameMode::Exchange);
+        let source_value = match mode {
+            RenameMode::Exchange => replaced,
+            RenameMode::Whiteout { .. } => Some(self.objects.len()),
+            _ => None,
+        };
         (is_possible && !self.is_ancestor_or_self(moved, target.0))
             .then(|| vec![(source.clone(), source_value), (target.clone(), Some(moved))])
     }
@@ -193,7 +202,11 @@ async fn run_operation(mount: &SimulatedMount, tree: &Mutex<Tree>) -> Result<()>
     for (location, value) in changes.iter().flatten() {
         let mut tree = tree.lock();
         tree.entries.entry(location.clone()).or_default().begin_write(*value);
-        if let Operation::Create(_, kind) = operation {
+        if *value == Some(tree.objects.len()) {
+            let kind = match operation {
+                Operation::Create(_, kind) => kind,
+                _ => FileKind::CharacterDevice,
+            };
             tree.objects.push(Object { kind, inode: None, gid: Register::default() });
         }
     }
@@ -206,7 +219,12 @@ async fn run_operation(mount: &SimulatedMount, tree: &Mutex<Tree>) -> Result<()>
             mount.remove_directory(location).await.map(|()| None)
         }
         Operation::Rename(source, target, mode) => {
-            mount.rename(source, target, *mode).await.map(|()| None)
+            let has_whiteout = matches!(mode, RenameMode::Whiteout { .. })
+                && changes.as_ref().is_some_and(|changes| !changes.is_empty());
+            match mount.rename(source, target, *mode).await {
+                Ok(()) if has_whiteout => mount.lookup(source).await,
+                result => result.map(|()| None),
+            }
         }
     };
     tracing::debug!("finished {operation:x?}: {result:x?}");

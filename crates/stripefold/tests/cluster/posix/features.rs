@@ -55,7 +55,6 @@ fn rename_flags_work_within_and_between_directories() {
         let [target, free] = ["target", "free"].map(|name| format!("{index}/{name}"));
         assert_errno(rename("0/source", &target, RenameFlags::NOREPLACE), libc::EEXIST);
         assert_errno(rename("0/source", &free, RenameFlags::EXCHANGE), libc::ENOENT);
-        assert_errno(rename("0/source", &free, RenameFlags::WHITEOUT), libc::EINVAL);
         warm_caches(|| assert!(b.join(&target).is_dir()));
         rename("0/source", &target, RenameFlags::EXCHANGE).unwrap();
         assert_eq!(fs::read_to_string(b.join(&target)).unwrap(), format!("{index}\n"));

@@ -3,6 +3,7 @@
 mod acls;
 mod coherence;
 mod conformance;
+mod containers;
 mod delayed_reply;
 mod differential;
 mod directory_lock;

@@ -1,0 +1,108 @@
+//! `O_TMPFILE`, `RENAME_WHITEOUT` and overlayfs, compared with the local file system.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, CWD, OFlags, RenameFlags};
+
+use super::support::*;
+use crate::harness::{TestCluster, create_directory};
+
+/// Runs `check` with a local directory as both arguments, and then with the two mounts.
+fn check_locally_and_on_mounts(cluster: &TestCluster, check: impl Fn(&Path, &Path)) {
+    let (local, [a, b]) = (create_directory(), cluster.get_mounts());
+    check(local.path(), local.path());
+    check(&a, &b);
+}
+
+#[test]
+fn unnamed_file_outlasts_the_retention_and_can_be_linked() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    check_locally_and_on_mounts(&cluster, |a, b| {
+        let create_file = |flags, length| {
+            let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC | flags;
+            let file = File::from(rustix::fs::open(a, flags, 0o660.into()).unwrap());
+            file.write_all_at(&generate_content(1, length), 0).unwrap();
+            assert_eq!(file.metadata().unwrap().nlink(), 0);
+            file
+        };
+        let link_file = |file: &File, name: &str| {
+            let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+            rustix::fs::linkat(CWD, source, CWD, a.join(name), AtFlags::SYMLINK_FOLLOW)
+        };
+        run_script(b, "mkdir directory; setfacl -dm u:1001:rwx .");
+        let files = [0, 5000, 3 << 20].map(|length| (length, create_file(OFlags::empty(), length)));
+        assert_errno(link_file(&create_file(OFlags::EXCL, 1), "name"), libc::ENOENT);
+        link_file(&create_file(OFlags::empty(), 9), "directory/early").unwrap();
+        assert_eq!(list_names(b), ["directory"]);
+        std::thread::sleep(Duration::from_secs(if a == b { 0 } else { 5 }));
+        assert_eq!(fs::read(b.join("directory/early")).unwrap(), generate_content(1, 9));
+        for (length, file) in files {
+            assert_errno(link_file(&file, "directory"), libc::EEXIST);
+            link_file(&file, "directory/name").unwrap();
+            assert!(fs::read(b.join("directory/name")).unwrap() == generate_content(1, length));
+            let script =
+                "cd directory; stat -c '%h %a' name; getfacl -cnE name | grep 1001; rm name";
+            assert_eq!(run_script(b, script), "1 660\nuser:1001:rwx");
+            assert_errno(link_file(&file, "again"), libc::ENOENT);
+        }
+    });
+}
+
+#[test]
+fn rename_leaves_a_whiteout() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=64").start();
+    check_locally_and_on_mounts(&cluster, |a, b| {
+        run_script(a, "mkdir split other; cd split; seq 200 | xargs touch");
+        for index in 0..12 {
+            let source = format!("split/source{index}");
+            let target = format!("{}/target{index}", ["split", "other"][index % 2]);
+            let rename = |flags| {
+                rustix::fs::renameat_with(
+                    CWD,
+                    a.join(&source),
+                    CWD,
+                    a.join(&target),
+                    RenameFlags::WHITEOUT | flags,
+                )
+            };
+            let command = ["touch", "touch", "mkdir"][index % 3];
+            let inode = run_script(b, &format!("{command} {source} {target}; stat -c %i {source}"));
+            assert_errno(rename(RenameFlags::NOREPLACE), libc::EEXIST);
+            rename(RenameFlags::empty()).unwrap();
+            for mount in [a, b] {
+                let script = format!("stat -c %i {target}; stat -c '%A %t:%T %h' {source}");
+                assert_eq!(run_script(mount, &script), format!("{inode}\nc--------- 0:0 1"));
+            }
+        }
+    });
+}
+
+#[test]
+fn overlayfs_upper_directory_moves_between_mounts() {
+    if !check_root() {
+        return;
+    }
+    let wrap_in_overlay = |script: &str| {
+        format!(
+            "unshare -m bash -euc 'mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on none merged
+             cd merged; {script}; find . -printf \"%p %M %U\\n\" | sort; grep -r . | sort; getcap -r . | sort'"
+        )
+    };
+    let steps = [
+        "echo more >> a; chmod 700 d/e/f; rm b; mv c moved; ln a link",
+        "mv d renamed; rm -r old; mkdir old; echo new > old/new; echo again > b; getfacl -n a",
+        "mv moved renamed/e/f; chown -R 1001 renamed; cp -a renamed copy; rm -r renamed a",
+    ];
+    let steps = steps.map(wrap_in_overlay);
+    let setup = "mkdir -p lower/{d/e,old} upper work merged; cd lower
+        for file in a b c d/e/f old/g; do echo $file > $file; done
+        setfacl -m g:2000:- a; setcap cap_net_raw+ep c";
+    let steps: Vec<_> = [setup].into_iter().chain(steps.iter().map(String::as_str)).collect();
+    let observation = "find upper -printf '%p %M %U\\n' | sort
+        find upper | sort | xargs getfattr -hd -m 'opaque|redirect|acl|capability'";
+    compare_with_local_directory(&TestCluster::start(), &steps, observation);
+}

@@ -39,6 +39,7 @@ pub struct Adapter {
     pub readers: Arc<Readers>,
     /// See [`MountOptions::skip_read_only_flush`].
     pub skip_read_only_flush: bool,
+    pub should_update_atime: bool,
     /// The kernel keeps its page cache consistent with direct writes.
     pub is_direct_io_coherent: AtomicBool,
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
@@ -79,6 +80,7 @@ impl Adapter {
             interrupts: Interrupts::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
+            should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),

@@ -46,6 +46,10 @@ impl Adapter {
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         let mut file = self.describe_open_file(reply, flags)?;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
+            // A read from the page cache sends no request, so the open counts as the access.
+            if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
+                self.client.record_access(reply.handle)?;
+            }
             self.raise_size(inode).await;
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.

@@ -34,6 +34,7 @@ pub struct MountOptions {
     /// Lets device nodes be opened.
     pub allow_devices: bool,
     pub allow_exec: bool,
+    pub should_update_atime: bool,
     /// Saves the request of a read-only `close`, for 1.4 times the warm reads/s. Off because that
     /// `close` then keeps the POSIX locks that the process took through other descriptors. Turn it
     /// on where no program unlocks in that way. See journal/fuse-requests.md.
@@ -55,6 +56,7 @@ impl Default for MountOptions {
             allow_suid: false,
             allow_devices: false,
             allow_exec: true,
+            should_update_atime: true,
             skip_read_only_flush: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),
@@ -71,7 +73,7 @@ impl MountOptions {
             MountOption::FSName(self.source.clone()),
             MountOption::Subtype("stripefold".to_owned()),
             MountOption::DefaultPermissions,
-            MountOption::NoAtime,
+            if self.should_update_atime { MountOption::Atime } else { MountOption::NoAtime },
             if self.is_read_only { MountOption::RO } else { MountOption::RW },
             if self.allow_suid { MountOption::Suid } else { MountOption::NoSuid },
             if self.allow_devices { MountOption::Dev } else { MountOption::NoDev },

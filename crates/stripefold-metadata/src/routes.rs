@@ -362,6 +362,23 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &RecordAccesses| request.shard,
+        |leader, peer, request| async move {
+            peer.scope.check_writable()?;
+            check_length("accesses", request.accesses.len(), MAX_BATCH_LENGTH)?;
+            leader.record_accesses(request.accesses).await
+        },
+    );
+    routes.add(
+        |request: &ListAccessTimes| request.session.shard,
+        |leader, peer, ListAccessTimes { session, after_index }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader
+                .query_in_pool(move |reader| reader.list_access_times(session.id, after_index))
+                .await
+        },
+    );
+    routes.add(
         |request: &GetXattrs| request.inode.get_shard(),
         |leader, _, request| async move {
             leader.query(move |reader| reader.get_xattrs(request.inode)).await

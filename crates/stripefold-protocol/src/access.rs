@@ -111,7 +111,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit
-        | PollLockRecalls | AcknowledgeLockRecall => vec![],
+        | PollLockRecalls | AcknowledgeLockRecall | ListAccessTimes => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
         Lookup => vec![Inode(request.directory, Search)],
@@ -124,6 +124,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],
         RequestQuotaCredit => vec![Inode(request.directory, Inspect)],
+        RecordAccesses => request.accesses.iter().map(|item| Inode(item.inode, Inspect)).collect(),
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {

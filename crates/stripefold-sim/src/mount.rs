@@ -257,6 +257,7 @@ impl SimulatedMount {
     /// Opens, reads and closes a file. Sometimes uses cached pages, if the open allows that.
     pub async fn read_file(&self, inode: InodeId) -> Result<Bytes> {
         let file = self.open_file(inode, OpenOptions::default()).await?;
+        self.client.record_access(file.handle)?;
         let (key, start) = (CacheKey::Pages(inode), self.client.get_runtime().now());
         if let Some(CachedValue::Pages(content)) = self.kernel.get_value(&key)
             && self.world.generate_bool(0.3)

@@ -40,6 +40,9 @@ pub struct MountArguments {
     /// Refuse to execute files
     #[arg(long = "no-exec")]
     should_deny_exec: bool,
+    /// Do not update access times
+    #[arg(long = "no-atime")]
+    should_keep_atime: bool,
     /// Source column of the mount table [default: the cluster id]
     #[arg(long, value_name = "TEXT")]
     source: Option<String>,
@@ -87,6 +90,7 @@ impl MountArguments {
         let mut options = MountOptions {
             source: self.source.clone().unwrap_or_else(|| config.cluster_id.to_string()),
             allow_exec: !self.should_deny_exec,
+            should_update_atime: !self.should_keep_atime,
             allow_other: self.allow_other.unwrap_or(defaults.allow_other),
             is_read_only: self.is_read_only || network.get_scope().is_read_only,
             root: network.get_scope().root,

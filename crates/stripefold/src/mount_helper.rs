@@ -14,20 +14,21 @@ use crate::daemon::READY_MESSAGE;
 pub const MOUNT_HELPER_NAME: &str = "mount.stripefold";
 const FUSE_SUPER_MAGIC: FsWord = 0x6573_5546;
 const DEFAULT_LOG_FILE: &str = "/var/log/stripefold/mount.log";
-/// Options that only mount(8) and systemd act on. Access times are never updated.
+/// Options that only mount(8) and systemd act on.
 const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users nouser owner group \
-    comment suid dev async atime noatime relatime norelatime nodiratime";
+    comment suid dev async relatime norelatime nodiratime";
 /// Options that are passed to `stripefold mount` as flags of the same name.
 const FORWARDED_OPTIONS: &str = "credentials subdirectory allow_other skip_read_only_flush \
     fuse_threads fuse_poll threads metrics_listen log_level log_format \
     disk_cache_directory disk_cache_size";
 /// The option that sets a flag of `stripefold mount`, and the option that clears it. mount(8) does
 /// not pass `suid` and `dev` on, so those cannot turn a flag on.
-const SWITCHES: [(&str, &str, &str); 4] = [
+const SWITCHES: [(&str, &str, &str); 5] = [
     ("ro", "rw", "--read-only"),
     ("allow_suid", "nosuid", "--allow-suid"),
     ("allow_devices", "nodev", "--allow-devices"),
     ("noexec", "exec", "--no-exec"),
+    ("noatime", "atime", "--no-atime"),
 ];
 
 /// Mount a Stripefold file system, and return once the mount serves requests
@@ -151,7 +152,7 @@ mod tests {
     #[test]
     fn options_become_flags() {
         for (options, expected) in [
-            ("rw,_netdev,nofail,noatime,x-systemd.automount", ""),
+            ("rw,_netdev,nofail,noatime,x-systemd.automount", "--no-atime"),
             ("ro,allow_suid,noexec,rw", "--allow-suid --no-exec"),
             ("threads=2,Allow-Other=false,threads=3", "--allow-other=false --threads=3"),
         ] {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::{ExtentPage, LeaseKey};
+use stripefold_protocol::metadata::{AccessTime, ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId};
 
 use super::ShardCache;
@@ -112,7 +112,7 @@ impl ShardCache {
         let (id, key) = (inode.id, get_scope_key(&inode));
         self.set_partitions(id, &inode.partitions);
         match self.inodes.get_mut(&id) {
-            Some(cached) if cached.inode.version >= inode.version => {
+            Some(cached) if !inode.is_newer_than(&cached.inode) => {
                 // A newer state was current at some time after this request was sent, too.
                 cached.index = cached.index.max(index);
                 return cached.inode.clone();
@@ -149,6 +149,15 @@ impl ShardCache {
         let (key, byte_count) = (get_scope_key(&cached.inode), cached.compute_byte_count());
         let previous_byte_count = std::mem::replace(&mut cached.byte_count, byte_count);
         self.ensure_scope(key).charge.adjust(previous_byte_count, byte_count);
+    }
+
+    pub fn apply_access_time(&mut self, time: &AccessTime) {
+        if let Some(CachedInode { inode, .. }) = self.inodes.get_mut(&time.inode)
+            && inode.ctime == time.ctime
+            && inode.atime < time.atime
+        {
+            Arc::make_mut(inode).atime = time.atime;
+        }
     }
 
     pub fn apply_inode_change(&mut self, inode: &Inode) {

@@ -49,6 +49,9 @@ impl Client {
             return Err(Errno::FileTooLarge.into());
         }
         self.check_attribute_scope(inode, size.is_some(), &changes).await?;
+        if changes.atime.is_some() {
+            self.0.metadata.discard_access(inode);
+        }
         if size.is_none()
             && !self.0.files.is_dirty(inode)
             && let Some(inode) = self.0.metadata.log_attributes(inode, changes).await

@@ -151,6 +151,14 @@ impl Client {
         if handle.is_writable { Ok(handle) } else { Err(Errno::BadFileHandle.into()) }
     }
 
+    /// Updates the file's atime in the background, by the rules of `relatime`.
+    pub fn record_access(&self, handle: FileHandle) -> Result<()> {
+        // Not `get_handle`, since the kernel may not have the reply to the open yet.
+        let (inode, _) = self.0.file_handles.get(handle.0)?.file.get_overlaid_inode();
+        self.0.metadata.record_access(&inode);
+        Ok(())
+    }
+
     /// Short only at the end of the file.
     pub async fn read(&self, handle: FileHandle, offset: u64, length: usize) -> Result<Bytes> {
         self.get_handle(handle)?.file.read(offset, length).await

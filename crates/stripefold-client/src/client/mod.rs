@@ -40,6 +40,9 @@ use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
 
+/// Access times are not worth delaying an unmount for longer.
+const FINAL_ACCESS_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
 /// mutation that has started then continues in the background.
 #[derive(Clone)]
@@ -77,6 +80,7 @@ impl Client {
                 open_inodes.clone(),
             ));
         }
+        metadata.spawn_background(metadata.clone().exchange_access_times());
         let files = Files::new(metadata.clone());
         let client = Self(Arc::new(ClientState {
             locks: Locks::new(metadata.clone(), files.clone()),
@@ -143,6 +147,8 @@ impl Client {
         let result = self.sync_all().await;
         if result.is_ok() {
             self.0.metadata.release_trees().await;
+            let accesses = self.0.metadata.send_accesses();
+            drop(self.get_runtime().run_with_timeout(FINAL_ACCESS_TIMEOUT, accesses).await);
         }
         self.0.metadata.close_sessions().await;
         self.0.files.flush_disk_cache().await;

@@ -17,7 +17,8 @@ impl Client {
     ) -> Result<()> {
         if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
             let whiteout = NewInode::new(FileKind::CharacterDevice, 0, *uid, *gid);
-            *gid = self.apply_inheritance(source_directory, whiteout).await?.gid;
+            let whiteout = self.apply_inheritance(source_directory, whiteout).await?;
+            (*uid, *gid) = (whiteout.uid, whiteout.gid);
         }
         let metadata = &self.0.metadata;
         let source_shard = metadata.locate_name(source_directory, source_name).shard;

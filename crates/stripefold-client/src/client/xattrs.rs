@@ -19,7 +19,7 @@ impl Client {
             return xattr.map(|(_, value)| value.clone()).ok_or(Errno::NoData.into());
         };
         // The kernel asks for capabilities before each write. Close-to-open lets an open file answer,
-        // and the shard removes those that the kernel has missed.
+        // and the commit removes those that the kernel has missed.
         let can_use_open_file =
             xattr == SecurityXattr::Capability && self.0.metadata.find_inode(id).is_none();
         let inode = match can_use_open_file.then(|| self.0.files.reopen(id)).flatten() {

@@ -1,6 +1,7 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
 mod capture;
+mod access_times;
 mod directory_attributes;
 mod effects;
 mod exposure;
@@ -57,6 +58,7 @@ pub(crate) struct Metadata {
     next_lapse_check: RwLock<Instant>,
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
+    pending_accesses: parking_lot::Mutex<access_times::PendingAccesses>,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     /// Set once a shard has lost changes that this client has seen.
@@ -111,6 +113,7 @@ impl Metadata {
             next_lapse_check: RwLock::default(),
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
+            pending_accesses: Default::default(),
             walks: Walks::default(),
             quotas: Default::default(),
             rollback: OnceLock::new(),

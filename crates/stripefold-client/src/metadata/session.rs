@@ -41,6 +41,9 @@ pub(crate) struct Session {
     /// The shard's latest `pin_request`, and the latest one that is fulfilled.
     pub pin_request: AtomicU64,
     pub fulfilled_pin_request: AtomicU64,
+    /// The shard's latest `access_index`, and the index up to which the cache has the access times.
+    pub access_index: AtomicU64,
+    pub fetched_access_index: AtomicU64,
     is_expired: AtomicBool,
     state: Mutex<SessionState>,
 }
@@ -232,6 +235,8 @@ impl Metadata {
             staging_credit: StagingCredit::new(terms.staging_credit_bytes),
             pin_request: 0.into(),
             fulfilled_pin_request: 0.into(),
+            access_index: 0.into(),
+            fetched_access_index: 0.into(),
             is_expired: false.into(),
             state: Mutex::new(state),
         });

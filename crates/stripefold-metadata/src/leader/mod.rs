@@ -1,6 +1,7 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
 mod captures;
+mod access_times;
 mod cold_reads;
 mod contention;
 mod directory_writers;
@@ -80,6 +81,8 @@ pub struct Leader {
     pub guard: Arc<crate::guard::Guard>,
     pub disks: Arc<DiskSpaces>,
     timers: Mutex<SessionTimers>,
+    /// The group that takes new accesses.
+    access_group: Mutex<Arc<access_times::AccessGroup>>,
     contention: Mutex<ContentionTracker>,
     directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
@@ -122,6 +125,7 @@ impl Leader {
             guard: node.guard.clone(),
             disks: node.disks.clone(),
             timers: Mutex::default(),
+            access_group: Mutex::default(),
             contention: Mutex::default(),
             directory_writers: Mutex::default(),
             drivers: Mutex::default(),
@@ -303,6 +307,9 @@ impl Leader {
         let events = std::mem::take(&mut output.events);
         if !events.notified_sessions.is_empty() {
             self.timers.lock().notify_sessions(&events.notified_sessions);
+        }
+        if !events.access_time_holders.is_empty() {
+            self.timers.lock().announce_access_times(&events.access_time_holders, output.index);
         }
         if !events.contention.is_empty() {
             self.contention.lock().record(self.runtime.now(), &events.contention);

@@ -3,7 +3,7 @@
 //! None of the times here is replicated. A leader assumes that each session was renewed when it
 //! first sees that session, which is after any renewal by an earlier leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ struct SessionTimer {
     is_lapsed: bool,
     lapse_count: u64,
     is_expired: bool,
+    /// See [`Renewal::access_index`].
+    access_index: u64,
     /// When each revocation stops delaying mutations. `None` once it is acknowledged.
     deadlines: BTreeMap<Revocation, Option<Instant>>,
     /// Signals a new revocation, an acknowledgement or the end of the session.
@@ -78,9 +80,18 @@ impl SessionTimers {
             is_lapsed,
             lapse_count: 0,
             is_expired: false,
+            access_index: state.get_access_index(),
             deadlines: BTreeMap::new(),
             changed: Arc::default(),
         }))
+    }
+
+    pub fn announce_access_times(&mut self, sessions: &BTreeSet<SessionId>, index: u64) {
+        for id in sessions {
+            self.sessions
+                .entry(*id)
+                .and_modify(|timer| timer.access_index = timer.access_index.max(index));
+        }
     }
 
     pub fn notify_sessions(&self, sessions: &[SessionId]) {
@@ -165,7 +176,7 @@ impl Leader {
         fulfilled_pin_request: u64,
     ) -> Result<Renewal> {
         self.confirm_leadership().await?;
-        let (revocations, lapse) = self.update_timer(id, |timer, state| {
+        let (revocations, access_index, lapse) = self.update_timer(id, |timer, state| {
             state.authorize_session(id, certificate_id)?;
             if timer.is_expired {
                 return Err(Error::Busy);
@@ -173,7 +184,7 @@ impl Leader {
             let revocations = self.list_unacknowledged(timer, state, id);
             timer.renewed_at = self.runtime.now();
             timer.can_have_term = true;
-            Ok((revocations, timer.is_lapsed.then_some(timer.lapse_count)))
+            Ok((revocations, timer.access_index, timer.is_lapsed.then_some(timer.lapse_count)))
         })?;
         if let Some(lapse_count) = lapse {
             // The next leader would not wait for a session that is marked as lapsed.
@@ -187,7 +198,7 @@ impl Leader {
             })?;
         }
         let pin_request = self.early_collection.record_pins(id, fulfilled_pin_request);
-        Ok(Renewal { revocations, pin_request })
+        Ok(Renewal { revocations, pin_request, access_index })
     }
 
     /// Returns the unacknowledged revocations, and a future that completes when they can have changed.

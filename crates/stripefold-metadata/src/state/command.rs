@@ -1,10 +1,11 @@
 //! The commands of a shard and what executing one returns. Only their changes reach the log.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
-    ApplyLog, Effects, Grant, LeaseKey, LockGrant, Mutate, Revocation,
+    ApplyLog, Effects, FileAccess, Grant, LeaseKey, LockGrant, Mutate, Revocation,
 };
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
@@ -76,6 +77,7 @@ pub enum Command {
     /// Fences the packer's uncommitted stripes. Its next ones have this index as their session id.
     BeginPacking(super::PackSource),
     CommitPack(super::PackCommit),
+    RecordAccesses(Vec<FileAccess>),
     ApplyLog {
         owner: u64,
         is_disk_full: bool,
@@ -147,6 +149,8 @@ pub struct Output {
 pub struct Events {
     /// Sessions with a new revocation, and closed sessions.
     pub notified_sessions: Vec<SessionId>,
+    /// Sessions with a lease on a file whose atime has changed.
+    pub access_time_holders: BTreeSet<SessionId>,
     /// Changes after which other caches are refused a lease.
     pub contention: Vec<Contention>,
     /// The directory and the author of each changed entry.

@@ -9,6 +9,7 @@ use super::*;
 stripefold_golden::define_golden_tests!(
     "disk-2",
     header: Header,
+    access_batch: access_times::AccessBatch,
     inode: inodes::InodeRecord,
     partition: directories::Partition,
     entry: directories::EntryRecord,

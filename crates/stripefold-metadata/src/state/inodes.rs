@@ -39,7 +39,8 @@ impl InodeRecord {
         Self {
             inode,
             generations: ExtentGenerations::default(),
-            hole_version: 0, unnamed_index: None,
+            hole_version: 0,
+            unnamed_index: None,
             summaries: Vec::new(),
             batch: None,
             account: Default::default(),
@@ -180,7 +181,9 @@ impl Applier<'_> {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
-        self.get_reader().get_partition(directory)?;
+        if self.get_reader().get_partition(directory)?.is_read_only {
+            return Err(Errno::ReadOnly.into());
+        }
         let id = self.create_inode(directory, inode).inode;
         let mut record = self.get_reader().get_inode(id)?;
         (record.inode.link_count, record.unnamed_index) = (0, Some(self.index));

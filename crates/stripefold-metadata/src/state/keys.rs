@@ -56,6 +56,7 @@ pub enum Prefix {
     UsageOutbox = 132,
     UsageReceivedIndexes = 133,
     UsageBackfillPosition = 134,
+    AccessBatches = 170,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

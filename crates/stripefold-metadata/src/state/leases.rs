@@ -82,6 +82,13 @@ impl Leases {
         self.oldest_known_index = index;
     }
 
+    pub(super) fn record_change(&mut self, key: LeaseKey, index: u64) {
+        if self.recent_changes.len() >= MAX_RECENT_CHANGES {
+            self.forget_recent_changes(index);
+        }
+        self.recent_changes.insert(key, index);
+    }
+
     pub fn count_leases(&self) -> usize {
         self.holders.len()
     }
@@ -265,11 +272,7 @@ impl Applier<'_> {
     /// Revokes `key` from all other caches. Returns true if one held it.
     pub(super) fn revoke_lease(&mut self, key: LeaseKey) -> bool {
         self.await_revocations(key);
-        let leases = &mut self.state.leases;
-        if leases.recent_changes.len() >= MAX_RECENT_CHANGES {
-            leases.forget_recent_changes(self.index);
-        }
-        leases.recent_changes.insert(key, self.index);
+        self.state.leases.record_change(key, self.index);
         let has_revoked = self.revoke_holders(key, Some(self.cache));
         if has_revoked {
             self.events.contention.push(Contention { key, cache: self.cache, has_revoked });

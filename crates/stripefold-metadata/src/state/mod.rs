@@ -1,5 +1,6 @@
 //! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
 
+mod access_times;
 mod attachments;
 mod capability_key;
 mod captures;
@@ -96,6 +97,10 @@ struct Header {
     inode_count: u64,
     stripe_count: u64,
     garbage_count: u64,
+    #[serde(default)]
+    access_batch_count: u64,
+    #[serde(default)]
+    access_index: u64,
 }
 
 /// The part of a shard that is kept in memory. Files and directories are only in the store.
@@ -359,6 +364,7 @@ impl<'a> Applier<'a> {
             Command::ApplyUsageChanges => self.apply_usage_changes()?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::DeleteDetachedNames => self.delete_detached_names()?,
+            Command::RecordAccesses(accesses) => self.record_accesses(accesses)?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,
             Command::PurgeExtents(items) => self.purge_extents(items)?,
             Command::FinishDeletions(items) => self.finish_deletions(items)?,

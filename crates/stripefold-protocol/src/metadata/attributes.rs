@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileKind, Inode, MODE_MASK, PERMISSION_BITS, SecurityXattr, Timestamp};
+use crate::{Inode, MODE_MASK, PERMISSION_BITS, SecurityXattr, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {
@@ -71,8 +71,9 @@ impl AttributeChanges {
             inode.mode = inode.mode & !PERMISSION_BITS | bits & PERMISSION_BITS;
             inode.security.remove_value(SecurityXattr::AccessAcl);
         }
-        let has_owner_change = self.uid.or(self.gid).is_some() && inode.kind != FileKind::Directory;
-        if has_owner_change || self.write_time.is_some() {
+        // The kernel does this for `chown`, and not for a direct write. overlayfs relies on keeping
+        // the capabilities when it sets the owner of a copy.
+        if self.write_time.is_some() {
             inode.security.remove_value(SecurityXattr::Capability);
         }
         inode.uid = self.uid.unwrap_or(inode.uid);

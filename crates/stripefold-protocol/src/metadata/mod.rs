@@ -1,5 +1,6 @@
 //! Requests to the leader of a metadata shard.
 
+mod access_times;
 mod attributes;
 mod capture;
 mod lock;
@@ -10,6 +11,7 @@ mod session;
 mod snapshot;
 mod tree;
 
+pub use access_times::*;
 pub use attributes::*;
 pub use capture::*;
 pub use lock::*;

@@ -75,6 +75,8 @@ pub struct Renewal {
     /// The shard wants to purge the inodes that were unlinked up to this log index. When it grows,
     /// the client pins all inodes of the shard that it has open.
     pub pin_request: u64,
+    /// Grows when [`super::ListAccessTimes`] can have a new result.
+    pub access_index: u64,
 }
 
 /// Long poll. Returns when one of the sessions has an error or a revocation with a larger index

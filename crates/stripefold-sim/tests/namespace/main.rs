@@ -1,5 +1,6 @@
 //! The client's sessions, lease cache, listings and locks, against simulated metadata nodes.
 
+mod access_times;
 mod directories;
 mod early_replies;
 mod exclusive;

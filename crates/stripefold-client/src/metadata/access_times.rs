@@ -1,0 +1,98 @@
+//! Sends the reads that change an atime, and fetches the new atimes of leased files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::{join, join_all};
+use stripefold_protocol::metadata::{
+    FileAccess, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses,
+};
+use stripefold_protocol::{Inode, InodeId};
+
+use super::{Metadata, Session};
+
+/// An access beyond this count is dropped. The next read of its file records it again.
+const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
+
+pub(super) type PendingAccesses = BTreeMap<InodeId, FileAccess>;
+
+impl Metadata {
+    pub fn record_access(&self, inode: &Inode) {
+        let time = self.clock.choose_time();
+        if inode.is_atime_outdated(time) {
+            let mut pending = self.pending_accesses.lock();
+            if pending.len() < MAX_PENDING_ACCESS_COUNT {
+                pending.insert(
+                    inode.id,
+                    FileAccess { inode: inode.id, previous_atime: inode.atime, time },
+                );
+            }
+        }
+    }
+
+    /// Call when a program sets the atime, which can be the previous one.
+    pub fn discard_access(&self, inode: InodeId) {
+        self.pending_accesses.lock().remove(&inode);
+    }
+
+    pub async fn exchange_access_times(self: Arc<Self>) {
+        loop {
+            let lease_term = self.cluster.get_settings().get_effective_lease_term();
+            self.get_runtime().sleep(self.get_runtime().add_jitter(lease_term)).await;
+            let fetches: Vec<_> =
+                self.iterate_sessions().map(|session| self.fetch_access_times(session)).collect();
+            join(self.send_accesses(), join_all(fetches)).await;
+        }
+    }
+
+    /// Keeps the accesses whose shard does not answer for the next call.
+    pub async fn send_accesses(&self) {
+        let accesses: Vec<_> = self.pending_accesses.lock().values().copied().collect();
+        let mut requests = Vec::new();
+        for shard_accesses in
+            accesses.chunk_by(|left, right| left.inode.get_shard() == right.inode.get_shard())
+        {
+            for batch in shard_accesses.chunks(MAX_BATCH_LENGTH) {
+                requests.push(self.send_access_batch(batch));
+            }
+        }
+        join_all(requests).await;
+    }
+
+    async fn send_access_batch(&self, batch: &[FileAccess]) {
+        let shard = batch[0].inode.get_shard();
+        let request = RecordAccesses { shard, accesses: batch.to_vec() };
+        if let Err(error) = self.cluster.call_leader(shard, &request, self.create_deadline()).await
+        {
+            tracing::debug!(%shard, %error, "cannot record access times");
+            if error.is_transient() {
+                return;
+            }
+        }
+        let mut pending = self.pending_accesses.lock();
+        for access in batch {
+            if pending.get(&access.inode).is_some_and(|last| last.time == access.time) {
+                pending.remove(&access.inode);
+            }
+        }
+    }
+
+    async fn fetch_access_times(self: &Arc<Self>, session: Arc<Session>) {
+        let handle = session.get_handle();
+        // A session's id is the log index at which it was opened.
+        let after_index = session.fetched_access_index.load(Relaxed).max(handle.id.0);
+        let request = ListAccessTimes { session: handle, after_index };
+        if session.access_index.load(Relaxed) > after_index
+            && let Ok(reply) = self.query_shard(handle.shard, &request).await
+        {
+            // Short batches keep the cache available to other threads.
+            for batch in reply.value.chunks(64) {
+                self.access_cache(handle.shard, |cache| {
+                    batch.iter().for_each(|time| cache.apply_access_time(time))
+                });
+            }
+            session.fetched_access_index.store(reply.index, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Access times. No lease covers them: a change keeps the inode's version, and reaches the caches
+//! in the background.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{SessionHandle, Versioned};
+use crate::{FileKind, Inode, InodeId, Role, ShardId, Timestamp, define_request};
+
+/// As for Linux's `relatime`.
+const MAX_ATIME_AGE: Duration = Duration::from_hours(24);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileAccess {
+    pub inode: InodeId,
+    /// The atime that the reader saw. Any other one, such as from a later `utimensat`, stays.
+    pub previous_atime: Timestamp,
+    pub time: Timestamp,
+}
+
+/// Returns once the accesses are committed. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordAccesses {
+    pub shard: ShardId,
+    pub accesses: Vec<FileAccess>,
+}
+define_request!(640, RecordAccesses => (), Role::ANY);
+
+/// The new atime of an inode with this ctime. Its version would not do: packing raises that
+/// without a revocation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AccessTime {
+    pub inode: InodeId,
+    pub ctime: Timestamp,
+    pub atime: Timestamp,
+}
+
+/// Returns the recent changes after the log index `after_index` under the leases of `session`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAccessTimes {
+    pub session: SessionHandle,
+    pub after_index: u64,
+}
+define_request!(641, ListAccessTimes => Versioned<Vec<AccessTime>>, Role::ANY);
+
+impl Inode {
+    /// True if a read at `time` changes the atime. Unlike in Linux, an mtime in the future does not
+    /// make every read do so.
+    pub fn is_atime_outdated(&self, time: Timestamp) -> bool {
+        self.kind == FileKind::Regular
+            && !self.is_read_only
+            && self.atime < time
+            && (self.atime <= self.ctime
+                || (self.atime..time).contains(&self.mtime)
+                || self.atime.saturating_add(MAX_ATIME_AGE) <= time)
+    }
+
+    /// Orders two committed states of an inode.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.version, self.atime) > (other.version, other.atime)
+    }
+}

@@ -1,0 +1,78 @@
+//! Many readers change the access times of files that another client has cached.
+
+use stripefold_client::OpenOptions;
+use stripefold_protocol::NodeKind;
+use stripefold_sim::counters::CounterTotals;
+
+use crate::*;
+
+const READER_COUNT: u64 = 40;
+
+/// Returns how much each of `counter_names` grows after the reads.
+fn check_access_times<const N: usize>(
+    seed: u64,
+    counter_names: [&str; N],
+    inject_fault: impl AsyncFnOnce(&Scenario),
+) -> [u64; N] {
+    let (counters, mut increases) = (CounterTotals::default(), [0; N]);
+    let _recorder = metrics::set_default_local_recorder(&counters);
+    run_scenario(
+        seed,
+        |_| {},
+        async |scenario| {
+            let Scenario { cluster, a, b } = scenario;
+            let directory = a.make_directory(ROOT, "headers").await.unwrap();
+            let locations = create_files(a, directory, "header", 200).await;
+            let (mut inodes, mut readers) = (Vec::new(), Vec::new());
+            for location in &locations {
+                inodes.push(scenario.warm_name(&b.client, location).await.unwrap());
+            }
+            for index in 0..READER_COUNT {
+                let reader = cluster.add_mount(&format!("reader-{index}")).await;
+                for location in &locations {
+                    scenario.warm_name(&reader.client, location).await;
+                }
+                readers.push(reader);
+            }
+            let totals = counter_names.map(|name| counters.get_total(name));
+            for SimulatedMount { client, .. } in &readers {
+                for &inode in &inodes {
+                    let file =
+                        client.open(inode, OpenOptions::default()).now_or_never().unwrap().unwrap();
+                    client.record_access(file.handle).unwrap();
+                    client.release(file.handle).now_or_never().unwrap().unwrap();
+                }
+            }
+            inject_fault(scenario).await;
+            scenario.sleep(6 * LEASE_TERM).await;
+            increases = std::array::from_fn(|index| {
+                counters.get_total(counter_names[index]) - totals[index]
+            });
+            for inode in inodes {
+                let inode = b.client.get_attributes(inode).await.unwrap().inode;
+                assert!(inode.atime > inode.ctime, "seed {seed}: {inode:?}");
+            }
+        },
+    );
+    increases
+}
+
+#[test]
+fn readers_send_one_request_each_and_revoke_no_lease() {
+    let counter_names = [
+        "stripefold_rpc_client_requests_total RecordAccesses",
+        "stripefold_raft_proposals_total",
+        "stripefold_client_revoked_leases_total",
+    ];
+    assert_eq!(check_access_times(1, counter_names, async |_| {}), [READER_COUNT, 1, 0]);
+}
+
+#[test]
+fn access_times_reach_a_lease_holder_across_a_failover() {
+    for seed in 0..12 {
+        check_access_times(seed, [], async |scenario| {
+            scenario.sleep(Duration::from_millis(seed * 250)).await;
+            scenario.cluster.get_nodes(NodeKind::Metadata)[seed as usize % 3].machine.kill();
+        });
+    }
+}

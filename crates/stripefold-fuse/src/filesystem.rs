@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::*;
@@ -21,6 +22,7 @@ use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
+use crate::root_binding::BOUND_ROOT_NODE;
 use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 
 /// The kernel's default limit for one READ or WRITE.
@@ -178,6 +180,10 @@ impl Filesystem for RequestHandler {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if parent == INodeNo::ROOT && self.0.invalidator.is_root_bound() {
+            let attributes = FileAttr { nlink: 2, ..build_empty_attributes(BOUND_ROOT_NODE) };
+            return self.0.readers.run_handler(|| reply.entry(&Duration::ZERO, &attributes, Generation(0)));
+        }
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));

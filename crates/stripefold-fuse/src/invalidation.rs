@@ -14,6 +14,7 @@ use stripefold_coherence::{KernelId, NameInvalidation, Notifications};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 
+use crate::root_binding::BOUND_ROOT_NODE;
 use crate::suspend;
 
 /// The name timeout of a mount on which path walks have to wait for timeouts.
@@ -25,15 +26,18 @@ pub struct Invalidator(Arc<State>);
 struct State {
     runtime: Runtime,
     root: InodeId,
+    /// The node at the mountpoint.
+    root_node: INodeNo,
     notifier: OnceLock<Notifier>,
     has_short_timeouts: AtomicBool,
 }
 
 impl Invalidator {
-    pub fn new(runtime: Runtime, root: InodeId) -> Self {
+    pub fn new(runtime: Runtime, root: InodeId, root_node: INodeNo) -> Self {
         Self(Arc::new(State {
             runtime,
             root,
+            root_node,
             notifier: OnceLock::new(),
             has_short_timeouts: false.into(),
         }))
@@ -41,11 +45,19 @@ impl Invalidator {
 
     /// The kernel calls the mounted directory node 1, whatever its inode is.
     pub fn to_kernel_id(&self, node: INodeNo) -> KernelId {
-        if node == INodeNo::ROOT { self.0.root.into() } else { KernelId(node.0) }
+        if node == INodeNo::ROOT || node == BOUND_ROOT_NODE {
+            self.0.root.into()
+        } else {
+            KernelId(node.0)
+        }
+    }
+
+    pub fn is_root_bound(&self) -> bool {
+        self.0.root_node == BOUND_ROOT_NODE
     }
 
     fn to_node(&self, id: KernelId) -> INodeNo {
-        if id == self.0.root.into() { INodeNo::ROOT } else { INodeNo(id.0) }
+        if id == self.0.root.into() { self.0.root_node } else { INodeNo(id.0) }
     }
 
     pub fn connect(&self, notifier: Notifier) {

@@ -17,6 +17,7 @@ mod procfs;
 mod readers;
 mod request_barrier;
 mod response;
+mod root_binding;
 mod suspend;
 
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

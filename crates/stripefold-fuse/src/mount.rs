@@ -6,11 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{Config, INodeNo, MountOption, Session, SessionACL, SessionUnmounter};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Fuse, FusedFuture};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
 use stripefold_client::Client;
 use stripefold_protocol::InodeId;
 
@@ -18,6 +17,7 @@ use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::invalidation::Invalidator;
 use crate::procfs::ProcessTable;
+use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, TemporaryMountpoint, read_device};
 use crate::suspend::watch_for_resume;
 
 #[derive(Clone, Debug)]
@@ -86,13 +86,17 @@ impl MountOptions {
 /// A mounted file system. Dropping it unmounts.
 pub struct Mount {
     unmounter: SessionUnmounter,
+    binding: Option<RootBinding>,
     session_result: Fuse<oneshot::Receiver<io::Result<()>>>,
 }
 
 impl Mount {
     /// Detaches the mount. Files that are open keep working until they are closed.
     pub fn unmount(&mut self) -> io::Result<()> {
-        self.unmounter.unmount()
+        match self.binding.take().filter(|_| !self.session_result.is_terminated()) {
+            Some(binding) => binding.detach_mount(),
+            None => self.unmounter.unmount(),
+        }
     }
 
     /// Completes when the kernel has closed the connection. Cancel-safe.
@@ -137,7 +141,15 @@ pub fn check_fuse_available() -> io::Result<()> {
 /// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.
 pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::Result<Mount> {
     check_fuse_available()?;
-    let invalidator = Invalidator::new(client.get_runtime().clone(), options.root);
+    let can_bind = rustix::process::geteuid().is_root();
+    let temporary_mountpoint = can_bind.then(TemporaryMountpoint::create_directory).and_then(|result| {
+        result.inspect_err(|error| tracing::warn!(%error, "cannot create a temporary mountpoint, so path walks cost a request; set TMPDIR")).ok()
+    });
+    let (fuse_mountpoint, root_node) = match &temporary_mountpoint {
+        Some(TemporaryMountpoint(path)) => (path.as_path(), BOUND_ROOT_NODE),
+        None => (mountpoint, INodeNo::ROOT),
+    };
+    let invalidator = Invalidator::new(client.get_runtime().clone(), options.root, root_node);
     if !ProcessTable::can_read_system_calls() {
         invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
     }
@@ -151,22 +163,27 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
             tracing::warn!(%error, "a step of the wall clock will not end the leases");
         }
     })?;
-    let mut session = Session::new(handler, mountpoint, &options.to_config())
+    let mut session = Session::new(handler, fuse_mountpoint, &options.to_config())
         .map_err(|error| explain_mount_error(error, mountpoint))?;
     readers.start(session.as_fd().try_clone_to_owned()?)?;
     invalidator.connect(session.notifier());
 
-    let unmounter = session.unmount_callable();
+    let mut unmounter = session.unmount_callable();
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();
         readers.close();
         drop(sender.send(result));
     })?;
+    let binding = temporary_mountpoint.map(|temporary_mountpoint| {
+        let binding = temporary_mountpoint.bind_root(mountpoint);
+        unmounter.unmount().and(binding).map_err(|error| explain_mount_error(error, mountpoint))
+    });
+    let binding = binding.transpose()?;
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }
-    Ok(Mount { unmounter, session_result: receiver.fuse() })
+    Ok(Mount { unmounter, binding, session_result: receiver.fuse() })
 }
 
 fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {
@@ -183,8 +200,7 @@ fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {
 
 /// INIT can only lower the readahead of 128 KiB. Raising it through sysfs needs root.
 fn raise_readahead(mountpoint: &Path) -> io::Result<()> {
-    let status = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    let (major, minor) = (status.stx_dev_major, status.stx_dev_minor);
+    let (major, minor) = read_device(mountpoint)?;
     let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
     std::fs::write(path, (MAX_REQUEST_BYTES >> 10).to_string())
 }

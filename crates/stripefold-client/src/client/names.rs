@@ -178,7 +178,7 @@ impl Client {
         directory: InodeId,
         inode: NewInode,
     ) -> Result<(Arc<Inode>, OpenReply)> {
-        let inode = self.apply_inheritance(directory, inode).await?;
+        let inode = self.restrict_new_inode(self.apply_inheritance(directory, inode).await?)?;
         let shard = match self.0.metadata.get_partitions(directory) {
             Some(shards) => shards[self.get_runtime().generate_index(shards.len())],
             None => directory.get_shard(),

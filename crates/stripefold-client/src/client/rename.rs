@@ -17,7 +17,8 @@ impl Client {
     ) -> Result<()> {
         if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
             let whiteout = NewInode::new(FileKind::CharacterDevice, 0, *uid, *gid);
-            let whiteout = self.apply_inheritance(source_directory, whiteout).await?;
+            let whiteout =
+                self.restrict_new_inode(self.apply_inheritance(source_directory, whiteout).await?)?;
             (*uid, *gid) = (whiteout.uid, whiteout.gid);
         }
         let metadata = &self.0.metadata;

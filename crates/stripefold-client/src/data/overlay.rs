@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stripefold_protocol::Inode;
+use stripefold_protocol::{Inode, SecurityXattr};
 
 use super::batch::Change;
 use super::file::FileState;
@@ -34,6 +34,9 @@ impl FileState {
                 inode.size = change.apply_to_size(inode.size);
             }
             inode.allocated_bytes += batch.get_bytes().len() as u64;
+            if !batch.get_bytes().is_empty() {
+                inode.security.remove_value(SecurityXattr::Capability);
+            }
             batch.attributes.apply_to(&mut inode);
         }
         inode.allocated_bytes = inode.allocated_bytes.min(inode.size);

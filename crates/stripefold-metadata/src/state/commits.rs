@@ -5,7 +5,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{
     Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, MAX_FILE_SIZE, MAX_INLINE_LENGTH,
-    Result, SessionId,
+    Result, SecurityXattr, SessionId,
 };
 
 use super::extents::{VersionedExtent, count_inline_bytes};
@@ -32,6 +32,10 @@ impl Applier<'_> {
         if has_data_changes {
             let references = self.validate_changes(session, &record.inode, &changes)?;
             self.get_reader().check_split_bytes(&record, &changes)?;
+            // The kernel removes them at a truncation or `chown`, but not at a direct write.
+            if changes.iter().any(|change| get_change_data(change).is_some()) {
+                record.inode.security.remove_value(SecurityXattr::Capability);
+            }
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
         }

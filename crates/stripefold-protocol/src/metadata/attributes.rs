@@ -71,11 +71,6 @@ impl AttributeChanges {
             inode.mode = inode.mode & !PERMISSION_BITS | bits & PERMISSION_BITS;
             inode.security.remove_value(SecurityXattr::AccessAcl);
         }
-        // The kernel does this for `chown`, and not for a direct write. overlayfs relies on keeping
-        // the capabilities when it sets the owner of a copy.
-        if self.write_time.is_some() {
-            inode.security.remove_value(SecurityXattr::Capability);
-        }
         inode.uid = self.uid.unwrap_or(inode.uid);
         inode.gid = self.gid.unwrap_or(inode.gid);
         inode.atime = self.atime.map_or(inode.atime, resolve);

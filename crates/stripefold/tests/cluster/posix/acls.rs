@@ -1,7 +1,7 @@
 //! POSIX ACLs and file capabilities, compared with the local file system.
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 
 /// Checks access first, since `stat` makes the kernel drop a cached ACL.
 const SHOW_ACCESS: &str = r#"
@@ -70,4 +70,20 @@ fn capabilities_are_removed_by_writes_and_changes_of_owner() {
     let mut steps = vec!["echo content > f"];
     steps.extend(changes.into_iter().flat_map(|change| ["setcap cap_net_raw+ep f", change]));
     compare_steps(&steps, "getcap *; getfattr -m - *");
+}
+
+#[test]
+fn warm_path_walks_of_another_user_send_no_request() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let mount = cluster.get_mountpoint(0);
+    run_script(&mount, "mkdir d; touch d/f; setfacl -m u:1001:x d");
+    let count_requests = || cluster.read_metric("mount-0", "stripefold_fuse_requests_total");
+    wait_until("the kernel has cached the names and ACLs", || {
+        let previous_count = count_requests();
+        run_script(&mount, "setpriv --reuid 1001 stat d/f d/f");
+        count_requests() == previous_count
+    });
 }

@@ -1,7 +1,7 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
-mod capture;
 mod access_times;
+mod capture;
 mod directory_attributes;
 mod effects;
 mod exposure;

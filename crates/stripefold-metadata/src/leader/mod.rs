@@ -1,7 +1,7 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
-mod captures;
 mod access_times;
+mod captures;
 mod cold_reads;
 mod contention;
 mod directory_writers;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
-    CaptureRecord, CaptureRoot, CapturedInode, EndCapture, MAX_BATCH_LENGTH,
+    CaptureRecord, CaptureRoot, CapturedInode, EndCapture, LazyTree, MAX_BATCH_LENGTH,
     MAX_CAPTURE_INODE_COUNT, MAX_FREEZE_DURATION, PartitionAttributes, ReadCapture,
 };
 use stripefold_protocol::{
@@ -41,6 +41,7 @@ pub(crate) struct CapturedTree {
     /// Each with the estimated size of its records.
     inodes: FxHashMap<InodeId, (Box<CapturedInode>, usize)>,
     partitions: FxHashMap<(InodeId, ShardId), CapturedPartition>,
+    pub lazy_trees: FxHashMap<InodeId, Box<LazyTree>>,
     size: usize,
     unread_roots: BTreeMap<ShardId, Vec<CaptureRoot>>,
     known_stripes: FxHashSet<StripeId>,
@@ -91,7 +92,11 @@ impl CapturedTree {
                 *inode_size += size;
                 self.size += size;
             }
+            CaptureRecord::LazyTree(directory, tree) => {
+                drop(self.lazy_trees.insert(directory, tree))
+            }
             CaptureRecord::Entries(directory, attributes, entries) => {
+                self.lazy_trees.remove(&directory);
                 let ids = entries.iter().filter_map(|(_, id)| *id);
                 for id in ids.filter(|id| id.get_shard() != shard) {
                     self.add_root(id.get_shard(), CaptureRoot::Inode(id));

@@ -80,6 +80,9 @@ impl Leader {
         self.disks.admit_records(records.len(), byte_count as usize).await?;
         metrics::counter!("stripefold_metadata_materialized_records_total")
             .increment(records.len() as u64);
+        while self.read(|reader| reader.state.captures.is_materialization_frozen(directory)) {
+            self.runtime.sleep(super::RETRY_DELAY).await;
+        }
         self.propose(Command::Materialize(DirectoryRecords { directory, records })).await.map(drop)
     }
 }

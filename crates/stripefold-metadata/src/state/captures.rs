@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_protocol::metadata::{
-    CapturePage, CaptureRecord, CaptureRoot, CapturedInode, LeaseKey, MAX_CAPTURE_INODE_COUNT,
-    MAX_PAGE_LENGTH, is_snapshot_directory,
+    CapturePage, CaptureRecord, CaptureRoot, CapturedInode, LazyTree, LeaseKey,
+    MAX_CAPTURE_INODE_COUNT, MAX_PAGE_LENGTH, is_snapshot_directory,
 };
 use stripefold_protocol::{
     Errno, Error, FileKind, Inode, InodeId, Name, Result, SessionId, decode, encode,
@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::directories::EntryRecord;
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_entry_key, build_key, parse_key};
-use super::{Reader, find_covering_directory};
+use super::{ImageSource, Reader, find_covering_directory};
 
 /// Per shard. Each adds a hash lookup to every applied change.
 const MAX_CAPTURE_COUNT: usize = 32;
@@ -60,6 +60,8 @@ pub struct CaptureProgress {
     /// The digest of each inode that has been read.
     inodes: FxHashMap<InodeId, Option<u64>>,
     partitions: FxHashSet<InodeId>,
+    /// The partitions that were returned as a [`LazyTree`].
+    lazy_directories: FxHashSet<InodeId>,
     /// The directories whose write lease covers any of the above.
     covering_directories: FxHashSet<InodeId>,
     round: BTreeSet<Item>,
@@ -111,6 +113,11 @@ impl Captures {
         self.has_frozen_capture(|read| read.covering_directories.contains(&directory))
     }
 
+    /// A materialization is a change for a capture, so a reader could starve it too.
+    pub fn is_materialization_frozen(&self, directory: InodeId) -> bool {
+        self.has_frozen_capture(|read| read.lazy_directories.contains(&directory))
+    }
+
     fn has_frozen_capture(&self, predicate: impl Fn(&CaptureProgress) -> bool) -> bool {
         self.0.read().values().any(|capture| {
             capture.is_frozen.load(Ordering::Relaxed) && predicate(&capture.progress.lock())
@@ -140,6 +147,9 @@ impl CaptureProgress {
             let record = value.filter(|_| has_prefix(Prefix::Inode)).map(decode::<InodeRecord>);
             let new_digest = record.transpose()?.map(|record| compute_digest(&record.inode));
             (new_digest != Some(digest)).then_some(Item::Inode(id))
+        } else if has_prefix(Prefix::ImageSources) {
+            let directory = InodeId(parse_key::<1>(key)?.0[0]);
+            self.lazy_directories.contains(&directory).then_some(Item::Listing(directory, None))
         } else if has_prefix(Prefix::Leases)
             && let (LeaseKey::Exclusive(directory), SessionId(_)) = decode(&key[1..])?
         {
@@ -295,8 +305,9 @@ impl CaptureProgress {
         directory: InodeId,
         previous_name: &Option<Name>,
     ) -> Result<()> {
-        if reader.find_partition(directory)?.is_some_and(|partition| partition.is_lazy) {
-            return Err(Error::LazyDirectory(directory));
+        self.lazy_directories.remove(&directory);
+        if let Some(source) = reader.find_lazy_directory(directory)? {
+            return self.add_lazy_tree(reader, directory, source);
         }
         let start_key = match previous_name {
             Some(name) => [build_entry_key(directory, name), vec![0]].concat(),
@@ -310,6 +321,25 @@ impl CaptureProgress {
         let last_name = entries.get(MAX_PAGE_LENGTH - 1).map(|(name, _)| name.clone());
         self.add_entries(reader, directory, entries)?;
         self.round.extend(last_name.map(|name| Item::Listing(directory, Some(name))));
+        Ok(())
+    }
+
+    fn add_lazy_tree(
+        &mut self,
+        reader: Reader<'_>,
+        id: InodeId,
+        source: ImageSource,
+    ) -> Result<()> {
+        let ImageSource { attachment, image, directory, position, .. } = source;
+        if directory.has_external_links || position > directory.range.start {
+            return Err(Error::LazyDirectory(id));
+        }
+        let options = reader.find_attachment(attachment)?.ok_or(Errno::Io)?.options;
+        self.lazy_directories.insert(id);
+        self.add_record(CaptureRecord::LazyTree(
+            id,
+            Box::new(LazyTree { image, directory, options }),
+        ));
         Ok(())
     }
 

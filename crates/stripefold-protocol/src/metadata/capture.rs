@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::{PartitionAttributes, Versioned};
+use crate::image::{AttachOptions, ImageDirectory, ImageId};
 use crate::{Extent, ExtentData, Inode, InodeId, Name, Role, ShardId, define_request};
 
 pub const MAX_CAPTURE_INODE_COUNT: usize = 2_000_000;
@@ -59,6 +61,16 @@ pub enum CaptureRecord {
     Extents(InodeId, Vec<Extent>),
     /// Sets or removes names of this shard's partition.
     Entries(InodeId, PartitionAttributes, Vec<(Name, Option<InodeId>)>),
+    /// Stands for a directory's descendants until it has an `Entries` record.
+    LazyTree(InodeId, Box<LazyTree>),
+}
+
+/// A directory of an image that no hard link leaves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LazyTree {
+    pub image: ImageId,
+    pub directory: ImageDirectory,
+    pub options: AttachOptions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +84,7 @@ impl CaptureRecord {
         match self {
             Self::Inode(_, Some(captured)) => captured.inode.extents.as_deref().unwrap_or_default(),
             Self::Extents(_, extents) => extents,
-            Self::Inode(_, None) | Self::Entries(..) => &[],
+            Self::Inode(_, None) | Self::Entries(..) | Self::LazyTree(..) => &[],
         }
     }
 
@@ -84,11 +96,14 @@ impl CaptureRecord {
         });
         let other_size = match self {
             Self::Inode(_, Some(captured)) => {
-                let encoded_size = postcard::experimental::serialized_size(captured);
+                let encoded_size = serialized_size(captured);
                 size_of::<CapturedInode>() + encoded_size.unwrap_or_default()
             }
             Self::Entries(.., entries) => {
                 entries.iter().map(|entry| size_of_val(entry) + entry.0.as_bytes().len()).sum()
+            }
+            Self::LazyTree(_, tree) => {
+                size_of::<LazyTree>() + serialized_size(tree).unwrap_or_default()
             }
             Self::Inode(_, None) | Self::Extents(..) => 0,
         };

@@ -9,6 +9,7 @@ const CREATE_TREE: &str = "
     mkdir -p parent/tree/{split/{1..30},empty}; cd parent/tree
     for index in {1..30}; do head -c ${index}000 /dev/urandom > split/$index/packed; done
     head -c 5M /dev/urandom > large; ln large split/link; ln -s large symlink; mkfifo fifo
+    mkdir split/1/inner; ln split/1/packed split/1/inner/link
     for index in {1..20}; do dd if=large of=sparse bs=70k count=1 seek=${index}0 conv=notrunc status=none; done
     touch $'\\xff\\nname'; chmod 4751 large; head -c 9000 /dev/urandom > staged";
 
@@ -31,7 +32,10 @@ fn snapshot_undoes_a_recursive_removal_and_returns_its_space() {
     let other_path = b.join(Path::new(&path).strip_prefix(&a).unwrap());
     let expected = describe_tree(&a.join("parent/tree"));
     assert_eq!(describe_tree(&other_path), expected);
-    run_cli_script(&b, "stripefold tree clone parent/tree live");
+    run_cli_script(
+        &b,
+        "stripefold tree clone parent/tree lazy; stripefold tree clone lazy live; stripefold tree remove lazy",
+    );
     assert_eq!(describe_tree(&a.join("live")), expected);
     let output = run_cli_script(&a, "! stripefold snapshot create parent/tree first 2>&1");
     assert!(output.contains("exists"), "{output}");

@@ -9,7 +9,7 @@ use stripefold_protocol::image::{
 use stripefold_protocol::metadata::{CapturedInode, LazyTree};
 use stripefold_protocol::{
     EXECUTE_ACCESS, Errno, Error, Extent, ExtentData, FileKind, InodeId, MAX_EMBEDDED_INLINE_BYTES,
-    READ_ACCESS, Result, UserCredentials,
+    READ_ACCESS, Result, SecurityXattr, UserCredentials,
 };
 
 use super::Client;
@@ -144,13 +144,18 @@ impl Converter {
         Ok(lazy_trees)
     }
 
-    fn add_inode(&mut self, key: u64, inode: ImageInode) -> Result<()> {
+    fn add_inode(&mut self, key: u64, mut inode: ImageInode) -> Result<()> {
         let access = match inode.kind {
             FileKind::Directory => READ_ACCESS | EXECUTE_ACCESS,
             FileKind::Regular => READ_ACCESS,
             _ => 0,
         };
         self.user.check_access(&inode.get_access_rules(), access)?;
+        // A user must not preserve a privileged program after its owner has replaced it.
+        if inode.kind == FileKind::Regular && !self.user.is_owner(inode.uid) {
+            inode.mode &= 0o1777;
+            inode.security.remove_value(SecurityXattr::Capability);
+        }
         let inline_parts = inode.extents.iter().filter_map(|extent| match &extent.data {
             ExtentData::Inline(bytes) => Some(bytes),
             ExtentData::Stripe { .. } => None,

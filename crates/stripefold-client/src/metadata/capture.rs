@@ -13,7 +13,8 @@ use stripefold_protocol::metadata::{
     MAX_CAPTURE_INODE_COUNT, MAX_FREEZE_DURATION, PartitionAttributes, ReadCapture,
 };
 use stripefold_protocol::{
-    Errno, Error, ExtentData, InodeId, Name, Result, ShardId, Stripe, StripeId,
+    Errno, Error, Extent, ExtentData, InodeId, MAX_FRAGMENT_LENGTH, Name, Result, ShardId, Stripe,
+    StripeId,
 };
 
 use super::Metadata;
@@ -21,7 +22,7 @@ use super::directory_attributes::merge_partitions;
 
 /// A capture starts again after each failover of one of its shards.
 const MAX_ATTEMPT_COUNT: usize = 16;
-const MAX_CAPTURE_SIZE: usize = 4 << 30;
+const MAX_CAPTURE_SIZE: u64 = 2 << 30;
 /// Rounds that have found changes in a completely read tree, before its first freeze.
 const OPTIMISTIC_ROUND_COUNT: usize = 2;
 /// Writers can keep adding subtrees in other shards, so that the tree is never completely read.
@@ -112,14 +113,29 @@ impl CapturedTree {
                 }
             }
         }
-        if self.inodes.len() > MAX_CAPTURE_INODE_COUNT || self.size > MAX_CAPTURE_SIZE {
-            return Err(Error::Invalid(format!(
-                "the tree has more than {MAX_CAPTURE_INODE_COUNT} inodes or {MAX_CAPTURE_SIZE} \
-                 bytes of metadata"
-            )));
-        }
-        Ok(())
+        check_size(self.inodes.len() as u64, self.size as u64)
     }
+
+    /// Includes the descendants of lazy directories.
+    fn check_total_size(&self) -> Result<()> {
+        let (mut inode_count, mut size) = (self.inodes.len() as u64, self.size as u64);
+        for LazyTree { directory, .. } in self.lazy_trees.values().map(Box::as_ref) {
+            inode_count = inode_count.saturating_add(directory.inode_count);
+            let extent_count = directory.byte_count / u64::from(MAX_FRAGMENT_LENGTH);
+            size = size.saturating_add(extent_count * size_of::<Extent>() as u64);
+        }
+        check_size(inode_count, size)
+    }
+}
+
+fn check_size(inode_count: u64, size: u64) -> Result<()> {
+    if inode_count > MAX_CAPTURE_INODE_COUNT as u64 || size > MAX_CAPTURE_SIZE {
+        return Err(Error::Invalid(format!(
+            "the tree has at least {inode_count} inodes and {size} bytes of metadata, but the \
+             limits are {MAX_CAPTURE_INODE_COUNT} and {MAX_CAPTURE_SIZE}"
+        )));
+    }
+    Ok(())
 }
 
 /// Freezes of doubling length, each followed by as much time for the writers.
@@ -218,7 +234,7 @@ impl Capture<'_> {
                 freeze.update_end(runtime.now());
             }
         }
-        Ok(())
+        self.tree.lock().check_total_size()
     }
 
     async fn read_round(

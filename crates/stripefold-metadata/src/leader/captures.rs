@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 use stripefold_protocol::metadata::{CapturePage, MAX_FREEZE_DURATION, ReadCapture, Versioned};
 use stripefold_protocol::{CacheId, Result};
 
 use super::Leader;
 use crate::state::{Capture, Captures, Reader};
 
+const IDLE_DELAY: Duration = Duration::from_secs(5);
 /// A client sends no request to this shard while it reads a round from the others.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONCURRENT_MATERIALIZATION_COUNT: usize = 64;
@@ -60,16 +61,20 @@ impl Leader {
         capture.requested.notify_waiters();
         let next_request = capture.requested.clone().notified_owned();
         capture.is_frozen.store(!freeze_duration.is_zero(), Ordering::Relaxed);
+        capture.is_idle.store(false, Ordering::Relaxed);
         let (runtime, captures) = (self.runtime.clone(), self.get_captures());
         // The capture belongs to the replica's state, so this task outlives the term.
         self.runtime.spawn(async move {
-            let mut next_request = pin!(next_request);
-            if runtime.run_with_timeout(freeze_duration, &mut next_request).await.is_err() {
+            let expire_capture = async {
+                runtime.sleep(freeze_duration).await;
                 capture.is_frozen.store(false, Ordering::Relaxed);
-                if runtime.run_with_timeout(IDLE_TIMEOUT, next_request).await.is_err() {
-                    captures.end_capture(id);
-                }
-            }
+                runtime.sleep(IDLE_DELAY).await;
+                capture.is_idle.store(true, Ordering::Relaxed);
+                drop(capture);
+                runtime.sleep(IDLE_TIMEOUT).await;
+                captures.end_capture(id);
+            };
+            select(pin!(next_request), pin!(expire_capture)).await;
         });
     }
 }

@@ -38,6 +38,8 @@ pub struct Captures(Arc<RwLock<BTreeMap<u64, Arc<Capture>>>>);
 #[derive(Default)]
 pub struct Capture {
     pub is_frozen: AtomicBool,
+    /// Its client can be dead, so it gives way to a new capture if necessary.
+    pub is_idle: AtomicBool,
     /// Signals a request, and the end of the capture.
     pub requested: Arc<Notify>,
     pub progress: Mutex<CaptureProgress>,
@@ -87,7 +89,9 @@ impl Captures {
     pub fn start_capture(&self, id: u64) -> Result<Arc<Capture>> {
         let mut captures = self.0.write();
         if captures.len() >= MAX_CAPTURE_COUNT {
-            return Err(Error::Busy);
+            let idle = captures.iter().find(|(_, capture)| capture.is_idle.load(Ordering::Relaxed));
+            let (&idle_id, _) = idle.ok_or(Error::Busy)?;
+            captures.remove(&idle_id);
         }
         Ok(captures.entry(id).or_default().clone())
     }

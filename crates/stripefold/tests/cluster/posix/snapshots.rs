@@ -73,11 +73,13 @@ fn snapshot_exposes_nothing_that_its_source_or_an_ancestor_hid() {
         1000,
         "mkdir -p home/tree public; echo text | tee home/tree/file > public/file; chmod 700 home",
     );
+    run_script(&a, "install -m 4755 /dev/null public/program");
     let [hidden, public] = ["home/tree", "public"]
         .map(|path| run_as(1000, &format!("stripefold snapshot create {path} name")));
     run_as(1000, "touch public/private; chmod 600 public/private; rm -r home");
     assert_eq!(run_as(1000, &format!("cat {hidden}/file")), "text");
     assert_eq!(run_as(1001, &format!("cat {public}/file")), "text");
+    assert_eq!(run_as(1001, &format!("stat -c %a {public}/program")), "755");
     let listing = run_as(1001, "stripefold snapshot list");
     assert!(listing.contains(&public) && !listing.contains("tree"), "{listing}");
     for (script, expected) in [

@@ -128,7 +128,7 @@ impl Default for Settings {
             metadata_replica_count: None,
             node_out_timeout: Duration::from_secs(60),
 
-            election_timeout: Duration::from_millis(500),
+            election_timeout: Duration::from_millis(350),
             leader_lease_reads: true,
             early_reply_round_trip: Duration::from_micros(500),
             raft_log_retention: ByteSize::mib(256),

@@ -105,6 +105,15 @@ pub(crate) enum Body {
     RequestVote { kind: VoteKind, last: EntryId, committed: EntryId },
     AnswerVote { is_pre_vote: bool, is_granted: bool, committed: EntryId },
     TimeoutNow,
+    // The sender has lost its leader. Orders the candidates, and is never passed to raft-rs.
+    AnnounceLog(CandidateLog),
+}
+
+/// The greatest one campaigns first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CandidateLog {
+    pub is_verified: bool,
+    pub last: EntryId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +189,7 @@ impl Message {
                 }
             }
             Body::TimeoutNow => MessageType::MsgTimeoutNow,
+            Body::AnnounceLog(_) => unreachable!("the replica consumes announcements"),
         };
         message
     }
@@ -192,12 +202,12 @@ impl Message {
                 Body::AppendAccepted { index } => self.term != own_term || *index <= own_last_index,
                 Body::AppendRejected { index, hint } => hint.index.max(*index) < MAX_NUMBER,
                 Body::RequestVote { last, .. } => last.is_valid(self.term),
-                Body::AnswerVote { .. } | Body::TimeoutNow => true,
+                Body::AnswerVote { .. } | Body::TimeoutNow | Body::AnnounceLog(_) => true,
             }
     }
 
     pub fn is_answer(&self) -> bool {
-        !matches!(self.body, Body::Append { .. } | Body::RequestVote { .. } | Body::TimeoutNow)
+        matches!(self.body, Body::AppendAccepted { .. } | Body::AppendRejected { .. } | Body::AnswerVote { .. })
     }
 
     pub fn list_tickets(&self) -> impl Iterator<Item = (RaftGroupId, EntryId, Ticket)> {

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -18,6 +19,11 @@ use crate::ClusterClient;
 /// A process with more concurrent calls is limited by throughput, which the extra messages lower.
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
 const MAX_SKIPPED_CALL_COUNT: u32 = 64;
+/// Later sessions of a shard use tickets only within a series of calls, where the gains add up. The
+/// single calls of 2,000 clients otherwise more than double the requests (journal/tail-latency.md).
+const MAX_UNRESTRICTED_SESSION_RANK: u64 = 32;
+const MIN_SERIES_LENGTH: u32 = 4;
+const MAX_SERIES_GAP: Duration = Duration::from_millis(10);
 
 pub(crate) struct QuorumCalls {
     outstanding_count: AtomicUsize,
@@ -52,11 +58,19 @@ pub(crate) struct TicketBackoff(Mutex<BackoffCounts>);
 struct BackoffCounts {
     remaining_count: u32,
     next_count: u32,
+    /// The number of consecutive calls that have started soon after the end of their predecessor.
+    series_length: u32,
+    last_end_time: Instant,
 }
 
 impl TicketBackoff {
-    fn admit_call(&self) -> bool {
+    fn admit_call(&self, session_rank: u64, now: Instant) -> bool {
         let mut counts = self.0.lock();
+        let is_in_series = now - counts.last_end_time <= MAX_SERIES_GAP;
+        counts.series_length = if is_in_series { counts.series_length.saturating_add(1) } else { 0 };
+        if session_rank > MAX_UNRESTRICTED_SESSION_RANK && counts.series_length < MIN_SERIES_LENGTH {
+            return false;
+        }
         let is_admitted = counts.remaining_count == 0;
         counts.remaining_count = counts.remaining_count.saturating_sub(1);
         is_admitted
@@ -64,12 +78,9 @@ impl TicketBackoff {
 
     fn record_outcome(&self, has_returned_early: bool) {
         let mut counts = self.0.lock();
-        *counts = match has_returned_early {
-            true => BackoffCounts::default(),
-            false => BackoffCounts {
-                remaining_count: counts.next_count,
-                next_count: (2 * counts.next_count + 1).min(MAX_SKIPPED_CALL_COUNT),
-            },
+        (counts.remaining_count, counts.next_count) = match has_returned_early {
+            true => (0, 0),
+            false => (counts.next_count, (2 * counts.next_count + 1).min(MAX_SKIPPED_CALL_COUNT)),
         };
     }
 }
@@ -80,6 +91,7 @@ impl ClusterClient {
     pub async fn call_quorum<R: Request>(
         &self,
         shard: ShardId,
+        session_rank: u64,
         build_request: impl FnOnce(Option<Ticket>) -> R,
         deadline: Instant,
     ) -> Result<R::Response> {
@@ -91,20 +103,20 @@ impl ClusterClient {
             && self.is_leader_distant(group)
             // An early reply would bypass the authorizer.
             && !self.get_rpc().get_scope().is_restricted()
-            && route.ticket_backoff.admit_call();
+            && route.ticket_backoff.admit_call(session_rank, self.get_runtime().now());
         let ticket = is_worthwhile.then(|| Ticket(self.get_runtime().generate_u64()));
         let request = build_request(ticket);
-        let ordinary_reply = self.call_leader(shard, &request, deadline);
-        let Some(ticket) = ticket else { return ordinary_reply.await };
+        let early_reply = async { self.collect_acknowledgements(group, ticket?).await };
         let (result, is_early) = tokio::select! {
             biased;
-            result = ordinary_reply => (result, false),
-            Some(response) = self.collect_acknowledgements(group, ticket) => {
-                (decode(&response), true)
-            }
+            result = self.call_leader(shard, &request, deadline) => (result, false),
+            Some(response) = early_reply => (decode(&response), true),
         };
-        route.ticket_backoff.record_outcome(is_early);
-        if is_early { &calls.early_replies } else { &calls.ordinary_replies }.increment(1);
+        route.ticket_backoff.0.lock().last_end_time = self.get_runtime().now();
+        if ticket.is_some() {
+            route.ticket_backoff.record_outcome(is_early);
+            if is_early { &calls.early_replies } else { &calls.ordinary_replies }.increment(1);
+        }
         result
     }
 

@@ -73,7 +73,11 @@ impl ShardCache {
     }
 
     pub fn has_leases(&self) -> bool {
-        self.grant_count > 0 || self.is_sending_leases || !self.owned_trees.is_empty()
+        self.has_grants() || self.is_sending_leases
+    }
+
+    pub fn has_grants(&self) -> bool {
+        self.grant_count > 0 || !self.owned_trees.is_empty()
     }
 
     pub(super) fn start_sending_leases(&mut self) {

@@ -201,12 +201,17 @@ impl Metadata {
         action: impl FnOnce(&mut ShardCache) -> T,
     ) -> T {
         let previous_bytes = self.get_cache_bytes();
-        let Shard { cache, has_logged_operations, .. } = self.get_shard(shard);
+        let Shard { cache, has_logged_operations, session, .. } = self.get_shard(shard);
+        let mut is_first_grant = false;
         let (result, requests) = cache.lock().access(|cache| {
             let result = action(cache);
             has_logged_operations.store(cache.has_logged_operations(), Ordering::Release);
+            is_first_grant = cache.has_grants() && !session.is_polled.swap(true, Ordering::SeqCst);
             result
         });
+        if is_first_grant {
+            self.start_polling(shard);
+        }
         for request in requests {
             let metadata = self.clone();
             self.spawn_background(async move {

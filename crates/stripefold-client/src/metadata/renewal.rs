@@ -1,5 +1,8 @@
 //! One `KeepAlive` and one `PollRevocations` per metadata node, for all shards that it leads, and
 //! one `PollLeadership` for the shards that it follows.
+//!
+//! A new leader hears from all clients at once, so a change of leader sends as little as possible:
+//! renewals keep their schedule, and only sessions with leases poll (journal/tail-latency.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,17 +15,16 @@ use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Renewal, SessionHandle,
 };
-use stripefold_protocol::{Error, NodeId, Request, Result};
+use stripefold_protocol::{Error, NodeId, Request, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Metadata, Session};
 
-/// A term survives a renewal that times out, the search for the new leader and a further renewal.
-const RENEWALS_PER_TERM: u32 = 4;
 /// How often a renewal that is unanswered checks whether its node is silent.
 const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Limits the rate of retries at a node that leads a shard but refuses its session.
-const REASSIGNMENT_DELAY: Duration = Duration::from_millis(20);
+/// A session searches its leader after this fraction of a renewal interval, by when `PollLeadership`
+/// has usually found it.
+const REASSIGNMENT_DELAY_DIVISOR: u32 = 3;
 /// Combines the changes of a burst of new sessions into one `PollLeadership`.
 const LEADERSHIP_POLL_DELAY: Duration = Duration::from_millis(100);
 /// Limits the connection attempts of all idle clients to a follower that is down.
@@ -36,7 +38,7 @@ pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
 struct NodeSessions {
     /// The revocation cursor of each session whose shard has this node as last known leader.
     cursors: Mutex<BTreeMap<SessionHandle, u64>>,
-    renewal_due: Notify,
+    schedule_changed: Notify,
     poll_outdated: Notify,
     /// The other sessions.
     followed: Mutex<BTreeSet<SessionHandle>>,
@@ -74,15 +76,40 @@ impl Metadata {
         for follower in replicas.filter(|replica| **replica != node) {
             let sessions = self.get_node_sessions(*follower);
             sessions.cursors.lock().remove(&session);
-            if sessions.followed.lock().insert(session) {
+            if sessions.followed.lock().insert(session) && self.is_polled(session) {
                 sessions.followed_grown.notify_one();
             }
         }
         let sessions = self.get_node_sessions(node);
         sessions.followed.lock().remove(&session);
         sessions.cursors.lock().insert(session, 0);
-        sessions.renewal_due.notify_one();
-        sessions.poll_outdated.notify_one();
+        sessions.schedule_changed.notify_one();
+        if self.is_polled(session) {
+            sessions.poll_outdated.notify_one();
+        }
+    }
+
+    fn is_polled(&self, session: SessionHandle) -> bool {
+        self.get_shard(session.shard).session.is_polled.load(Ordering::SeqCst)
+    }
+
+    fn is_assigned(&self, session: SessionHandle) -> bool {
+        let nodes = self.renewals.0.lock();
+        nodes.values().any(|sessions| sessions.cursors.lock().contains_key(&session))
+    }
+
+    /// Adds the session of `shard`, which has just received its first lease, to the running polls.
+    pub(super) fn start_polling(&self, shard: ShardId) {
+        let Some(session) = self.find_shard_session(shard) else { return };
+        let nodes = self.renewals.0.lock().clone();
+        for sessions in nodes.values() {
+            if sessions.cursors.lock().contains_key(&session.get_handle()) {
+                sessions.poll_outdated.notify_one();
+            }
+            if sessions.followed.lock().contains(&session.get_handle()) {
+                sessions.followed_grown.notify_one();
+            }
+        }
     }
 
     /// Moves sessions to `node` as soon as it is elected.
@@ -95,7 +122,7 @@ impl Metadata {
             sessions.followed.lock().retain(|handle| {
                 let is_followed = self.find_session(*handle).is_some()
                     && map.get_replicas(handle.shard.into()).contains(&node);
-                handles.extend(is_followed.then_some(*handle));
+                handles.extend((is_followed && self.is_polled(*handle)).then_some(*handle));
                 is_followed
             });
             if handles.is_empty() {
@@ -126,8 +153,12 @@ impl Metadata {
         let metadata = self.clone();
         self.spawn_background(async move {
             let runtime = metadata.get_runtime();
-            while metadata.find_session(session).is_some() {
-                runtime.sleep(runtime.add_jitter(REASSIGNMENT_DELAY)).await;
+            let get_interval = |session: Arc<Session>| session.get_renewal_interval();
+            while let Some(interval) = metadata.find_session(session).map(get_interval) {
+                runtime.sleep(runtime.add_jitter(interval / REASSIGNMENT_DELAY_DIVISOR)).await;
+                if metadata.is_assigned(session) {
+                    return;
+                }
                 match metadata.find_leader(session, metadata.create_deadline()).await {
                     Ok(node) => return metadata.assign_session(node, session),
                     Err(_) => runtime.sleep(Backoff::FOREGROUND.get_max_delay()).await,
@@ -214,20 +245,25 @@ impl Metadata {
 
     async fn renew_sessions(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         loop {
-            let mut lease_term = None;
+            let mut schedule = None;
             let mut request = KeepAlive { sessions: Vec::new() };
             sessions.cursors.lock().retain(|handle, _| {
                 let Some(session) = self.find_session(*handle) else { return false };
-                lease_term = Some(session.get_terms().lease_term);
+                let next = (session.get_next_renewal_time(), session.get_renewal_interval());
+                schedule = Some(next.min(schedule.unwrap_or(next)));
                 request.sessions.push(session.describe_renewal());
                 true
             });
-            let Some(lease_term) = lease_term else {
-                sessions.renewal_due.notified().await;
+            let Some((due_time, interval)) = schedule else {
+                sessions.schedule_changed.notified().await;
                 continue;
             };
-            let (request_time, interval) =
-                (self.get_runtime().now(), lease_term / RENEWALS_PER_TERM);
+            let request_time = self.get_runtime().now();
+            if request_time < due_time {
+                let changed = sessions.schedule_changed.notified();
+                drop(self.get_runtime().run_until(due_time, changed).await);
+                continue;
+            }
             let session_count = request.sessions.len();
             let results = tokio::select! {
                 biased;
@@ -242,14 +278,13 @@ impl Metadata {
                     Err(error) => self.handle_session_error(sessions, handle, &error),
                 }
             }
-            let due = sessions.renewal_due.notified();
-            drop(self.get_runtime().run_until(request_time + interval, due).await);
         }
     }
 
     async fn poll_revocations(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         loop {
-            let cursors = Vec::from_iter(sessions.cursors.lock().clone());
+            let mut cursors = Vec::from_iter(sessions.cursors.lock().clone());
+            cursors.retain(|(handle, _)| self.is_polled(*handle));
             let request = PollRevocations { cursors };
             let poll =
                 self.call_node(node, &request, request.cursors.len(), 2 * LONG_POLL_DURATION);

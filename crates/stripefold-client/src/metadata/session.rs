@@ -19,6 +19,8 @@ use crate::space::{Grant, StagingCredit};
 /// The share of the lease term that the client uses. The rest covers clock drift and the delay
 /// with which the kernel starts a timeout.
 const USABLE_TERM_SHARE: f64 = 0.9;
+/// A term survives a renewal that times out, the search for the new leader and a further renewal.
+const RENEWALS_PER_TERM: u32 = 4;
 /// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
 const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 
@@ -26,6 +28,8 @@ const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 pub(super) struct SessionSlot {
     current: Mutex<Option<Arc<Session>>>,
     opening: tokio::sync::Mutex<()>,
+    /// Set at the session's first lease. Until then it has no revocations to poll for.
+    pub is_polled: AtomicBool,
 }
 
 impl SessionSlot {
@@ -53,6 +57,7 @@ struct SessionState {
     mutations: Sequences,
     stripes: Sequences,
     term_end: Instant,
+    next_renewal_time: Instant,
     last_mutation_time: Instant,
 }
 
@@ -133,11 +138,20 @@ impl Session {
         self.state.lock().term_end
     }
 
+    pub(super) fn get_renewal_interval(&self) -> Duration {
+        self.terms.lease_term / RENEWALS_PER_TERM
+    }
+
+    pub(super) fn get_next_renewal_time(&self) -> Instant {
+        self.state.lock().next_renewal_time
+    }
+
     /// Records a successful request that was sent at `request_time`. Returns the term that it gives.
     pub(super) fn record_renewal(&self, request_time: Instant) -> Instant {
         let term_end = request_time + self.terms.lease_term.mul_f64(USABLE_TERM_SHARE);
         let mut state = self.state.lock();
         state.term_end = state.term_end.max(term_end);
+        state.next_renewal_time = request_time + self.get_renewal_interval();
         term_end
     }
 
@@ -241,7 +255,11 @@ impl Metadata {
             state: Mutex::new(state),
         });
         let term_end = session.record_renewal(request_time);
+        // Clients that start together would otherwise always renew together.
+        session.state.lock().next_renewal_time =
+            request_time + self.get_runtime().add_jitter(session.get_renewal_interval());
         self.access_cache(shard, |cache| {
+            slot.is_polled.store(false, Ordering::SeqCst);
             cache.set_session(Some(terms.session.id), self.limit_term(term_end, request_time));
             *slot.current.lock() = Some(session.clone());
         });
@@ -266,6 +284,11 @@ impl Metadata {
 
     pub fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
         self.find_shard_session(handle.shard).filter(|session| session.get_handle() == handle)
+    }
+
+    /// The number of sessions that the shard had when it opened this one.
+    pub(super) fn get_session_rank(&self, handle: SessionHandle) -> u64 {
+        self.find_session(handle).map_or(0, |session| session.terms.rank)
     }
 
     /// Stops using the session of `shard` if `should_end` accepts it.

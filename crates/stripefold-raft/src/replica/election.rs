@@ -1,5 +1,6 @@
 //! When a replica campaigns, and when it listens to a candidate.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use metrics::counter;
@@ -9,7 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::NodeId;
 
 use super::Replica;
-use crate::message::{Heartbeat, HeartbeatAnswer, VoteKind, is_valid_term};
+use crate::message::{Body, CandidateLog, Heartbeat, HeartbeatAnswer, Message, VoteKind, is_valid_term};
 use crate::node::{MAX_LEASE, Node};
 
 #[derive(Default)]
@@ -21,6 +22,20 @@ pub(super) struct ElectionState {
     contact_end: Instant,
     /// Elections with this replica's vote since the last leader.
     pub election_count: u32,
+    /// When the first follower campaigns. `Some` from this replica's announcement until an election.
+    first_turn: Option<Instant>,
+    is_announcement_due: bool,
+    /// The announcements of other voters, with their arrival times.
+    candidates: BTreeMap<NodeId, (CandidateLog, Instant)>,
+    /// Requests for a vote that have arrived while this replica was still bound to its leader.
+    deferred_requests: BTreeMap<NodeId, Message>,
+}
+
+impl ElectionState {
+    /// No announcement changes the time afterwards.
+    fn postpone_campaign(&mut self, time: Instant) {
+        (self.campaign_time, self.first_turn, self.is_announcement_due) = (time, None, false);
+    }
 }
 
 impl Replica {
@@ -42,27 +57,68 @@ impl Replica {
         (self.raft.term, self.raft.vote)
     }
 
-    /// Followers take turns, so that votes rarely split. The order differs between groups, which
-    /// spreads a dead node's groups over the others.
+    fn describe_log(&self) -> CandidateLog {
+        CandidateLog { is_verified: self.trust.is_verified(), last: self.get_last_id() }
+    }
+
+    /// Followers take turns, so that votes rarely split. A longer log goes first, since a shorter one
+    /// would be refused. The order of equal logs differs between groups, which spreads a dead node's
+    /// groups over the others.
     fn get_campaign_delay(&self, node: &Node) -> Duration {
         let candidates = self.members.voters.iter().filter(|id| id.0 != self.raft.leader_id);
-        let index = candidates.clone().take_while(|id| **id != node.id).count();
         // The ids of one leader's groups tend to be congruent modulo the number of nodes.
         let (group, node_count) = (self.group.0 as usize, node.peers.read().len() + 1);
-        let candidate_count = candidates.count().max(1);
-        let rank = (index + group / node_count + group % node_count) % candidate_count;
-        // A replica whose whole state is confirmed goes first.
-        let rank = if self.trust.is_verified() { rank } else { rank + candidate_count };
+        let candidate_count = candidates.clone().count().max(1);
+        let get_turn = |index| (index + group / node_count + group % node_count) % candidate_count;
+        let own_turn = get_turn(candidates.clone().take_while(|id| **id != node.id).count());
+        let own_log = self.describe_log();
+        let is_earlier = |&(index, id): &(usize, &NodeId)| {
+            let log = match self.election.candidates.get(id) {
+                Some((log, time)) if node.runtime.now() - *time < node.timing.election_timeout => *log,
+                _ => CandidateLog { is_verified: true, ..own_log },
+            };
+            log > own_log || log == own_log && get_turn(index) < own_turn
+        };
+        let mut rank = candidates.enumerate().filter(is_earlier).count();
+        // Without announcements, all unverified replicas would have the same rank.
+        if !own_log.is_verified {
+            rank += own_turn;
+        }
         node.timing.campaign_spacing * rank as u32 + node.timing.campaign_spacing / 8
     }
 
     /// Campaigns as soon as the lease allows.
     fn advance_campaign(&mut self, node: &Node) {
         let now = node.runtime.now();
-        let time = now.max(self.election.lease_end) + self.get_campaign_delay(node);
+        let first_turn = now.max(self.election.lease_end);
+        let time = first_turn + self.get_campaign_delay(node);
         self.election.contact_end = now;
         self.election.campaign_time = self.election.campaign_time.min(time);
+        self.announce_log(node, first_turn);
         node.timer_wakeup.notify_one();
+    }
+
+    /// Tells the other voters once per lost leader, while all of them still have to wait.
+    fn announce_log(&mut self, node: &Node, first_turn: Instant) {
+        self.election.first_turn = self.election.first_turn.min(Some(first_turn));
+        if !std::mem::take(&mut self.election.is_announcement_due) {
+            return;
+        }
+        self.election.first_turn = Some(first_turn);
+        self.election.campaign_time = first_turn + self.get_campaign_delay(node);
+        let body = Body::AnnounceLog(self.describe_log());
+        let message = Message { group: self.group, term: self.raft.term, body };
+        let voters = self.members.voters.iter().filter(|id| id.0 != self.raft.leader_id);
+        voters.filter_map(|id| node.find_peer(*id)).for_each(|peer| peer.queue_message(message.clone(), 0));
+    }
+
+    pub(super) fn record_candidate(&mut self, node: &Node, id: NodeId, log: CandidateLog) {
+        self.election.candidates.insert(id, (log, node.runtime.now()));
+        self.election.candidates.retain(|id, _| self.members.voters.contains(id));
+        if let Some(first_turn) = self.election.first_turn {
+            self.election.campaign_time = first_turn + self.get_campaign_delay(node);
+            node.timer_wakeup.notify_one();
+        }
     }
 
     /// Returns false if `term` is over, or if its leader must not be followed.
@@ -80,6 +136,8 @@ impl Replica {
         self.election.contact_end = now + timeout * 3 / 4;
         self.election.campaign_time = now + timeout + self.get_campaign_delay(node);
         self.election.election_count = 0;
+        (self.election.first_turn, self.election.is_announcement_due) = (None, true);
+        self.election.deferred_requests.clear();
         true
     }
 
@@ -123,16 +181,21 @@ impl Replica {
         &mut self,
         node: &Node,
         candidate: NodeId,
-        term: u64,
+        request: &Message,
         kind: VoteKind,
     ) -> bool {
         let now = node.runtime.now();
-        if term > self.raft.term && self.get_leader() == Some(candidate) {
+        if request.term > self.raft.term && self.get_leader() == Some(candidate) {
             // The leader has stepped down or restarted, and its lease has ended with that.
             self.election.lease_end = now;
             self.advance_campaign(node);
         }
         let is_bound = now < self.election.lease_end.max(self.election.contact_end);
+        // The voters' bounds end at slightly different times, and a lost request costs a whole turn.
+        if is_bound && kind == VoteKind::PreVote && self.members.voters.contains(&candidate) {
+            self.election.deferred_requests.insert(candidate, request.clone());
+            node.timer_wakeup.notify_one();
+        }
         kind == VoteKind::Transfer || (self.leader.is_none() && !is_bound)
     }
 
@@ -161,7 +224,7 @@ impl Replica {
         };
         let time = node.runtime.now() + node.runtime.add_jitter(delay);
         let earliest_time = if is_new_candidate { time } else { self.election.campaign_time };
-        self.election.campaign_time = time.max(earliest_time);
+        self.election.postpone_campaign(time.max(earliest_time));
     }
 
     /// raft-rs requires a new leader's log to be durable.
@@ -181,7 +244,7 @@ impl Replica {
         node.timer_wakeup.notify_one();
     }
 
-    /// Returns the time of the next campaign. `is_late` means that this process was not running.
+    /// Returns the time of the next call. `is_late` means that this process was not running.
     pub fn tick(&mut self, node: &Node, now: Instant, is_late: bool) -> Option<Instant> {
         if !self.is_participating(node) || !self.members.voters.contains(&node.id) {
             return None;
@@ -192,17 +255,28 @@ impl Replica {
         }
         let (election, timing) = (&mut self.election, &node.timing);
         if is_late {
-            election.campaign_time = election.campaign_time.max(now + timing.max_lease);
+            election.postpone_campaign(election.campaign_time.max(now + timing.max_lease));
+            election.deferred_requests.clear();
         }
+        let bound_end = election.lease_end.max(election.contact_end);
+        if now >= bound_end {
+            let first_turn = election.contact_end + timing.election_timeout / 4;
+            self.announce_log(node, first_turn);
+            for (candidate, request) in std::mem::take(&mut self.election.deferred_requests) {
+                self.receive_message(node, candidate, request);
+            }
+        }
+        let election = &mut self.election;
         election.campaign_time = election.campaign_time.max(election.lease_end);
         if now >= election.campaign_time {
-            election.campaign_time = now + node.runtime.add_jitter(timing.heartbeat_interval);
+            election.postpone_campaign(now + node.runtime.add_jitter(timing.heartbeat_interval));
             if self.can_campaign(node) && node.log_queue.is_durable(self.get_required_batch()) {
                 counter!("stripefold_raft_campaigns_total").increment(1);
                 self.step_local_message(MessageType::MsgHup, node.id);
             }
         }
-        Some(self.election.campaign_time)
+        let campaign_time = self.election.campaign_time;
+        Some(if now < bound_end { campaign_time.min(bound_end) } else { campaign_time })
     }
 
     pub(super) fn step_local_message(&mut self, msg_type: MessageType, sender: NodeId) {

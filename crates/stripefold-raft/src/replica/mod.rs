@@ -217,13 +217,17 @@ impl Replica {
                 voter_commit = Some(committed);
                 last >= self.min_snapshot
                     && self.may_elect(node, last)
-                    && self.admit_candidate(node, sender, term, kind)
+                    && self.admit_candidate(node, sender, &message, kind)
             }
             Body::AnswerVote { committed, .. } => {
                 voter_commit = Some(committed);
                 true
             }
             Body::TimeoutNow => self.can_campaign(node),
+            Body::AnnounceLog(log) => {
+                self.record_candidate(node, sender, log);
+                false
+            }
             Body::AppendAccepted { .. } | Body::AppendRejected { .. } => {
                 // On a saturated link, heartbeats queue behind appends.
                 if let Some((follower, _)) = self.find_follower(term, sender) {

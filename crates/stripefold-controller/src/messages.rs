@@ -10,7 +10,7 @@ use stripefold_protocol::{
     Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, SharedSettings,
     define_request,
 };
-use stripefold_raft::{GroupMembers, ProposalTotals};
+use stripefold_raft::GroupMembers;
 
 /// The longest time for which a map request waits for a newer version.
 pub const MAP_POLL_DURATION: Duration = Duration::from_secs(10);
@@ -73,7 +73,6 @@ pub struct MetadataHeartbeat {
     /// Set until a heartbeat of this process is accepted.
     pub is_starting: bool,
     pub led_groups: Vec<LeaderReport>,
-    pub proposal_totals: ProposalTotals,
     pub space: Option<stripefold_raft::HostSpace>,
 }
 define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
@@ -81,6 +80,7 @@ define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderReport {
     pub group: RaftGroupId,
+    pub leader: NodeId,
     pub term: u64,
     pub members: GroupMembers,
     /// Every voter answers and has caught up.

@@ -104,6 +104,8 @@ pub struct ClusterPolicy {
     /// The name of a node that belongs to an earlier founding. This founding is then a mistake, and
     /// never accepts a write.
     pub predecessor_witness: Option<String>,
+    /// Clients have found these nodes slow. Where others can, they lead no shard and serve no stripe.
+    pub slow_nodes: BTreeSet<NodeId>,
 }
 
 impl ClusterPolicy {

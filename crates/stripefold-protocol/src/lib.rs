@@ -8,6 +8,7 @@ pub mod acknowledgement;
 pub mod controller;
 pub mod history;
 pub mod image;
+pub mod latency;
 pub mod metadata;
 pub mod space;
 pub mod storage;

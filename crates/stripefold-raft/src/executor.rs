@@ -59,7 +59,6 @@ type Request<M> = (<M as Executable>::Command, Option<TicketRequest<M>>, ReplySe
 
 /// Accepts commands for one term.
 pub struct Executor<M: Executable> {
-    node: Arc<Node>,
     sender: mpsc::Sender<Request<M>>,
 }
 
@@ -76,7 +75,7 @@ impl<M: Executable> Executor<M> {
             }
         });
         node.runtime.spawn_inline_or_on_thread("raft-execute", task);
-        Self { node, sender }
+        Self { sender }
     }
 
     /// Enqueued at the call, in call order. Resolves after the local apply. `NotLeader` leaves the
@@ -86,7 +85,6 @@ impl<M: Executable> Executor<M> {
         command: M::Command,
         ticket: Option<TicketRequest<M>>,
     ) -> impl Future<Output = Result<M::Reply>> + use<M> {
-        let (node, start) = (self.node.clone(), self.node.runtime.now());
         let (sender, receiver) = oneshot::channel();
         let is_full = matches!(
             self.sender.try_send((command, ticket, sender)),
@@ -96,9 +94,7 @@ impl<M: Executable> Executor<M> {
             if is_full {
                 return Err(Error::Busy);
             }
-            let reply = receive_result(receiver).await?;
-            node.record_proposal(start);
-            Ok(reply)
+            receive_result(receiver).await
         }
     }
 }

@@ -4,11 +4,9 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
 
@@ -54,13 +52,6 @@ pub struct FollowerStatus {
     pub is_caught_up: bool,
     /// A majority has confirmed its whole state since its last start or snapshot.
     pub is_verified: bool,
-}
-
-/// Sums over the proposals of a host that have been applied.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ProposalTotals {
-    pub count: u64,
-    pub latency_sum: Duration,
 }
 
 /// The locks are taken in the order of the fields.
@@ -154,7 +145,6 @@ impl<M: StateMachine> Group<M> {
         &self,
         command: Bytes,
     ) -> impl Future<Output = Result<M::Output>> + Send + use<M> {
-        let (node, start) = (self.node.clone(), self.node.runtime.now());
         let receiver = match command.len() {
             1..=MAX_COMMAND_LENGTH => self
                 .core
@@ -165,7 +155,6 @@ impl<M: StateMachine> Group<M> {
         };
         async move {
             let output = receive_result(receiver?).await?;
-            node.record_proposal(start);
             Ok(*output.downcast().expect("the group holds a machine of type M"))
         }
     }

@@ -29,7 +29,7 @@ use crate::space::{HostSpace, LogLimits};
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
 use crate::witness::{ROLLBACK_FILE, WitnessTable, check_recorded_rollback, record_rollback};
-use crate::{Group, GroupMembers, ProposalTotals, StateMachine};
+use crate::{Group, GroupMembers, StateMachine};
 
 const LOG_NAME: &str = "raft-log";
 const LOG_VERSION: u32 = 2;
@@ -129,10 +129,6 @@ impl RaftHost {
 
     pub async fn measure_space(&self) -> Result<HostSpace> {
         self.0.node.measure_space().await
-    }
-
-    pub fn get_proposal_totals(&self) -> ProposalTotals {
-        *self.0.node.proposal_totals.lock()
     }
 
     /// The groups that exist on this disk and are not removed. Each must be opened or removed, or
@@ -262,7 +258,6 @@ async fn recover_node(
         commit_advanced: Notify::new(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
         counters: Counters::register(),
-        proposal_totals: Mutex::default(),
         runtime,
     });
     for (group, checkpoint) in checkpoints {

@@ -40,9 +40,7 @@ pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;
 pub use comparison::PREFER_LEADER_KEY;
 pub use executor::{Executable, Executor, Preview, TicketRequest};
-pub use group::{
-    FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH, ProposalTotals,
-};
+pub use group::{FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH};
 pub use group_store::GroupStore;
 pub use host::RaftHost;
 pub use lifecycle::is_damage;

@@ -207,7 +207,10 @@ impl Message {
     }
 
     pub fn is_answer(&self) -> bool {
-        matches!(self.body, Body::AppendAccepted { .. } | Body::AppendRejected { .. } | Body::AnswerVote { .. })
+        matches!(
+            self.body,
+            Body::AppendAccepted { .. } | Body::AppendRejected { .. } | Body::AnswerVote { .. }
+        )
     }
 
     pub fn list_tickets(&self) -> impl Iterator<Item = (RaftGroupId, EntryId, Ticket)> {

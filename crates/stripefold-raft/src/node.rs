@@ -16,7 +16,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::acknowledgements::TicketTable;
 use crate::apply::ApplyQueues;
 use crate::checkpoint::CheckpointSignals;
-use crate::group::{GroupCore, ProposalTotals};
+use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
 use crate::log_window::LogWindow;
 use crate::log_writer::LogQueue;
@@ -56,7 +56,6 @@ pub(crate) struct Node {
     pub commit_advanced: Notify,
     pub snapshot_permits: Semaphore,
     pub counters: Counters,
-    pub proposal_totals: Mutex<ProposalTotals>,
 }
 
 pub(crate) struct Counters {
@@ -115,13 +114,6 @@ impl Timing {
 }
 
 impl Node {
-    /// Counts a proposal that was made at `start` and has just been applied.
-    pub fn record_proposal(&self, start: Instant) {
-        let totals = &mut *self.proposal_totals.lock();
-        totals.count += 1;
-        totals.latency_sum = totals.latency_sum.saturating_add(self.runtime.now() - start);
-    }
-
     pub fn find_group(&self, id: RaftGroupId) -> Option<Arc<GroupCore>> {
         self.groups.read().get(&id).cloned()
     }

@@ -16,6 +16,7 @@ use stripefold_protocol::{
 use tokio::sync::{Notify, watch};
 
 use crate::RpcClient;
+use crate::latency_reports::LatencyReports;
 use crate::leader::LeaderRoute;
 use crate::outage::Outages;
 use crate::quorum::QuorumCalls;
@@ -56,6 +57,7 @@ pub(crate) struct ClusterState {
     pub relays: Mutex<Relays>,
     pub outages: Outages,
     pub quorum_calls: QuorumCalls,
+    pub latency_reports: LatencyReports,
 }
 
 impl ClusterClient {
@@ -75,6 +77,7 @@ impl ClusterClient {
             relays: Mutex::default(),
             outages: Outages::default(),
             quorum_calls: QuorumCalls::default(),
+            latency_reports: LatencyReports::default(),
         });
         let _map_task = Arc::new(state.runtime.spawn_scoped(state.clone().poll_map()));
         Self { state, _map_task }
@@ -197,6 +200,7 @@ fn set_address(map: &mut Arc<ClusterMap>, id: NodeId, address: &Address) {
 
 impl ClusterState {
     fn install_map(&self, mut map: Arc<ClusterMap>) {
+        let previous_map = self.map.borrow().clone();
         self.map.send_if_modified(|current| {
             if map.version <= current.version {
                 return false;
@@ -223,7 +227,19 @@ impl ClusterState {
             *current = map;
             true
         });
+        self.leave_slow_leaders(&previous_map);
         self.map_change.notify_waiters();
+    }
+
+    /// A redirection from a node that has just been excluded would be as slow as its answers.
+    fn leave_slow_leaders(&self, previous_map: &ClusterMap) {
+        let map = self.map.borrow().clone();
+        for slow_node in map.policy.slow_nodes.difference(&previous_map.policy.slow_nodes) {
+            let routes = self.routes.read().clone();
+            for (group, route) in routes.iter().filter(|(_, route)| route.has_leader(*slow_node)) {
+                map.get_replicas(*group).first().inspect(|node| route.set_leader(**node));
+            }
+        }
     }
 
     fn choose_map_source(&self, cursor: usize) -> Option<Address> {

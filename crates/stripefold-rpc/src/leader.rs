@@ -33,7 +33,11 @@ pub(crate) struct LeaderRoute {
 }
 
 impl LeaderRoute {
-    fn set_leader(&self, leader: NodeId) {
+    pub fn has_leader(&self, node: NodeId) -> bool {
+        *self.leader.lock() == Some(node)
+    }
+
+    pub fn set_leader(&self, leader: NodeId) {
         if self.leader.lock().replace(leader) != Some(leader) {
             self.leader_change.notify_waiters();
         }

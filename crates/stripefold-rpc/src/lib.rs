@@ -13,6 +13,7 @@ mod dialer;
 mod failed_nodes;
 mod frame;
 mod handshake;
+mod latency_reports;
 mod leader;
 mod method_metrics;
 mod outage;

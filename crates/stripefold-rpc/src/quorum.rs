@@ -1,6 +1,7 @@
 //! Calls that return as soon as a majority of the replicas has acknowledged their log entry, half a
 //! round trip before the leader's reply.
 
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::{Acknowledgement, Ticket, WaitForAcknowledgement};
+use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::{RaftGroupId, Request, Result, ShardId, decode};
 
 use crate::ClusterClient;
@@ -67,8 +69,10 @@ impl TicketBackoff {
     fn admit_call(&self, session_rank: u64, now: Instant) -> bool {
         let mut counts = self.0.lock();
         let is_in_series = now - counts.last_end_time <= MAX_SERIES_GAP;
-        counts.series_length = if is_in_series { counts.series_length.saturating_add(1) } else { 0 };
-        if session_rank > MAX_UNRESTRICTED_SESSION_RANK && counts.series_length < MIN_SERIES_LENGTH {
+        counts.series_length =
+            if is_in_series { counts.series_length.saturating_add(1) } else { 0 };
+        if session_rank > MAX_UNRESTRICTED_SESSION_RANK && counts.series_length < MIN_SERIES_LENGTH
+        {
             return false;
         }
         let is_admitted = counts.remaining_count == 0;
@@ -107,11 +111,18 @@ impl ClusterClient {
         let ticket = is_worthwhile.then(|| Ticket(self.get_runtime().generate_u64()));
         let request = build_request(ticket);
         let early_reply = async { self.collect_acknowledgements(group, ticket?).await };
-        let (result, is_early) = tokio::select! {
-            biased;
-            result = self.call_leader(shard, &request, deadline) => (result, false),
-            Some(response) = early_reply => (decode(&response), true),
+        let mut is_early = false;
+        let call = async {
+            tokio::select! {
+                biased;
+                result = self.call_leader(shard, &request, deadline) => result,
+                Some(response) = early_reply => {
+                    is_early = true;
+                    decode(&response)
+                }
+            }
         };
+        let result = self.measure_leader_call(shard, LatencyClass::Mutation, pin!(call)).await;
         route.ticket_backoff.0.lock().last_end_time = self.get_runtime().now();
         if ticket.is_some() {
             route.ticket_backoff.record_outcome(is_early);

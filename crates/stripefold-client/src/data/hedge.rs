@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stripefold_platform::{DecayingLatency, Instant};
 use stripefold_protocol::NodeId;
+use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::storage::LatencySample;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -40,6 +41,11 @@ impl RequestClass {
 
     pub fn is_bulk(self) -> bool {
         self.0 % 2 == 1
+    }
+
+    /// The latency of a bulk request depends mostly on the client's own queue.
+    pub fn to_latency_class(self) -> Option<LatencyClass> {
+        [Some(LatencyClass::ShortRead), None, Some(LatencyClass::ShortWrite), None][self.0]
     }
 
     /// A large write is usually slow because the disks are saturated. A hedge adds to that load, and

@@ -15,6 +15,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{DecayingLatency, Instant, Runtime};
+use stripefold_protocol::latency::NodeLatency;
 use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
@@ -46,7 +47,7 @@ const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     Healthy,
-    /// The node answers, but its disk is stalled or failing.
+    /// The node answers, but it is slow, or its disk is stalled or failing.
     Impaired,
     Silent,
     Down,
@@ -131,13 +132,14 @@ impl StorageNodes {
 
     /// Also probes a node that is silent or down.
     pub fn check_health(self: &Arc<Self>, node: &Arc<Node>, now: Instant) -> Health {
+        let is_slow = self.cluster.get_map().policy.slow_nodes.contains(&node.id);
         let (health, is_probe_due) = self.update_node(node.id, |state| {
             let has_answered =
                 state.last_response.is_some_and(|time| now - time < RESPONSE_VALIDITY);
             let health = match state.suspicion {
                 _ if !node.is_up && !has_answered => Health::Down,
                 Some(health) => health,
-                None if now < state.impaired_until => Health::Impaired,
+                None if is_slow || now < state.impaired_until => Health::Impaired,
                 None => Health::Healthy,
             };
             (health, now >= state.next_probe)
@@ -201,9 +203,13 @@ impl StorageNodes {
         let response = pin!(rpc.call_with_payload(&call.node.address, request, payload, timeout));
         let lateness = pin!(self.wait_until_late(&call, start, probe_time, hedge_delay));
         let result = match select(response, lateness).await {
-            Either::Left((result, _)) => result,
+            Either::Left((result, _)) => {
+                result.inspect(|_| self.record_latency(&call, self.runtime.now() - start))
+            }
             Either::Right((reason, response)) => {
                 counter!("stripefold_client_late_requests_total", "reason" => reason).increment(1);
+                // A hedge usually cancels this request, so its latency has to be estimated.
+                self.record_latency(&call, 2 * (self.runtime.now() - start));
                 report_late();
                 response.await
             }
@@ -219,6 +225,12 @@ impl StorageNodes {
             }
         }
         result.map(|(_, payload)| payload)
+    }
+
+    fn record_latency(&self, call: &Call<'_>, latency: Duration) {
+        if let Some(class) = call.class.to_latency_class() {
+            self.cluster.record_latency(NodeLatency { node: call.node.id, class, latency });
+        }
     }
 
     /// Best effort: scrub finds the damage if the request is dropped.

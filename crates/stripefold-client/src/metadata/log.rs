@@ -26,7 +26,15 @@ impl Metadata {
         let Some(request) =
             self.access_cache(session.shard, |cache| cache.take_log_request(session))
         else {
-            return self.cluster.call_quorum(session.shard, self.get_session_rank(session), build_mutation, deadline).await;
+            return self
+                .cluster
+                .call_quorum(
+                    session.shard,
+                    self.get_session_rank(session),
+                    build_mutation,
+                    deadline,
+                )
+                .await;
         };
         let marks = RequestMarks::new(&request);
         let result = async {
@@ -67,7 +75,10 @@ impl Metadata {
             let mutation = build_mutation(ticket);
             ApplyLog { mutation, ticket, observed_time: self.clock.get_latest_time(), ..request }
         };
-        let result = self.cluster.call_quorum(session.shard, self.get_session_rank(session), build_request, deadline).await;
+        let result = self
+            .cluster
+            .call_quorum(session.shard, self.get_session_rank(session), build_request, deadline)
+            .await;
         match &result {
             Err(Error::SessionExpired) => self.record_session_expiry(session),
             Err(error) if !error.is_transient() => self.access_cache(session.shard, |cache| {

@@ -122,6 +122,7 @@ impl Metadata {
             stopped: stopped.shared(),
         });
         metadata.spawn_background(metadata.clone().run_maintenance());
+        metadata.spawn_background(metadata.cluster.clone().report_latencies());
         metadata.spawn_background(metadata.clock.cluster_clock.clone().maintain_time());
         metadata
     }

@@ -1,10 +1,12 @@
 //! Reads that are answered from the cache under a lease, and otherwise by the shard.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use stripefold_platform::Backoff;
+use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes, GetXattrs,
     LeaseKey, Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
@@ -104,7 +106,9 @@ impl Metadata {
         let is_inode_current =
             self.access_cache(shard, |cache| cache.find_ordered_mark().is_none());
         let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
-        let Versioned { index, value } = self.query_shard(shard, &request).await?;
+        let query = pin!(self.query_shard(shard, &request));
+        let Versioned { index, value } =
+            self.cluster.measure_leader_call(shard, LatencyClass::Query, query).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
         }

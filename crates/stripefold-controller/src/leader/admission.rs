@@ -94,8 +94,6 @@ impl Leader {
             self.observations.lock().record_settings(node.id, heartbeat.settings);
             self.observations.lock().record_led_groups(node.id, heartbeat.led_groups);
             self.observations.lock().record_metadata_space(node.id, heartbeat.space);
-            let now = self.cluster.get_runtime().now();
-            self.slow_nodes.lock().record_totals(node.id, heartbeat.proposal_totals, now);
         };
         let sender = Sender { node, process, founding_id: Some(founding_id), is_starting };
         let verdict = self.handle_heartbeat(&sender, admit, record).await?;

@@ -109,17 +109,13 @@ impl ControlLoop<'_> {
         let reports = leader.observations.lock().collect_leader_reports(|id| state.is_up(id));
         let reports = reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
         let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
-        let slow_ids = leader.slow_nodes.lock().list_excluded(leader.cluster.get_runtime().now());
+        let slow_ids = leader.slow_nodes.lock().update_exclusions(&state.map, self.last_tick_time);
         let inputs =
             (node_versions.fold(state.map.replica_plan.version, u64::max), reports, slow_ids);
         if inputs != self.last_replica_inputs {
             let plan = |draft: &mut ClusterState| {
-                replicas::plan_replicas(
-                    &mut draft.map,
-                    leader.cluster.get_settings(),
-                    &inputs.1,
-                    &inputs.2,
-                );
+                draft.map.policy.slow_nodes.clone_from(&inputs.2);
+                replicas::plan_replicas(&mut draft.map, leader.cluster.get_settings(), &inputs.1);
                 Ok(())
             };
             leader.edit_locked_state(plan).await?;

@@ -130,13 +130,16 @@ impl Drop for Resignation {
 
 impl Leader {
     fn new(cluster: ClusterClient, group: Group<ControllerMachine>) -> Self {
+        let now = cluster.get_runtime().now();
+        let slow_nodes =
+            group.read(|machine, _, _| SlowNodes::new(&machine.state.map.policy.slow_nodes, now));
         Self {
-            last_join_time: Mutex::new(cluster.get_runtime().now()),
+            last_join_time: Mutex::new(now),
             cluster,
             group,
             observations: Mutex::default(),
             refusals: Mutex::default(),
-            slow_nodes: Mutex::default(),
+            slow_nodes: Mutex::new(slow_nodes),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),
             recent_status: Mutex::default(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_protocol::controller::{Administer, ClusterStatus, GetClusterStatus};
+use stripefold_protocol::latency::ReportLatencies;
 use stripefold_protocol::{Error, Node, NodeId, Peer, Request, Result, Role};
 use stripefold_rpc::Router;
 
@@ -22,6 +23,9 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| leader.handle_metadata_heartbeat(request));
     add_route(controller, router, |leader, _, request| leader.administer(request));
     add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));
+    add_route(controller, router, |leader, _, ReportLatencies(samples)| async move {
+        Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
+    });
 
     let controller = controller.clone();
     router.route(move |_, request: FollowClusterMap| {
@@ -96,9 +100,8 @@ impl Leader {
             return Err(Error::Busy);
         }
         let now = self.cluster.get_runtime().now();
-        let slow_ids = self.slow_nodes.lock().list_excluded(now);
         let settings = self.cluster.get_settings();
-        let mut status = build_status(&state, settings, &observations, unanswered_ids, &slow_ids);
+        let mut status = build_status(&state, settings, &observations, unanswered_ids);
         let wall_time = self.cluster.get_runtime().read_wall_clock();
         status.warnings.extend(administration::describe_maintenance(&state, wall_time));
         status.warnings.extend(self.refusals.lock().list_warnings(now));

@@ -1,177 +1,228 @@
-//! Finds metadata nodes that commit much more slowly than their peers.
+//! Finds nodes that answer clients much more slowly than their peers do.
 //!
-//! Each client of a split directory uses every shard, so one slow leader delays all of them. A
-//! leader's own queue does not tell a slow node from a saturated tier (journal/scale.md).
+//! A node cannot judge itself: it sees neither its lost packets nor its delayed ones, and its queue
+//! does not tell a slow node from a saturated tier (journal/tail-latency.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::NodeId;
-use stripefold_raft::ProposalTotals;
+use stripefold_protocol::latency::{LatencyClass, MAX_REPORTED_LATENCY_COUNT, NodeLatency};
+use stripefold_protocol::{ClusterMap, NodeId, NodeKind};
 
-const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(900);
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
-/// Proposals per second below which a mean latency is noise.
-const MIN_RATE: f64 = 20.0;
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
-const SLOW_LATENCY_FACTOR: u32 = 4;
-/// A node with more proposals has a hot shard, which would be as slow on another node.
-const MAX_RATE_FACTOR: f64 = 1.25;
-/// A node is excluded once its slow samples outnumber its normal ones by this many.
-const SLOW_SAMPLE_COUNT: u32 = 3;
-/// The other nodes lead the shards of at most one in this many.
-const NODES_PER_SLOW_NODE: usize = 4;
-/// Only a leader has a latency, so a node gets its shards back after a time. That time doubles
-/// whenever the node is slow again within the maximum.
+/// All clients together send one report per this time.
+const REPORT_SPACING: Duration = Duration::from_micros(2500);
+const MAX_REPORT_PAUSE: Duration = Duration::from_secs(30);
+const WINDOW_DURATION: Duration = Duration::from_millis(1500);
+const MAX_SAMPLE_COUNT: usize = 1 << 16;
+/// A request is late from this multiple of the median node's p90 on.
+const LATE_FACTOR: u32 = 3;
+const MIN_LATE_LATENCY: Duration = Duration::from_millis(10);
+/// A node is slow if one request in this many is late, in the window and in several of its periods.
+/// The requests that a single stall delays complete together, within two periods.
+const REQUESTS_PER_LATE_REQUEST: usize = 16;
+const PERIOD_DURATION: Duration = Duration::from_millis(250);
+const MIN_LATE_PERIOD_COUNT: usize = 3;
+const MIN_SAMPLE_COUNT: usize = 5;
+/// A node with more requests than this multiple of the median has a hot shard or file, which would be
+/// as slow on another node.
+const MAX_REQUEST_FACTOR: usize = 3;
+/// An excluded node has no samples, so it returns after a time. That time doubles whenever the node
+/// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCLUSION_DURATION: Duration = Duration::from_secs(32 * 60);
 
-#[derive(Default)]
-pub struct SlowNodes(BTreeMap<NodeId, History>);
-
-struct History {
-    /// The end of the last sample, and the totals at that time.
-    time: Instant,
-    totals: ProposalTotals,
-    sample: Option<Sample>,
-    slow_sample_count: u32,
-    /// The end and the duration of the last exclusion.
-    exclusion: Option<(Instant, Duration)>,
+pub struct SlowNodes {
+    /// With their arrival times, oldest first.
+    samples: VecDeque<(Instant, NodeLatency)>,
+    next_report_time: Instant,
+    /// The last exclusion of each node.
+    exclusions: BTreeMap<NodeId, Exclusion>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Sample {
-    rate: f64,
+#[derive(Clone, Copy)]
+struct Exclusion {
+    end: Instant,
+    duration: Duration,
+    /// The median of the late requests that caused it.
     latency: Duration,
 }
 
+/// The latency and the period index of each request to one node, in ascending order.
+type NodeSamples = Vec<(Duration, u32)>;
+
 impl SlowNodes {
-    /// The nodes that should lead no shard.
-    pub fn list_excluded(&self, now: Instant) -> BTreeSet<NodeId> {
-        let is_excluded = |history: &History| history.exclusion.is_some_and(|(end, _)| now < end);
-        self.0.iter().filter(|(_, history)| is_excluded(history)).map(|(id, _)| *id).collect()
+    /// Continues the exclusions of an earlier controller leader.
+    pub fn new(excluded_ids: &BTreeSet<NodeId>, now: Instant) -> Self {
+        let duration = MIN_EXCLUSION_DURATION;
+        let exclusion = Exclusion { end: now + duration, duration, latency: MIN_LATE_LATENCY };
+        let exclusions = excluded_ids.iter().map(|id| (*id, exclusion)).collect();
+        Self { samples: VecDeque::new(), next_report_time: now, exclusions }
     }
 
-    pub fn record_totals(&mut self, id: NodeId, totals: ProposalTotals, now: Instant) {
-        let peer_sample = self.compute_peer_median(id, now);
-        let excluded_ids = self.list_excluded(now);
-        let node_count = self.iterate_recent(now).count();
-        let can_exclude = excluded_ids.len() < node_count.div_ceil(NODES_PER_SLOW_NODE)
-            && !excluded_ids.contains(&id);
-        let first =
-            History { time: now, totals, sample: None, slow_sample_count: 0, exclusion: None };
-        let history = self.0.entry(id).or_insert(first);
-        if now - history.time < MIN_SAMPLE_DURATION {
-            return;
+    /// Returns the pause before the client's next report.
+    pub fn record_report(&mut self, samples: Vec<NodeLatency>, now: Instant) -> Duration {
+        let count = MAX_REPORTED_LATENCY_COUNT.min(MAX_SAMPLE_COUNT - self.samples.len());
+        self.samples.extend(samples.into_iter().take(count).map(|sample| (now, sample)));
+        let pause = (self.next_report_time - now).min(MAX_REPORT_PAUSE);
+        self.next_report_time = now + pause + REPORT_SPACING;
+        pause
+    }
+
+    /// Returns the nodes that are excluded from now on.
+    pub fn update_exclusions(&mut self, map: &ClusterMap, now: Instant) -> BTreeSet<NodeId> {
+        while self.samples.pop_front_if(|(time, _)| now - *time >= WINDOW_DURATION).is_some() {}
+        self.exclusions.retain(|id, exclusion| {
+            now - exclusion.end < exclusion.duration
+                && map.nodes.get(id).is_some_and(|node| node.is_up)
+        });
+        let mut classes = BTreeMap::<LatencyClass, BTreeMap<NodeId, NodeSamples>>::new();
+        for (time, NodeLatency { node, class, latency }) in &self.samples {
+            let period = (now - *time).div_duration_f32(PERIOD_DURATION) as u32;
+            classes.entry(*class).or_default().entry(*node).or_default().push((*latency, period));
         }
-        history.finish_sample(totals, now);
-        tracing::debug!(node = %id, ?history.sample, ?peer_sample, "compared a commit latency");
-        // A slow node loses elections and has no samples until it regains its shards.
-        let Some((own, peers)) = history.sample.zip(peer_sample) else { return };
-        let is_slow =
-            own.latency >= MIN_SLOW_LATENCY.max(peers.latency.saturating_mul(SLOW_LATENCY_FACTOR));
-        history.slow_sample_count = match is_slow {
-            // Rates also differ by chance, so this sample is no evidence either way.
-            true if own.rate > peers.rate * MAX_RATE_FACTOR => history.slow_sample_count,
-            true => SLOW_SAMPLE_COUNT.min(history.slow_sample_count + 1),
-            false => history.slow_sample_count.saturating_sub(1),
+        for (id, latency) in classes.into_values().flat_map(find_slow_nodes) {
+            self.exclude_node(map, id, latency, now);
+        }
+        self.exclusions
+            .iter()
+            .filter(|(_, exclusion)| now < exclusion.end)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    fn exclude_node(&mut self, map: &ClusterMap, id: NodeId, latency: Duration, now: Instant) {
+        let Some(node) = map.nodes.get(&id).filter(|node| node.is_up) else { return };
+        let duration = match self.exclusions.get(&id) {
+            Some(previous) if now < previous.end => return,
+            Some(previous) => MAX_EXCLUSION_DURATION.min(2 * previous.duration),
+            None => MIN_EXCLUSION_DURATION,
         };
-        if history.slow_sample_count == SLOW_SAMPLE_COUNT && can_exclude {
-            history.slow_sample_count = 0;
-            let duration = match history.exclusion {
-                Some((end, duration)) if now - end < MAX_EXCLUSION_DURATION => {
-                    MAX_EXCLUSION_DURATION.min(2 * duration)
-                }
-                _ => MIN_EXCLUSION_DURATION,
-            };
-            history.exclusion = Some((now + duration, duration));
-            tracing::warn!(node = %id, ?duration, "moving the shard leaders off a slow node");
+        let peers = map.nodes.values().filter(|peer| peer.kind == node.kind && peer.is_up);
+        let limit = match node.kind {
+            NodeKind::Metadata => peers.clone().count().div_ceil(4),
+            // A smaller cluster would have to write narrower stripes.
+            NodeKind::Storage => peers.clone().count() / 8,
+        };
+        let excluded_peers = peers.filter_map(|peer| {
+            let exclusion =
+                self.exclusions.get(&peer.id).filter(|exclusion| now < exclusion.end)?;
+            Some((exclusion.latency, peer.id))
+        });
+        if excluded_peers.clone().count() >= limit {
+            // A slightly slow node must not keep a much slower one in service.
+            let fastest = excluded_peers.min().filter(|fastest| fastest.0 < latency / 2);
+            let Some((_, fastest_id)) = fastest else { return };
+            self.exclusions.remove(&fastest_id);
         }
-    }
-
-    fn iterate_recent(&self, now: Instant) -> impl Iterator<Item = (&NodeId, &History)> {
-        self.0.iter().filter(move |(_, history)| now - history.time < MAX_SAMPLE_AGE)
-    }
-
-    /// Returns `None` with fewer than two active peers.
-    fn compute_peer_median(&self, id: NodeId, now: Instant) -> Option<Sample> {
-        let peers = self.iterate_recent(now).filter(|(other, _)| **other != id);
-        let samples = peers.filter_map(|(_, history)| history.sample);
-        let (mut rates, mut latencies): (Vec<_>, Vec<_>) =
-            samples.map(|sample| (sample.rate, sample.latency)).unzip();
-        rates.sort_by(f64::total_cmp);
-        latencies.sort();
-        let index = rates.len() / 2;
-        (index > 0).then(|| Sample { rate: rates[index], latency: latencies[index] })
+        self.exclusions.insert(id, Exclusion { end: now + duration, duration, latency });
+        tracing::warn!(node = ?node.name, ?latency, ?duration, "excluding a slow node");
     }
 }
 
-impl History {
-    /// Totals that a restart has reset give no sample.
-    fn finish_sample(&mut self, totals: ProposalTotals, now: Instant) {
-        let count = totals.count.saturating_sub(self.totals.count) as f64;
-        let rate = count / (now - self.time).as_secs_f64();
-        let latency_sum = totals.latency_sum.saturating_sub(self.totals.latency_sum);
-        self.sample =
-            (rate >= MIN_RATE).then(|| Sample { rate, latency: latency_sum.div_f64(count) });
-        (self.time, self.totals) = (now, totals);
+/// Returns each slow node with the median latency of its late requests.
+fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<(NodeId, Duration)> {
+    nodes.retain(|_, samples| samples.len() >= MIN_SAMPLE_COUNT);
+    if nodes.len() < 3 {
+        return Vec::new();
     }
+    nodes.values_mut().for_each(|samples| samples.sort_unstable());
+    let typical_p90 =
+        compute_median(nodes.values().map(|samples| samples[samples.len() * 9 / 10].0));
+    let threshold = typical_p90.saturating_mul(LATE_FACTOR).max(MIN_LATE_LATENCY);
+    let max_count = MAX_REQUEST_FACTOR * compute_median(nodes.values().map(Vec::len));
+    let judge_node = |(id, samples): (NodeId, NodeSamples)| {
+        let late_samples = &samples[samples.partition_point(|(latency, _)| *latency < threshold)..];
+        let is_period_late = |period: &u32| {
+            let count = |samples: &[(Duration, u32)]| {
+                samples.iter().filter(|sample| sample.1 == *period).count()
+            };
+            count(late_samples) * REQUESTS_PER_LATE_REQUEST >= count(&samples)
+        };
+        let periods: BTreeSet<_> = late_samples.iter().map(|(_, period)| *period).collect();
+        let is_slow = samples.len() <= max_count
+            && late_samples.len()
+                >= MIN_SAMPLE_COUNT.max(samples.len() / REQUESTS_PER_LATE_REQUEST)
+            && periods.into_iter().filter(is_period_late).count() >= MIN_LATE_PERIOD_COUNT;
+        is_slow.then(|| (id, late_samples[late_samples.len() / 2].0))
+    };
+    nodes.into_iter().filter_map(judge_node).collect()
+}
+
+fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len() / 2;
+    *values.select_nth_unstable(index).1
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::messages::NodeDescription;
 
-    /// Proposals per second, and their latency in milliseconds.
-    type Load = (u32, u64);
-    const NORMAL: Load = (1000, 20);
-    const SLOW: Load = (1000, 400);
+    /// Requests per period, and their latency in milliseconds.
+    type Load = (usize, u64);
+    const NORMAL: Load = (10, 20);
+    const SLOW: Load = (10, 400);
 
-    /// Returns the number of excluded nodes in each second.
-    fn count_exclusions(second_count: u64, get_loads: impl Fn(u64) -> Vec<Load>) -> Vec<usize> {
-        let (mut slow_nodes, mut totals) = (SlowNodes::default(), [ProposalTotals::default(); 16]);
-        let run_second = |second| {
-            let now = Instant(Duration::from_secs(second));
-            for (index, (count, milliseconds)) in get_loads(second).into_iter().enumerate() {
-                let id = NodeId(index as u64);
-                if !slow_nodes.list_excluded(now).contains(&id) {
-                    totals[index].count += u64::from(count);
-                    totals[index].latency_sum += Duration::from_millis(milliseconds) * count;
+    /// Returns the indexes of the excluded nodes in each period.
+    fn list_exclusions(period_count: u32, get_loads: impl Fn(u32) -> Vec<Load>) -> Vec<Vec<u64>> {
+        let mut map = ClusterMap::default();
+        for id in (0..get_loads(0).len() as u64).map(NodeId) {
+            let (name, address, failure_domain) = Default::default();
+            let node =
+                NodeDescription { id, kind: NodeKind::Metadata, name, address, failure_domain };
+            map.nodes.insert(id, Arc::new(node.into_node()));
+        }
+        let mut excluded_ids = BTreeSet::new();
+        let mut slow_nodes = SlowNodes::new(&excluded_ids, Instant::default());
+        let run_period = |period| {
+            let now = Instant(PERIOD_DURATION * period);
+            for (&node, (count, milliseconds)) in map.nodes.keys().zip(get_loads(period)) {
+                let latency = Duration::from_millis(milliseconds);
+                let sample = NodeLatency { node, class: LatencyClass::Mutation, latency };
+                if !excluded_ids.contains(&node) {
+                    slow_nodes.record_report(vec![sample; count], now);
                 }
-                slow_nodes.record_totals(id, totals[index], now);
             }
-            slow_nodes.list_excluded(now).len()
+            excluded_ids = slow_nodes.update_exclusions(&map, now);
+            excluded_ids.iter().map(|id| id.0).collect()
         };
-        (0..second_count).map(run_second).collect()
+        (0..period_count).map(run_period).collect()
     }
 
     #[test]
     fn exclusion_of_a_node_that_stays_slow_doubles() {
-        let counts = count_exclusions(428, |_| vec![NORMAL, NORMAL, SLOW]);
-        let periods = counts.chunk_by(|left, right| left == right);
-        let durations: Vec<_> = periods.filter(|period| period[0] == 1).map(<[_]>::len).collect();
-        assert_eq!(durations, [60, 120, 240]);
+        let exclusions = list_exclusions(4 * 420 + 7, |_| vec![NORMAL, NORMAL, SLOW]);
+        let runs = exclusions.chunk_by(|left, right| left == right).filter(|run| run[0] == [2]);
+        assert_eq!(Vec::from_iter(runs.map(|run| run.len() / 4)), [60, 120, 240]);
     }
 
     #[test]
     fn saturation_hot_shards_and_short_stalls_exclude_no_node() {
-        for loads in [[SLOW; 3], [NORMAL, NORMAL, (2000, 400)], [(1000, 1), (1000, 1), (1000, 8)]] {
-            assert_eq!(count_exclusions(20, |_| loads.to_vec()), [0; 20], "{loads:?}");
+        for loads in [[SLOW; 3], [NORMAL, NORMAL, (40, 400)], [(10, 1), (10, 1), (10, 8)]] {
+            assert!(list_exclusions(40, |_| loads.to_vec()).concat().is_empty(), "{loads:?}");
         }
-        let get_loads = |second| vec![NORMAL, NORMAL, if second % 4 < 2 { NORMAL } else { SLOW }];
-        assert_eq!(count_exclusions(20, get_loads), [0; 20]);
+        let get_loads = |period| vec![NORMAL, NORMAL, if period % 8 < 6 { NORMAL } else { SLOW }];
+        assert!(list_exclusions(40, get_loads).concat().is_empty());
     }
 
     #[test]
-    fn a_slow_node_with_a_varying_rate_is_excluded() {
-        let get_loads = |second| vec![NORMAL, NORMAL, (800 + 600 * (second as u32 % 2), 400)];
-        assert_eq!(count_exclusions(8, get_loads).last(), Some(&1));
+    fn only_the_slowest_node_in_four_is_excluded() {
+        let get_loads = |period| {
+            let last = if period < 10 { NORMAL } else { (10, 2000) };
+            [vec![NORMAL; 5], vec![(10, 300), SLOW, last]].concat()
+        };
+        let exclusions = list_exclusions(20, get_loads);
+        assert_eq!((&exclusions[9][..], &exclusions[19][..]), (&[5, 6][..], &[6, 7][..]));
     }
 
     #[test]
-    fn at_most_one_node_in_four_is_excluded() {
-        let counts = count_exclusions(20, |_| [vec![NORMAL; 11], vec![SLOW; 5]].concat());
-        assert_eq!(counts.iter().max(), Some(&4));
+    fn pauses_spread_the_reports_of_many_clients() {
+        let mut slow_nodes = SlowNodes::new(&BTreeSet::new(), Instant::default());
+        let pauses = (0..=2000).map(|_| slow_nodes.record_report(Vec::new(), Instant::default()));
+        assert_eq!(pauses.max(), Some(Duration::from_secs(5)));
     }
 }

@@ -21,7 +21,6 @@ pub fn build_status(
     settings: &Settings,
     observations: &Observations,
     unanswered_ids: &BTreeSet<NodeId>,
-    slow_ids: &BTreeSet<NodeId>,
 ) -> ClusterStatus {
     let live_ids = (state.map.nodes.values())
         .filter(|node| observations.is_live(node) && !unanswered_ids.contains(&node.id))
@@ -58,8 +57,8 @@ pub fn build_status(
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
     super::space::add_space(&mut builder.status, observations);
-    for node in slow_ids.iter().filter_map(|id| state.map.nodes.get(id)) {
-        let text = format!("metadata node {:?} leads no shards because it was slow", node.name);
+    for node in state.map.policy.slow_nodes.iter().filter_map(|id| state.map.nodes.get(id)) {
+        let text = format!("node {:?} is avoided because it was slow", node.name);
         builder.add_finding(Health::Ok, text);
     }
     builder.status

@@ -11,7 +11,7 @@ use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::history::{DescribeReplicas, ExchangeProgress, StartTimeline};
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
-use stripefold_raft::{Group, ProposalTotals, RaftHost, StateMachine};
+use stripefold_raft::{Group, RaftHost, StateMachine};
 use stripefold_rpc::Router;
 use tokio::sync::Notify;
 
@@ -237,13 +237,11 @@ impl<S: StateMachine> Incarnation<S> {
             founding_id: cluster.get_map().replica_plan.founding_id,
             is_starting: true,
             led_groups: Vec::new(),
-            proposal_totals: ProposalTotals::default(),
             space: None,
         };
         loop {
             heartbeat.process = cluster.describe_process(&self.member.config);
             heartbeat.led_groups = self.build_reports();
-            heartbeat.proposal_totals = self.host.get_proposal_totals();
             heartbeat.space = self.host.measure_space().await.ok();
             let deadline = runtime.now() + HEARTBEAT_INTERVAL;
             let result = cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await;

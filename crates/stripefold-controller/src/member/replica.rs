@@ -61,6 +61,7 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
         let (group, term) = (self.group.get_id(), leadership.term);
         let report = LeaderReport {
             group,
+            leader: leadership.leader?,
             term,
             members,
             is_fully_replicated,
@@ -136,13 +137,21 @@ impl<M: StateMachine> Replica<M> {
             }
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());
-            let step = choose_membership_step(&map, &status, &targets, node_id).or_else(|| {
-                // The controller's leader keeps the failure detector's state, so it is not balanced.
-                let preferred_leader =
-                    *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
-                let lease_term = cluster.get_settings().get_effective_lease_term();
-                balancer.choose_transfer(runtime.now(), lease_term, &map, &status, preferred_leader)
-            });
+            let step = choose_urgent_transfer(&map, &status, &targets, node_id)
+                .or_else(|| choose_membership_step(&map, &status, &targets, node_id))
+                .or_else(|| {
+                    // The controller's leader keeps the failure detector's state, so it is not balanced.
+                    let preferred_leader =
+                        *targets.first().filter(|_| self.group.get_id().to_shard().is_some())?;
+                    let lease_term = cluster.get_settings().get_effective_lease_term();
+                    balancer.choose_transfer(
+                        runtime.now(),
+                        lease_term,
+                        &map,
+                        &status,
+                        preferred_leader,
+                    )
+                });
             let delay = if step.is_some() { CHANGE_RETRY_DELAY } else { CHECK_INTERVAL };
             let result = match step {
                 Some(Step::Change(change)) => self.group.change_membership(change).await.inspect(|()| {
@@ -156,11 +165,36 @@ impl<M: StateMachine> Replica<M> {
             {
                 tracing::debug!(group = %self.group.get_id(), %error, "cannot follow the replica plan");
             }
-            if let Ok(Err(_)) = runtime.run_with_timeout(delay, leadership.changed()).await {
-                return;
+            let is_replanned =
+                |new: &ClusterMap| new.replica_plan.version > map.replica_plan.version;
+            tokio::select! {
+                biased;
+                result = leadership.changed() => if result.is_err() { return },
+                _ = cluster.wait_for_map(is_replanned) => {}
+                () = runtime.sleep(delay) => {}
             }
         }
     }
+}
+
+/// A slow node hands over without delay, to the most preferred replica that is ready.
+fn choose_urgent_transfer(
+    map: &ClusterMap,
+    status: &GroupStatus,
+    targets: &[NodeId],
+    node_id: NodeId,
+) -> Option<Step> {
+    let slow_ids = &map.policy.slow_nodes;
+    let is_ready = |id: &&NodeId| {
+        let follower = status.followers.get(id).filter(|_| status.members.voters.contains(id));
+        !slow_ids.contains(id)
+            && follower.is_some_and(|follower| follower.is_caught_up && follower.is_verified)
+    };
+    targets
+        .iter()
+        .find(is_ready)
+        .filter(|_| slow_ids.contains(&node_id))
+        .map(|id| Step::Transfer(*id))
 }
 
 /// Adds before it removes, so that a move never lowers the number of live voters.

@@ -48,12 +48,11 @@ pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize)
     Ok(())
 }
 
-/// `reports` holds the current leaders' reports. `slow_ids` lead only groups that no other node can.
+/// `reports` holds the current leaders' reports. Slow nodes lead only groups that no other node can.
 pub fn plan_replicas(
     map: &mut ClusterMap,
     settings: &Settings,
     reports: &BTreeMap<RaftGroupId, LeaderReport>,
-    slow_ids: &BTreeSet<NodeId>,
 ) {
     let plan = &mut map.replica_plan;
     while reports.contains_key(&RaftGroupId(plan.founded_group_count))
@@ -65,11 +64,17 @@ pub fn plan_replicas(
     map.shard_count = map.shard_count.max(plan.founded_group_count.saturating_sub(1) as u16);
 
     let mut planner = Planner::new(map, settings);
-    planner.slow_ids.clone_from(slow_ids);
     let mut stable_groups = Vec::new();
     for group in founded_groups {
         let targets: BTreeSet<_> = planner.map.list_target_replicas(group).into_iter().collect();
         let report = reports.get(&group);
+        // A successor that Raft has already elected needs no further transfer.
+        if let Some(LeaderReport { leader, .. }) = report
+            && !planner.can_lead(planner.map.get_replicas(group)[0])
+            && planner.list_leader_candidates(group).any(|node| node == *leader)
+        {
+            planner.prefer_leader(group, *leader);
+        }
         let report = report.filter(|report| report.members.voters == targets);
         if report.is_some_and(|report| report.members.learners.is_empty()) {
             planner.drop_leaving_replicas(group);
@@ -97,7 +102,6 @@ struct Planner<'a> {
     nodes: BTreeMap<NodeId, Arc<Node>>,
     /// Leaving replicas are not counted.
     replica_counts: BTreeMap<NodeId, usize>,
-    slow_ids: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
@@ -108,7 +112,7 @@ impl<'a> Planner<'a> {
         for node in iterate_group_ids(map).flat_map(|group| map.list_target_replicas(group)) {
             *replica_counts.entry(node).or_default() += 1;
         }
-        Self { map, settings, nodes, replica_counts, slow_ids: BTreeSet::new() }
+        Self { map, settings, nodes, replica_counts }
     }
 
     fn can_receive(&self, id: NodeId) -> bool {
@@ -116,7 +120,7 @@ impl<'a> Planner<'a> {
     }
 
     fn can_lead(&self, id: NodeId) -> bool {
-        self.can_receive(id) && !self.slow_ids.contains(&id)
+        self.can_receive(id) && !self.map.policy.slow_nodes.contains(&id)
     }
 
     fn is_gone(&self, id: NodeId) -> bool {

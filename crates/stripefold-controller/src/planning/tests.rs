@@ -335,6 +335,7 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
                 group,
                 LeaderReport {
                     group,
+                    leader: state.map.get_replicas(group)[0],
                     term: 1,
                     members,
                     is_fully_replicated: true,
@@ -344,7 +345,7 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
             )
         });
         let reports = reports.collect();
-        replicas::plan_replicas(&mut state.map, &settings, &reports, &BTreeSet::new());
+        replicas::plan_replicas(&mut state.map, &settings, &reports);
         state.map.raft_groups == old_groups
     });
     assert!(is_converged);

@@ -36,6 +36,8 @@ fn a_setting_takes_effect_only_when_all_metadata_nodes_have_it() {
                 == ["Raft groups with fewer than 3 replicas, which tolerate no failure: 7"]
         };
         cluster.wait_for_status(30 * SECOND, is_applied).await;
+        // The warning already appears with two replicas.
+        cluster.world.sleep(10 * SECOND).await;
         assert_eq!(
             cluster.fetch_map().await.list_target_replicas(RaftGroupId::CONTROLLER).len(),
             1

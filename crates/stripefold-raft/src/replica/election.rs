@@ -10,7 +10,9 @@ use stripefold_platform::Instant;
 use stripefold_protocol::NodeId;
 
 use super::Replica;
-use crate::message::{Body, CandidateLog, Heartbeat, HeartbeatAnswer, Message, VoteKind, is_valid_term};
+use crate::message::{
+    Body, CandidateLog, Heartbeat, HeartbeatAnswer, Message, VoteKind, is_valid_term,
+};
 use crate::node::{MAX_LEASE, Node};
 
 #[derive(Default)]
@@ -74,7 +76,9 @@ impl Replica {
         let own_log = self.describe_log();
         let is_earlier = |&(index, id): &(usize, &NodeId)| {
             let log = match self.election.candidates.get(id) {
-                Some((log, time)) if node.runtime.now() - *time < node.timing.election_timeout => *log,
+                Some((log, time)) if node.runtime.now() - *time < node.timing.election_timeout => {
+                    *log
+                }
                 _ => CandidateLog { is_verified: true, ..own_log },
             };
             log > own_log || log == own_log && get_turn(index) < own_turn
@@ -109,7 +113,9 @@ impl Replica {
         let body = Body::AnnounceLog(self.describe_log());
         let message = Message { group: self.group, term: self.raft.term, body };
         let voters = self.members.voters.iter().filter(|id| id.0 != self.raft.leader_id);
-        voters.filter_map(|id| node.find_peer(*id)).for_each(|peer| peer.queue_message(message.clone(), 0));
+        voters
+            .filter_map(|id| node.find_peer(*id))
+            .for_each(|peer| peer.queue_message(message.clone(), 0));
     }
 
     pub(super) fn record_candidate(&mut self, node: &Node, id: NodeId, log: CandidateLog) {

@@ -46,6 +46,8 @@ struct NetworkState {
     sent_bytes: BTreeMap<Host, u64>,
     /// The hosts with a limited rate.
     links: BTreeMap<Host, Link>,
+    /// The probability and the duration of a delay of what a host sends.
+    send_delays: BTreeMap<Host, (f64, Duration)>,
 }
 
 /// A queue in each direction, which all connections of a host share.
@@ -105,6 +107,11 @@ impl NetworkState {
                 socket.transfer_end = socket.transfer_end.max(*busy_until);
             }
         }
+        if let Some((probability, delay)) = self.send_delays.get(&socket.remote_host)
+            && self.executor.lock_random().random_bool(*probability)
+        {
+            arrival += *delay;
+        }
         arrival += socket.transfer_end.saturating_sub(now);
         let arrival = socket.incoming.back().map_or(arrival, |(last, _)| arrival.max(*last));
         let writer = match &packet {
@@ -158,6 +165,7 @@ impl SimulatedNetwork {
             writes_until_reset: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             links: BTreeMap::new(),
+            send_delays: BTreeMap::new(),
         })))
     }
 
@@ -175,6 +183,11 @@ impl SimulatedNetwork {
     /// Delays each write, and all that follow it on its connection, with `probability`.
     pub fn set_stalls(&self, probability: f64, max_duration: Duration) {
         self.0.lock().stall = (probability, max_duration);
+    }
+
+    /// Like [`Self::set_stalls`], for the writes of one machine. Models a lost packet's retransmission.
+    pub fn set_send_delay(&self, machine: &Machine, probability: f64, delay: Duration) {
+        self.0.lock().send_delays.insert(machine.0.name.clone(), (probability, delay));
     }
 
     /// A one-way partition. As with TCP, the bytes arrive after it ends.

@@ -46,18 +46,18 @@ fn check_stall(max_stall: Duration, inject_fault: impl Fn(&Scenario, &Machine)) 
 }
 
 #[test]
-fn killed_node_stalls_creates_for_at_most_500_ms() {
-    check_stall(Duration::from_millis(500), |_, machine| machine.kill());
+fn killed_node_stalls_creates_for_at_most_350_ms() {
+    check_stall(Duration::from_millis(350), |_, machine| machine.kill());
 }
 
 #[test]
-fn paused_node_stalls_creates_for_at_most_one_second() {
-    check_stall(Duration::from_secs(1), |_, machine| machine.pause());
+fn paused_node_stalls_creates_for_at_most_600_ms() {
+    check_stall(Duration::from_millis(600), |_, machine| machine.pause());
 }
 
 #[test]
-fn isolated_node_stalls_creates_for_at_most_one_second() {
-    check_stall(Duration::from_secs(1), |scenario, machine| {
+fn isolated_node_stalls_creates_for_at_most_600_ms() {
+    check_stall(Duration::from_millis(600), |scenario, machine| {
         scenario.cluster.get_world().get_network().isolate_machine(machine);
     });
 }

@@ -19,6 +19,7 @@ mod scopes;
 mod sessions;
 mod settings;
 mod snapshots;
+mod tail_latency;
 mod times;
 mod write_back;
 

@@ -1,0 +1,86 @@
+//! Samples the latencies of a client's requests and reports them to the controller.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_protocol::latency::{
+    LatencyClass, MAX_REPORTED_LATENCY_COUNT, NodeLatency, ReportLatencies,
+};
+use stripefold_protocol::{RaftGroupId, Result, ShardId};
+use tokio::sync::Notify;
+
+use crate::ClusterClient;
+
+const COLLECTION_DURATION: Duration = Duration::from_millis(200);
+/// An older report would describe the past.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct LatencyReports {
+    /// `None` during a pause, and in a process that does not report.
+    collection: Mutex<Option<Collection>>,
+    first_sample: Notify,
+}
+
+#[derive(Default)]
+struct Collection {
+    samples: Vec<NodeLatency>,
+    request_count: usize,
+}
+
+impl ClusterClient {
+    /// Keeps a uniform sample of the requests.
+    pub fn record_latency(&self, sample: NodeLatency) {
+        let reports = &self.state.latency_reports;
+        let mut collection = reports.collection.lock();
+        let Some(Collection { samples, request_count }) = &mut *collection else { return };
+        *request_count += 1;
+        if samples.len() < MAX_REPORTED_LATENCY_COUNT {
+            samples.push(sample);
+        } else if let Some(old) = samples.get_mut(self.get_runtime().generate_index(*request_count))
+        {
+            *old = sample;
+        }
+        if *request_count == 1 {
+            drop(collection);
+            reports.first_sample.notify_one();
+        }
+    }
+
+    /// Records the latency of `call`, unless it fails or spans a change of the leader.
+    pub async fn measure_leader_call<T>(
+        &self,
+        shard: ShardId,
+        class: LatencyClass,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (leader, start) = (self.get_leader_hint(shard.into()), self.get_runtime().now());
+        let response = call.await?;
+        if let Some(node) = leader.filter(|_| self.get_leader_hint(shard.into()) == leader) {
+            let latency = self.get_runtime().now() - start;
+            self.record_latency(NodeLatency { node, class, latency });
+        }
+        Ok(response)
+    }
+
+    /// An idle client sends nothing. Returns if the reports are refused, as those of a restricted
+    /// certificate are.
+    pub async fn report_latencies(self) {
+        let (runtime, reports) = (self.get_runtime(), &self.state.latency_reports);
+        let mut pause = Duration::ZERO;
+        loop {
+            *reports.collection.lock() = Some(Collection::default());
+            reports.first_sample.notified().await;
+            runtime.sleep(COLLECTION_DURATION).await;
+            let request =
+                ReportLatencies(reports.collection.lock().take().unwrap_or_default().samples);
+            let deadline = runtime.now() + REPORT_TIMEOUT;
+            match self.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await {
+                Ok(next_pause) => pause = next_pause,
+                Err(error) if error.is_transient() => {}
+                Err(_) => return,
+            }
+            runtime.sleep(pause).await;
+        }
+    }
+}

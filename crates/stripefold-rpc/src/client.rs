@@ -11,7 +11,7 @@ use stripefold_platform::{Instant, Network, Runtime};
 use stripefold_protocol::{Address, ClusterId, Error, Request, Result, Scope, decode};
 
 use crate::CapabilityTable;
-use crate::client_connection::{ClientConnection, PendingCall};
+use crate::client_connection::{ClientConnection, PING_DELAY, PendingCall};
 use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
 use crate::handshake::OwnCertificateRevoked;
@@ -131,7 +131,14 @@ impl RpcClient {
     /// ping unanswered. Sends that ping, so a caller that polls this while it waits for a response
     /// notices a silent peer within about 300 ms.
     pub fn is_suspected(&self, address: &Address) -> bool {
-        self.find_connection(address).is_some_and(|connection| connection.check_suspicion())
+        self.find_connection(address)
+            .is_some_and(|connection| connection.check_suspicion(PING_DELAY))
+    }
+
+    /// Like [`Self::is_suspected`], but sends no ping.
+    pub(crate) fn is_already_suspected(&self, address: &Address) -> bool {
+        self.find_connection(address)
+            .is_some_and(|connection| connection.check_suspicion(Duration::MAX))
     }
 
     /// True if `address` has sent a part of a response, or has acknowledged a part of a long request.
@@ -186,7 +193,7 @@ impl RpcClient {
             let previous = connections.get(address);
             previous.cloned().filter(is_usable).unwrap_or_else(|| {
                 let is_suspected =
-                    connections.get(address).is_some_and(|old| old.check_suspicion());
+                    connections.get(address).is_some_and(|old| old.check_suspicion(PING_DELAY));
                 let connection = ClientConnection::open(&self.0.dialer, address, is_suspected);
                 connections.insert(address.clone(), connection.clone());
                 connection

@@ -152,13 +152,13 @@ impl ClientConnection {
         self.state.lock().last_receive_time
     }
 
-    /// Sends a ping if the peer has been silent.
-    pub fn check_suspicion(&self) -> bool {
+    /// Sends a ping if the peer has been silent for `min_silence`.
+    pub fn check_suspicion(&self, min_silence: Duration) -> bool {
         let (mut state, now) = (self.state.lock(), self.runtime.now());
         if let Some(closure) = &state.closure {
             return now < closure.suspicion_end;
         }
-        let ping_age = self.ping_if_silent(&mut state, PING_DELAY);
+        let ping_age = self.ping_if_silent(&mut state, min_silence);
         state.is_suspected || ping_age >= SUSPICION_DELAY
     }
 

@@ -142,7 +142,8 @@ impl ClusterClient {
             }
             let leader_change = route.leader_change.notified();
             let leader = *route.leader.lock();
-            let leader = leader.filter(|node| self.get_address(*node).is_ok());
+            let address = leader.and_then(|node| self.get_address(node).ok());
+            let leader = leader.filter(|_| address.is_some());
             let is_searching = leader.is_none_or(|node| {
                 now - start >= MIN_PROBE_INTERVAL && self.is_node_suspected(node)
             });
@@ -165,7 +166,9 @@ impl ClusterClient {
                 });
             }
 
-            let check_time = now + if is_searching { probe_interval } else { PING_DELAY };
+            let will_search = is_searching
+                || address.is_some_and(|address| self.get_rpc().is_already_suspected(&address));
+            let check_time = now + if will_search { probe_interval } else { PING_DELAY };
             let retry_time = leader.and_then(|node| retry_times.get(node)).unwrap_or(check_time);
             let wake_time = check_time.min(retry_time).min(deadline);
             let (node, result) = tokio::select! {

@@ -59,7 +59,7 @@ define_request!(10, GetFoundingState => FoundingState, Role::NODE);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FoundingState {
     Unfounded(NodeDescription),
-    Founded(ClusterMap),
+    Founded(Box<ClusterMap>),
 }
 
 /// Registers a metadata node and reports the groups that it leads.

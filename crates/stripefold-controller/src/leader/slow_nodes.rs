@@ -31,6 +31,8 @@ const MAX_REQUEST_FACTOR: usize = 3;
 /// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCLUSION_DURATION: Duration = Duration::from_secs(32 * 60);
+/// Assumed for the exclusions of an earlier controller leader.
+const INHERITED_LATENCY: Duration = Duration::from_millis(50);
 
 pub struct SlowNodes {
     /// With their arrival times, oldest first.
@@ -55,7 +57,7 @@ impl SlowNodes {
     /// Continues the exclusions of an earlier controller leader.
     pub fn new(excluded_ids: &BTreeSet<NodeId>, now: Instant) -> Self {
         let duration = MIN_EXCLUSION_DURATION;
-        let exclusion = Exclusion { end: now + duration, duration, latency: MIN_LATE_LATENCY };
+        let exclusion = Exclusion { end: now + duration, duration, latency: INHERITED_LATENCY };
         let exclusions = excluded_ids.iter().map(|id| (*id, exclusion)).collect();
         Self { samples: VecDeque::new(), next_report_time: now, exclusions }
     }
@@ -81,6 +83,7 @@ impl SlowNodes {
             let period = (now - *time).div_duration_f32(PERIOD_DURATION) as u32;
             classes.entry(*class).or_default().entry(*node).or_default().push((*latency, period));
         }
+        classes.retain(|_, nodes| is_representative(map, nodes));
         for (id, latency) in classes.into_values().flat_map(find_slow_nodes) {
             self.exclude_node(map, id, latency, now);
         }
@@ -118,6 +121,13 @@ impl SlowNodes {
         self.exclusions.insert(id, Exclusion { end: now + duration, duration, latency });
         tracing::warn!(node = ?node.name, ?latency, ?duration, "excluding a slow node");
     }
+}
+
+/// If most metadata nodes get no requests, the others have hot shards, however even their counts are.
+fn is_representative(map: &ClusterMap, nodes: &BTreeMap<NodeId, NodeSamples>) -> bool {
+    let tier = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
+    let sampled_count = tier.clone().filter(|node| nodes.contains_key(&node.id)).count();
+    sampled_count == 0 || 2 * sampled_count > tier.count()
 }
 
 /// Returns each slow node with the median latency of its late requests.

@@ -81,7 +81,9 @@ impl Founding {
                 Ok(FoundingState::Unfounded(description))
             }
             Progress::WithoutMap => Err(Error::Busy),
-            Progress::Founded => Ok(FoundingState::Founded(ClusterMap::clone(&cluster.get_map()))),
+            Progress::Founded => {
+                Ok(FoundingState::Founded(ClusterMap::clone(&cluster.get_map()).into()))
+            }
         }
     }
 
@@ -184,7 +186,7 @@ async fn poll_founders(cluster: &ClusterClient, request: &GetFoundingState) -> P
     let (mut founders, mut failed_addresses) = (Vec::new(), Vec::new());
     while let Some((index, result)) = calls.next().await {
         match result {
-            Ok(FoundingState::Founded(map)) => return PollResult::Founded(map.into()),
+            Ok(FoundingState::Founded(map)) => return PollResult::Founded(map),
             Ok(FoundingState::Unfounded(description)) => {
                 // Unlike the advertised address, this one is known to work.
                 let address = addresses[index].clone();

@@ -17,7 +17,10 @@ mod types;
 
 pub use cache::create_loss_error;
 pub use client::UsageReport;
-pub use client::{Client, DirectChange, Permissions, get_permissions};
+pub use client::{
+    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, TreeImport,
+    get_permissions,
+};
 pub use data::{ImageReader, ImageWriter, PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_client::{Client, DirectoryEntry, FileHandle, LookupReply, OpenOptions};
+use stripefold_client::{
+    Client, DirectoryEntry, FileHandle, ImportRecord, LookupReply, OpenOptions,
+};
 use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials};
@@ -154,6 +156,21 @@ impl SimulatedMount {
     pub async fn remove_directory(&self, location: &Location) -> Result<()> {
         self.remove_without_sync(location, FileKind::Directory).await?;
         self.client.sync_directory(location.0).await
+    }
+
+    pub async fn import_tree(
+        &self,
+        location: &Location,
+        records: Vec<ImportRecord>,
+    ) -> Result<InodeId> {
+        let mut import =
+            self.client.begin_import(location.clone(), UserCredentials::ROOT, 0).await?;
+        for record in records {
+            import.add_record(record).await?;
+        }
+        let tree = import.seal_image().await?;
+        let _change = self.begin_entry_change(location);
+        Ok(import.attach_tree(tree).await?.id)
     }
 
     pub async fn remove_tree(&self, location: &Location, user: &UserCredentials) -> Result<()> {

@@ -25,6 +25,7 @@ mod disk_cache;
 mod founding_marker;
 mod generate;
 mod history;
+mod import;
 mod init;
 mod interrupt;
 mod log_filter;

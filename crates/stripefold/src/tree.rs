@@ -17,6 +17,13 @@ pub enum TreeCommand {
     Release { path: PathBuf },
     /// Own a directory in place of another mount, whose unsaved changes there are lost if it is silent
     TakeOver { path: PathBuf },
+    /// Create a tree on a mount at once, from local files or a tar archive
+    Import {
+        /// A directory, an uncompressed tar file, or - for a tar stream
+        source: PathBuf,
+        /// A path on a mount that does not exist
+        target: PathBuf,
+    },
     /// Remove a directory and all below it at once; its space returns in the background
     Remove { path: PathBuf },
     /// Show the bytes and inodes of a directory tree, with its largest children
@@ -31,6 +38,7 @@ impl TreeCommand {
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
+            Self::Import { source, target } => crate::import::import_tree(&source, &target),
             Self::Remove { path } => remove_tree(&path),
             Self::Usage(arguments) => arguments.run(),
         }

@@ -6,6 +6,7 @@ mod directories;
 mod files;
 mod growth;
 mod images;
+mod import;
 mod locks;
 mod mappings;
 mod names;
@@ -31,6 +32,7 @@ use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;
 use self::files::{OpenHandle, OpenInodes};
+pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::statistics::RecentStatistics;
 pub use self::usage::UsageReport;

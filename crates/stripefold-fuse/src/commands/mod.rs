@@ -4,6 +4,7 @@
 mod channel;
 mod clone;
 mod context;
+mod import;
 mod messages;
 mod ownership;
 mod removal;
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 pub use self::channel::CommandChannel;
 pub use self::clone::CloneTree;
 pub use self::context::CommandContext;
+pub use self::import::ImportTree;
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
@@ -51,4 +53,5 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<CloneTree>();
     server.register_command::<ReportUsage>();
     server.register_command::<SetQuota>();
+    server.register_command::<ImportTree>();
 }

@@ -1,5 +1,6 @@
 //! Walks frozen trees outside the log, and drives the deletion of detached ones.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ const BATCH_LENGTH: usize = 32;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 /// The rest of a walk then becomes another step, before its coordinator repeats the request.
 const MAX_WALK_DURATION: Duration = Duration::from_secs(10);
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LINK_DROP_COUNT: usize = 64;
 
 impl Leader {
@@ -92,14 +93,26 @@ impl Leader {
     }
 
     pub(super) async fn delete_detached_trees(self: Arc<Self>) {
-        loop {
-            let has_work = self.read(|reader| {
-                reader.state.list_detached_directories().next().is_some()
+        let has_work = |end| {
+            self.read(|reader| {
+                reader.state.list_detached_directories(end).next().is_some()
                     && reader.state.count_link_drops() < MAX_LINK_DROP_COUNT
-            });
-            if !has_work || self.propose(Command::DeleteDetachedNames).await.is_err() {
-                self.runtime.sleep(IDLE_INTERVAL).await;
+            })
+        };
+        loop {
+            let mut end = Bound::Unbounded;
+            while has_work(end) {
+                match self.propose(Command::DeleteDetachedNames { end }).await {
+                    Ok(_) => {}
+                    // An unreadable image must not delay the other trees.
+                    Err(Error::LazyDirectory(directory)) => {
+                        let result = self.materialize_directory(directory).await;
+                        end = result.map_or(Bound::Excluded(directory), |()| end);
+                    }
+                    Err(_) => break,
+                }
             }
+            self.runtime.sleep(IDLE_INTERVAL).await;
         }
     }
 }

@@ -60,7 +60,9 @@ pub enum Command {
     /// Each directory is paired with the `change_count` that its home shard has received.
     MarkPartitionsClean(Vec<(InodeId, u64)>),
     ClearVolatile(Vec<(InodeId, u64)>),
-    DeleteDetachedNames,
+    DeleteDetachedNames {
+        end: std::ops::Bound<InodeId>,
+    },
     PurgeInodes(Vec<GarbageItem<InodeId>>),
     PurgeExtents(Vec<GarbageItem<ExtentRange>>),
     /// Each stripe is paired with whether all its holders have deleted it.

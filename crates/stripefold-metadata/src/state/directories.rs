@@ -100,7 +100,12 @@ impl Reader<'_> {
     /// Call it before reading entries. A query that fails with `LazyDirectory` is repeated.
     pub(super) fn get_materialized_partition(&self, directory: InodeId) -> Result<Partition> {
         let partition = self.get_partition(directory)?;
-        if partition.is_lazy { Err(Error::LazyDirectory(directory)) } else { Ok(partition) }
+        if partition.is_lazy {
+            // Its descendants would be beyond the reach of the fence.
+            self.check_no_fence(directory)?;
+            return Err(Error::LazyDirectory(directory));
+        }
+        Ok(partition)
     }
 
     pub fn read_partition_attributes(&self, directory: InodeId) -> Result<PartitionAttributes> {

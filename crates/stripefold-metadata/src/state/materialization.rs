@@ -124,7 +124,6 @@ impl Applier<'_> {
 
     /// Empties a lazy directory without materializing it. Returns false, and changes nothing, if it
     /// has entries already or shares hard links with another directory.
-    #[allow(dead_code)]
     pub(super) fn discard_lazy_entries(&mut self, directory: InodeId) -> Result<bool> {
         let source = self.get_reader().find_lazy_directory(directory)?;
         if source.is_none_or(|ImageSource { directory, position, .. }| {

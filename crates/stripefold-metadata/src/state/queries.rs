@@ -1,5 +1,7 @@
 //! Reads of a shard's state.
 
+use std::ops::Bound::Unbounded;
+
 use rustc_hash::FxHashSet;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, MAX_PAGE_LENGTH, ReadDirectory,
@@ -174,7 +176,7 @@ impl Reader<'_> {
             staged_window_count: state.staged_windows.len() as u64,
             session_count: state.sessions.len() as u64,
             lease_count: state.leases.count_leases() as u64,
-            pending_removal_count: (state.list_detached_directories().count()
+            pending_removal_count: (state.list_detached_directories(Unbounded).count()
                 + state.count_link_drops()) as u64,
             transaction_count: state.transactions.len() as u64,
         }

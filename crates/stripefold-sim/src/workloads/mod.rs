@@ -47,7 +47,7 @@ pub enum WorkloadKind {
     Exclusive,
     /// Walks that read listings and files ahead, while other mounts change the tree.
     Trees,
-    /// Whole trees are removed while other mounts change them.
+    /// Whole trees are imported, and removed while other mounts change them.
     TreeRemoval,
     /// Snapshots of a tree that spans shards, while all mounts change it.
     Snapshots,

@@ -1,10 +1,12 @@
-//! Trees are removed at once while other mounts add to them, protect them and move files out.
+//! Trees are imported, and removed while other mounts add to them, protect them and move files out.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use stripefold_client::ImportRecord;
 use stripefold_platform::BoxFuture;
+use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result, UserCredentials};
 
@@ -16,6 +18,8 @@ const FILE_LENGTH: usize = 3000;
 /// Owns every directory but the protected ones.
 const USER: UserCredentials = UserCredentials { uid: 0, gid: 0, groups: None, capabilities: 0 };
 const OTHER_UID: u32 = 7;
+const IMPORTED_PATH: &str = "lazy/deep/large";
+const IMPORTED_LENGTH: usize = 300_000;
 
 /// The location and content seed of a closed file.
 type File = (Location, u64);
@@ -25,6 +29,8 @@ pub(super) struct TreeRemoval {
     last_number: AtomicU64,
     trees: Mutex<Vec<Arc<Tree>>>,
     moved_files: Mutex<Vec<File>>,
+    /// Includes those that have failed.
+    imports: Mutex<Vec<File>>,
 }
 
 struct Tree {
@@ -60,10 +66,38 @@ async fn verify_file(mount: &SimulatedMount, (location, seed): &File) -> Result<
     Ok(())
 }
 
+fn build_records(seed: u64) -> Vec<ImportRecord> {
+    let build_file = |(path, length): (&'static str, usize)| {
+        let inode = describe_new_inode(FileKind::Regular);
+        let inode = inode.into_inode(InodeId::ROOT, InodeId::ROOT, 0, Default::default());
+        let inode = ImageInode { size: length as u64, ..ImageInode::new(&inode, vec![], vec![]) };
+        let bytes = generate_content(seed, length).into();
+        [
+            ImportRecord::Inode { path: path.into(), inode: inode.into() },
+            ImportRecord::Data { offset: 0, bytes },
+        ]
+    };
+    let files = [(IMPORTED_PATH, IMPORTED_LENGTH), ("linked", FILE_LENGTH)];
+    let link = ImportRecord::HardLink { path: "lazy/link".into(), target: "linked".into() };
+    files.into_iter().flat_map(build_file).chain([link]).collect()
+}
+
+/// The tree is absent or whole.
+async fn verify_import(mount: &SimulatedMount, (location, seed): &File) -> Result<()> {
+    let Some(mut inode) = mount.lookup(location).await? else { return Ok(()) };
+    for name in IMPORTED_PATH.split('/') {
+        let found = mount.lookup(&create_location(inode, name)).await?;
+        inode = found.unwrap_or_else(|| panic!("[tree import] {location:?} lacks {name}"));
+    }
+    let is_intact = mount.read_file(inode).await? == generate_content(*seed, IMPORTED_LENGTH);
+    assert!(is_intact, "[tree import] {location:?} has other content");
+    Ok(())
+}
+
 impl TreeRemoval {
     pub fn new(root: InodeId) -> Self {
-        let (last_number, trees, moved_files) = Default::default();
-        Self { root, last_number, trees, moved_files }
+        let (last_number, trees, moved_files, imports) = Default::default();
+        Self { root, last_number, trees, moved_files, imports }
     }
 
     fn allocate_name(&self, directory: InodeId) -> File {
@@ -77,9 +111,15 @@ impl TreeRemoval {
     }
 
     async fn create_tree(&self, mount: &SimulatedMount) -> Result<()> {
-        let (location, _) = self.allocate_name(self.root);
-        let directories = vec![mount.make_node(&location, FileKind::Directory).await?];
-        let history = Mutex::new(History { directories, ..History::default() });
+        let (location, seed) = self.allocate_name(self.root);
+        let (id, files) = if mount.world.generate_bool(0.5) {
+            (mount.make_node(&location, FileKind::Directory).await?, Vec::new())
+        } else {
+            self.imports.lock().push((location.clone(), seed));
+            let id = mount.import_tree(&location, build_records(seed)).await?;
+            (id, vec![((create_location(id, "linked"), seed), None)])
+        };
+        let history = Mutex::new(History { directories: vec![id], files, ..History::default() });
         self.trees.lock().push(Arc::new(Tree { location, history }));
         Ok(())
     }
@@ -197,6 +237,10 @@ impl Workload for TreeRemoval {
                 files.extend(
                     history.files.iter().filter(|_| is_present).map(|(file, _)| file.clone()),
                 );
+            }
+            let imports = self.imports.lock().clone();
+            for import in &imports {
+                verify_import(mount, import).await?;
             }
             for file in &files {
                 verify_file(mount, file).await?;

@@ -1,9 +1,10 @@
 //! The permission checks of `rm -rf`, on a frozen tree.
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::ImageDirectory;
 use stripefold_protocol::{
-    AccessRules, CacheId, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, READ_ACCESS, Result,
-    STICKY_BIT, ShardId, UserCredentials, WRITE_ACCESS,
+    AccessRules, CacheId, Capability, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, READ_ACCESS,
+    Result, STICKY_BIT, ShardId, UserCredentials, WRITE_ACCESS,
 };
 
 use super::MAX_FENCE_DEPTH;
@@ -60,6 +61,24 @@ pub struct WalkPage {
     pub unfenced_checks: Vec<(ShardId, RemovalCheck)>,
 }
 
+/// For a directory with entries. Returns true if `user` also has to own those.
+fn check_directory(rules: &AccessRules, user: &UserCredentials) -> Result<bool> {
+    user.check_access(rules, READ_ACCESS | WRITE_ACCESS | EXECUTE_ACCESS)?;
+    Ok(rules.mode & STICKY_BIT != 0 && !user.is_owner(rules.uid))
+}
+
+/// False if the summary cannot prove that `user` may delete all descendants.
+fn is_removable_by(summary: &ImageDirectory, user: &UserCredentials) -> bool {
+    match &summary.access_rules {
+        Some(list) => list
+            .iter()
+            .all(|rules| !rules.is_directory || check_directory(rules, user) == Ok(false)),
+        None => {
+            user.has_capability(Capability::DacOverride) && user.has_capability(Capability::Fowner)
+        }
+    }
+}
+
 impl Reader<'_> {
     /// Fails with `Conflict` while a transaction from before the fence is changing the directory.
     pub fn check_removal(
@@ -87,6 +106,9 @@ impl Reader<'_> {
         };
         let Some(partition) = self.find_partition(directory)? else { return Ok(()) };
         self.check_no_silent_owner(directory, cache)?;
+        if partition.is_read_only {
+            return Err(Errno::ReadOnly.into());
+        }
         if partition.locked_entry_count > 0 || partition.status != PartitionStatus::Open {
             return Err(Error::Conflict);
         }
@@ -100,13 +122,17 @@ impl Reader<'_> {
         if self.find_exclusive_holder(directory).is_some() {
             page.leased_items.push(WalkItem { is_repetition: true, ..item.clone() });
         } else if partition.entry_count > 0 {
-            user.check_access(&rules, READ_ACCESS | WRITE_ACCESS | EXECUTE_ACCESS)?;
-            should_check_owners = rules.mode & STICKY_BIT != 0 && !user.is_owner(rules.uid);
+            should_check_owners = check_directory(&rules, user)?;
         }
         let mut subdirectory_count =
             if item.is_repetition { 0 } else { partition.subdirectory_count };
         if subdirectory_count == 0 && !should_check_owners {
             return Ok(());
+        }
+        if let Some(source) = partition.is_lazy.then(|| self.find_image_source(directory)) {
+            let summary = source?.filter(|_| !should_check_owners).map(|source| source.directory);
+            let is_removable = summary.is_some_and(|summary| is_removable_by(&summary, user));
+            return is_removable.then_some(()).ok_or(Error::LazyDirectory(directory));
         }
         let start_key = build_key(Prefix::Entry, &[directory.0, start_hash], &[]);
         let (first_position, mut entry_count) = (page.local_items.len(), 0);
@@ -120,7 +146,8 @@ impl Reader<'_> {
             }
             let Some(entry) = record.entry else { return true };
             let mut add_check = |check, depth| match entry.inode.get_shard() {
-                shard if shard == self.state.id && depth <= MAX_FENCE_DEPTH => {
+                // A materialization that has begun can add one level.
+                shard if shard == self.state.id && depth < MAX_FENCE_DEPTH => {
                     let parent = Some(directory);
                     page.local_items.push(WalkItem { check, depth, parent, is_repetition: false });
                 }

@@ -1,7 +1,9 @@
 //! Deletes detached trees from the top. The fences are the queue: each subdirectory gets its own
 //! when it loses its entry.
 
-use stripefold_protocol::{FileKind, InodeId, Result};
+use std::ops::Bound;
+
+use stripefold_protocol::{Error, FileKind, InodeId, Result};
 
 use super::Fence;
 use crate::state::keys::{Prefix, build_key};
@@ -14,11 +16,16 @@ const ENTRY_NAME_COUNT: usize = 128;
 impl ShardState {
     /// With the hash of its next entry. Newest first, which is mostly deepest first and so keeps the
     /// table short.
-    pub fn list_detached_directories(&self) -> impl Iterator<Item = (InodeId, u64)> {
-        self.fences.iter().rev().filter_map(|(directory, fence)| match fence {
-            Fence::Frozen => None,
-            Fence::Detached { next_hash } => Some((*directory, *next_hash)),
-        })
+    pub fn list_detached_directories(
+        &self,
+        end: Bound<InodeId>,
+    ) -> impl Iterator<Item = (InodeId, u64)> {
+        self.fences.range((Bound::Unbounded, end)).rev().filter_map(
+            |(directory, fence)| match fence {
+                Fence::Frozen => None,
+                Fence::Detached { next_hash } => Some((*directory, *next_hash)),
+            },
+        )
     }
 
     /// The transactions that drop links of deleted names in other shards.
@@ -28,10 +35,17 @@ impl ShardState {
 }
 
 impl Applier<'_> {
-    pub(in crate::state) fn delete_detached_names(&mut self) -> Result<()> {
+    /// Keeps its progress when it fails with `LazyDirectory`: hard links have to be counted first.
+    pub(in crate::state) fn delete_detached_names(&mut self, end: Bound<InodeId>) -> Result<()> {
         let (mut remaining_count, mut remote_files) = (ENTRY_NAME_COUNT, Vec::new());
+        let mut result = Ok(());
         while remaining_count > 0 {
-            let Some(position) = self.state.list_detached_directories().next() else { break };
+            let Some(position) = self.state.list_detached_directories(end).next() else { break };
+            let partition = self.get_reader().find_partition(position.0)?.unwrap_or_default();
+            if partition.is_lazy && !self.discard_lazy_entries(position.0)? {
+                result = Err(Error::LazyDirectory(position.0));
+                break;
+            }
             remaining_count -=
                 self.delete_names(position, remaining_count, &mut remote_files)?.max(1);
         }
@@ -39,7 +53,7 @@ impl Applier<'_> {
         if !remote_files.is_empty() {
             self.start_transaction(None, Workflow::DropLinks(remote_files))?;
         }
-        Ok(())
+        result
     }
 
     /// Returns the number of deleted names. Removes the partition if it has none.

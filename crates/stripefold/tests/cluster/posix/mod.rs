@@ -23,5 +23,6 @@ mod snapshots;
 pub mod support;
 mod times;
 mod tools;
+mod tree_import;
 mod tree_removal;
 mod usage;

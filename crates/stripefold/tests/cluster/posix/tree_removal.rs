@@ -100,3 +100,28 @@ fn bad_paths_get_clear_errors() {
     }
     assert_eq!(run_cli_script(&a, "stripefold tree remove link; find *"), "tree\ntree/sub");
 }
+
+#[test]
+fn lazy_directories_are_materialized_only_if_their_summary_leaves_doubt() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    let count_materialized_records = || -> f64 {
+        let name = "stripefold_metadata_materialized_records";
+        (0..3).map(|index| cluster.read_metric(&format!("metadata-{index}"), name)).sum()
+    };
+    let import_and_remove = |setup: &str| {
+        let script = format!(
+            "{setup}; stripefold tree import source tree
+             setpriv --reuid 1000 stripefold tree remove tree || find tree -type f"
+        );
+        run_cli_script(&a, &script)
+    };
+    let setup = "mkdir -p source/a/b/{c,empty}; touch source/a/b/c/file; chown -R 1000 source";
+    assert_eq!((import_and_remove(setup), count_materialized_records()), (String::new(), 0.0));
+    assert_eq!(import_and_remove("chmod 0 source/a/b/empty"), "");
+    assert!(count_materialized_records() > 0.0);
+    assert_eq!(import_and_remove("chmod 555 source/a/b/c"), "tree/a/b/c/file");
+}

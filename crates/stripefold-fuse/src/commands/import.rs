@@ -1,0 +1,65 @@
+//! `tree import`. The caller reads the source, so the kernel checks its permissions there.
+
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use stripefold_client::{ImportRecord, TreeImport};
+use stripefold_protocol::{Name, decode, encode};
+
+use super::{CommandContext, MountCommand};
+
+const MAX_RECORD_LENGTH: usize = 1 << 20;
+const PREFIX_LENGTH: usize = size_of::<u32>();
+
+/// The input is a sequence of length-prefixed records.
+#[derive(Serialize, Deserialize)]
+pub struct ImportTree {
+    pub name: Name,
+    pub umask: u16,
+}
+
+impl ImportTree {
+    pub fn append_record(input: &mut Vec<u8>, record: &ImportRecord) {
+        let bytes = encode(record);
+        input.extend((bytes.len() as u32).to_le_bytes());
+        input.extend(bytes);
+    }
+}
+
+impl MountCommand for ImportTree {
+    type Reply = ();
+    const NAME: &'static str = "import-tree";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let (location, user) = ((context.directory, self.name), context.credentials.clone());
+        let mut import = context.client.begin_import(location, user, self.umask).await?;
+        let store_tree = async {
+            add_records(context, &mut import).await?;
+            anyhow::Ok(import.seal_image().await?)
+        };
+        let tree = context.run_until_cancelled(store_tree).await??;
+        Ok(import.attach_tree(tree).await.map(drop)?)
+    }
+}
+
+async fn add_records(context: &CommandContext, import: &mut TreeImport) -> Result<()> {
+    let (mut input, mut last_path) = (BytesMut::new(), Bytes::new());
+    while let Some(chunk) = context.read_input().await? {
+        input.extend_from_slice(&chunk);
+        while let Some((prefix, rest)) = input.split_first_chunk() {
+            let length = u32::from_le_bytes(*prefix) as usize;
+            ensure!(length <= MAX_RECORD_LENGTH, "an entry exceeds {MAX_RECORD_LENGTH} bytes");
+            let Some(record) = rest.get(..length).map(decode).transpose()? else { break };
+            input.advance(PREFIX_LENGTH + length);
+            if let ImportRecord::Inode { path, .. } | ImportRecord::HardLink { path, .. } = &record
+            {
+                last_path = path.clone();
+            }
+            let result = import.add_record(record).await;
+            result.with_context(|| format!("cannot add \"{}\"", last_path.escape_ascii()))?;
+        }
+    }
+    ensure!(input.is_empty(), "the input ends within a record");
+    Ok(())
+}

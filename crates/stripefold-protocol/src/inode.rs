@@ -86,6 +86,9 @@ pub struct Inode {
     /// Set for good in a snapshot.
     #[serde(default)]
     pub is_read_only: bool,
+    /// Other clones can have the same extents.
+    #[serde(default)]
+    pub is_from_image: bool,
     /// Set once the inode can have a name outside `parent`.
     #[serde(default)]
     pub is_relinked: bool,

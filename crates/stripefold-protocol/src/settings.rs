@@ -101,6 +101,8 @@ pub struct Settings {
     pub read_ahead_size: ByteSize,
     /// Limits the small stripes that a client keeps after writing them. 0 disables that cache.
     pub written_cache_size: ByteSize,
+    /// Limits the bytes of small files that a client keeps for other clones of the same tree.
+    pub clone_cache_size: ByteSize,
     /// Each mount caches file data in a subdirectory of this. Unset by default, since it needs a local
     /// disk. Set it where mounts read the same files again after a remount, or more files than their
     /// memory holds (journal/disk-cache.md).
@@ -149,6 +151,7 @@ impl Default for Settings {
             write_buffer_size: ByteSize::mib(128),
             read_ahead_size: ByteSize::mib(64),
             written_cache_size: ByteSize::mib(32),
+            clone_cache_size: ByteSize::mib(256),
             disk_cache_directory: None,
             disk_cache_size: ByteSize::gib(10),
 
@@ -201,6 +204,7 @@ impl Settings {
             ByteSize(1),
             ByteSize(MAX_FRAGMENT_LENGTH.into()),
         )?;
+        check_range("clone_cache_size", self.clone_cache_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("written_cache_size", self.written_cache_size, ByteSize(0), ByteSize::tib(1))?;
         check_range("disk_cache_size", self.disk_cache_size, ByteSize::mib(2), ByteSize::tib(1))?;
         if let Some(path) = self.disk_cache_directory.as_ref().filter(|path| path.is_relative()) {

@@ -29,6 +29,7 @@ impl Default for ClusterOptions {
             segment_size: bytesize::ByteSize::mib(2),
             // A mount that verifies its own files has to read them from the storage nodes.
             written_cache_size: bytesize::ByteSize(0),
+            clone_cache_size: bytesize::ByteSize(0),
             // A scenario can rely on the fragments of a short file as soon as it is closed.
             inline_limit: bytesize::ByteSize::kib(1),
             ..Settings::default()

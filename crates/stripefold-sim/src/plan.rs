@@ -81,6 +81,7 @@ impl Plan {
             min_fragment_size: ByteSize(*world.choose_item(&[64, 2048, 32 << 10])),
             write_buffer_size: ByteSize::mib(*world.choose_item(&[1, 128])),
             written_cache_size: ByteSize::kib(16),
+            clone_cache_size: ByteSize::kib(32),
             disk_cache_directory: world.generate_bool(0.4).then(|| "/cache".into()),
             disk_cache_size: ByteSize::mib(*world.choose_item(&[2, 32])),
             exclusive_leases: world.generate_bool(0.9),

@@ -76,6 +76,7 @@ fn create_inode(version: u64) -> Inode {
         parent: DIRECTORY,
         is_volatile: false,
         is_read_only: false,
+        is_from_image: false,
         is_relinked: false,
         quota: None,
         partitions: Vec::new(),

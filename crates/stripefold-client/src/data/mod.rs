@@ -5,6 +5,7 @@ mod budget;
 mod buffer_pool;
 mod commit;
 mod compaction;
+mod content_cache;
 mod disk_cache;
 mod extents;
 mod file;
@@ -26,7 +27,6 @@ mod sibling_files;
 mod staged_files;
 mod stripe_reader;
 mod stripe_writer;
-mod written_stripes;
 
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -39,6 +39,7 @@ use stripefold_protocol::{ClusterId, Error, Inode, InodeId, Result, Settings};
 use self::budget::WriteBudget;
 use self::buffer_pool::BufferPool;
 use self::compaction::Compactor;
+use self::content_cache::ContentCache;
 use self::disk_cache::DiskCache;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
@@ -49,7 +50,6 @@ pub use self::pack_store::{PackStore, StoredPack};
 use self::readahead::Prefetches;
 use self::sibling_files::SiblingFiles;
 use self::stripe_writer::StripeWriter;
-use self::written_stripes::WrittenStripes;
 use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::striped::Striped;
@@ -70,7 +70,8 @@ struct Context {
     writer: StripeWriter,
     prefetches: Prefetches,
     sibling_files: SiblingFiles,
-    written_stripes: WrittenStripes,
+    written_stripes: ContentCache,
+    cloned_ranges: ContentCache,
     disk_cache: OnceLock<Arc<DiskCache>>,
     compactor: Compactor,
     image_reader: OnceLock<ImageReader>,
@@ -83,6 +84,7 @@ impl Files {
         let cluster = metadata.get_cluster().clone();
         let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64() as usize;
         let written_cache_size = cluster.get_settings().written_cache_size.as_u64() as usize;
+        let clone_cache_size = cluster.get_settings().clone_cache_size.as_u64() as usize;
         let write_budget = WriteBudget::new(write_buffer_size);
         let batch_capacity = write_budget.batch_capacity;
         let nodes = StorageNodes::new(cluster);
@@ -97,7 +99,8 @@ impl Files {
             batch_buffers: BufferPool::new(batch_capacity, write_buffer_size / batch_capacity),
             prefetches: Prefetches::default(),
             sibling_files: SiblingFiles::default(),
-            written_stripes: WrittenStripes::new(written_cache_size),
+            written_stripes: ContentCache::new(written_cache_size, 256 << 10),
+            cloned_ranges: ContentCache::new(clone_cache_size, 4 << 20),
             disk_cache: OnceLock::new(),
             compactor: Compactor::default(),
             image_reader: OnceLock::new(),

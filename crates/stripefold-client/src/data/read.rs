@@ -130,7 +130,7 @@ impl Context {
             match extent {
                 Extent { data: ExtentData::Inline(bytes), .. } => parts.push(Part::Ready(bytes)),
                 Extent { data: ExtentData::Stripe { stripe, offset, length }, .. } => {
-                    if let Some(bytes) = self.written_stripes.find(stripe.id, offset, length) {
+                    if let Some(bytes) = self.find_cached_range(stripe.id, offset, length) {
                         parts.push(Part::Ready(bytes));
                         continue;
                     }
@@ -145,7 +145,9 @@ impl Context {
         if parts.len() > 1 {
             self.prefetch_shared_spans(&parts);
         }
-        let reads = stream::iter(parts).map(|part| self.read_part(part, deadline));
+        let inode = view.get_inode();
+        let is_shared = inode.is_from_image && inode.size <= self.cloned_ranges.max_length as u64;
+        let reads = stream::iter(parts).map(|part| self.read_part(part, is_shared, deadline));
         reads.buffered(MAX_CONCURRENT_PIECES).try_collect().await
     }
 
@@ -161,14 +163,19 @@ impl Context {
         }
     }
 
-    async fn read_part(&self, part: Part, deadline: Instant) -> Result<Bytes> {
-        match part {
-            Part::Ready(bytes) => Ok(bytes),
-            Part::Stored(piece) => match self.prefetches.read(&piece).await {
-                Some(bytes) => Ok(bytes),
-                None => self.fetch_piece(piece, deadline).await,
-            },
+    async fn read_part(&self, part: Part, is_shared: bool, deadline: Instant) -> Result<Bytes> {
+        let piece = match part {
+            Part::Ready(bytes) => return Ok(bytes),
+            Part::Stored(piece) => piece,
+        };
+        let bytes = match self.prefetches.read(&piece).await {
+            Some(bytes) => bytes,
+            None => self.fetch_piece(piece, deadline).await?,
+        };
+        if is_shared {
+            self.cloned_ranges.insert(piece.stripe.id, piece.start, &bytes);
         }
+        Ok(bytes)
     }
 
     pub(super) fn fetch_piece(

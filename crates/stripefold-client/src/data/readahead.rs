@@ -83,7 +83,7 @@ impl File {
         let mut pieces = Vec::new();
         for extent in view.iterate(start..end).filter_map(|extent| extent.intersect(start, limit)) {
             let ExtentData::Stripe { stripe, offset, length } = extent.data else { continue };
-            if self.context.written_stripes.find(stripe.id, offset, length).is_some() {
+            if self.context.find_cached_range(stripe.id, offset, length).is_some() {
                 continue;
             }
             for piece in Piece::split_range(stripe, offset, length).unwrap_or_default() {

@@ -158,7 +158,7 @@ impl Context {
         let mut pieces = Vec::new();
         for extent in extents {
             if let ExtentData::Stripe { stripe, offset, length } = extent.data
-                && self.written_stripes.find(stripe.id, offset, length).is_none()
+                && self.find_cached_range(stripe.id, offset, length).is_none()
             {
                 pieces.extend(Piece::split_range(stripe, offset, length).unwrap_or_default());
             }

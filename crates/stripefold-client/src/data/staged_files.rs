@@ -7,10 +7,10 @@ use bytes::Bytes;
 use stripefold_protocol::{Extent, ExtentData, Inode, MAX_INLINE_LENGTH};
 
 use super::batch::Change;
+use super::content_cache::ContentId;
 use super::extents::ExtentView;
 use super::file::File;
 use super::read::concatenate;
-use super::written_stripes::ContentId;
 
 pub(super) const MAX_STAGED_SIZE: u64 = 2 * MAX_INLINE_LENGTH as u64;
 
@@ -36,7 +36,7 @@ impl File {
             target.copy_from_slice(&data[bytes.clone()]);
             size = size.max(end);
         }
-        self.context.written_stripes.insert(identify_content(inode), &content);
+        self.context.written_stripes.insert(identify_content(inode), 0, &content);
         if let Some(cache) = self.context.disk_cache.get() {
             cache.insert_file(inode, content.into());
         }

@@ -107,7 +107,7 @@ pub(super) async fn store_data(
             .for_each(|(stripe, chunk)| cache.insert_stripe(*stripe, chunk));
     }
     if let [stripe] = stored.stripes[..] {
-        context.written_stripes.insert(stripe.id, data);
+        context.written_stripes.insert(stripe.id, 0, data);
     }
     Ok(stored)
 }

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use stripefold_protocol::image::{ImageRecord, MAX_IMAGE_RECORD_LENGTH};
+use stripefold_protocol::metadata::DIRECTORY_WEIGHT;
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::Leader;
@@ -41,6 +42,29 @@ impl Leader {
         let mut materializations = self.materializations.lock();
         let completion = materializations.0.entry(directory).or_insert_with(start_task).clone();
         completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
+    }
+
+    /// Starts on the leading lazy `directories` up to `max_weight`, so that they share a log write.
+    pub(super) async fn materialize_ahead(
+        self: &Arc<Self>,
+        directories: impl Iterator<Item = InodeId>,
+        max_weight: usize,
+    ) {
+        let directories: Vec<_> = directories.take(max_weight / DIRECTORY_WEIGHT).collect();
+        let list_lazy_directories = move |reader: Reader<'_>| {
+            let mut weight = 0;
+            let is_selected = |directory: &InodeId| {
+                let Ok(Some(source)) = reader.find_lazy_directory(*directory) else { return false };
+                weight += DIRECTORY_WEIGHT + max_weight.min(source.directory.entry_count as usize);
+                weight <= max_weight
+            };
+            Ok(directories.iter().copied().take_while(is_selected).collect::<Vec<_>>())
+        };
+        if let Ok(lazy) = self.read_with_disk(Arc::new(list_lazy_directories), false).await {
+            lazy.value
+                .into_iter()
+                .for_each(|directory| drop(self.materialize_directory(directory)));
+        }
     }
 
     async fn materialize_batches(self: &Arc<Self>, directory: InodeId) -> Result<()> {

@@ -24,6 +24,7 @@ impl Leader {
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
         while remaining_weight > 0 && !queue.is_empty() {
+            self.materialize_ahead(queue.iter().copied(), remaining_weight).await;
             let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
             let queries =
                 batch.iter().map(|directory| self.read_tree_item(scope, *directory, cache));

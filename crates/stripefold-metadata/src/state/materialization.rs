@@ -273,7 +273,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let mut inode =
             source.to_new_inode().into_inode(id, parent, self.batch.index, source.ctime);
         (inode.atime, inode.mtime, inode.link_count) = (source.atime, source.mtime, link_count);
-        inode.is_read_only = options.is_read_only;
+        (inode.is_from_image, inode.is_read_only) = (true, options.is_read_only);
         if kind == FileKind::Regular {
             inode.size = source.size;
         }

@@ -33,6 +33,8 @@ pub struct StoredInode {
     #[serde(default)]
     is_read_only: bool,
     #[serde(default)]
+    is_from_image: bool,
+    #[serde(default)]
     is_relinked: bool,
     #[serde(default)]
     quota: Option<Box<stripefold_protocol::usage::Usage>>,

@@ -227,6 +227,7 @@ impl NewInode {
             parent,
             is_volatile: false,
             is_read_only: false,
+            is_from_image: false,
             is_relinked: false,
             quota: None,
             partitions: Vec::new(),

@@ -3,7 +3,7 @@
 use stripefold_client::{OpenOptions, audit_references};
 use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode, XattrCondition};
-use stripefold_protocol::{Errno, UserCredentials};
+use stripefold_protocol::{Errno, NodeKind, UserCredentials};
 use stripefold_sim::checks::{check_reclamation, check_references, remove_tree};
 use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolve_path};
 
@@ -175,5 +175,22 @@ fn image_of_a_dead_writer_is_reclaimed() {
         assert_eq!(audit_references(scenario.cluster.get_admin()).await.unwrap().holds.len(), 2);
         scenario.a.machine.kill();
         scenario.wait_for_reclamation().await;
+    });
+}
+
+#[test]
+fn second_clone_reads_from_the_cache_of_the_first() {
+    let configure = |settings: &mut Settings| settings.clone_cache_size.0 = 1 << 20;
+    run_scenario(1, configure, async |Scenario { a, cluster, .. }| {
+        let (writer, length) = (a.client.begin_image(ShardId(0)).await.unwrap(), 300_000);
+        let tree = create_model(&[("/f", 1)], length).write_image(&writer, 1 << 20).await.unwrap();
+        let mut files = Vec::new();
+        for name in ["first", "second"] {
+            files.push(resolve_path(a, attach_clone(a, name, &tree).await, "/f").await.unwrap());
+        }
+        for file in files {
+            assert_eq!(a.read_file(file).await.unwrap(), generate_content(1, length));
+            cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.kill());
+        }
     });
 }

@@ -106,6 +106,7 @@ mod tests {
             parent: InodeId::ROOT,
             is_volatile: false,
             is_read_only: false,
+            is_from_image: false,
             is_relinked: false,
             quota: None,
             partitions: Vec::new(),

@@ -104,6 +104,7 @@ impl TestCluster {
             .with_setting("segment_size=4MiB")
             // A mount that verifies its own files has to read them from the storage nodes.
             .with_setting("written_cache_size=0")
+            .with_setting("clone_cache_size=0")
     }
 
     pub fn start() -> Self {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{LeaseKey, Lookup};
+use stripefold_protocol::usage::{MAX_NAME_DIRECTORY_COUNT, MAX_USAGE_DELAY};
 use stripefold_protocol::{
     CacheId, Errno, Error, FileKind, Inode, InodeId, Name, Permission, Request, Result, Scope,
     ShardId, get_entry_shard,
@@ -15,7 +16,8 @@ use stripefold_protocol::{
 use stripefold_rpc::{ClusterClient, NamespaceGuard};
 
 use crate::node::Shards;
-use crate::requests::ReadCommittedInode;
+use crate::requests::{NamedInode, ReadCommittedInode};
+use crate::scope_routes::read_named_inode;
 use crate::state::MAX_DIRECTORY_DEPTH;
 
 /// For this long a directory stays accessible after it has left a scope.
@@ -84,18 +86,73 @@ impl Guard {
     ) -> Result<Arc<Inode>> {
         // An absent inode is refused too, because it can be created before the handler runs.
         let directory = self.find_inode(id, max_age).await?.ok_or(Errno::Stale)?;
-        let mut ancestor = directory.clone();
+        let is_in_scope = self.is_reachable(scope, scope.root, directory.clone(), max_age).await?;
+        // The directories above the subtree hold quotas that apply to it.
+        let is_above_scope = async {
+            let root = self.find_inode(scope.root, max_age).await?.ok_or(Errno::Stale)?;
+            self.is_reachable(Scope::UNRESTRICTED, id, root, max_age).await
+        };
+        if !is_in_scope && (permission != Permission::Inspect || !is_above_scope.await?) {
+            return Err(Errno::AccessDenied.into());
+        }
+        scope.check_permission(&directory, permission).map(|()| directory)
+    }
+
+    /// True if `scope` can search the path from `top` down to `directory`.
+    async fn is_reachable(
+        &self,
+        scope: Scope,
+        top: InodeId,
+        mut directory: Arc<Inode>,
+        max_age: Duration,
+    ) -> Result<bool> {
         for _ in 0..MAX_DIRECTORY_DEPTH {
-            if ancestor.id == scope.root {
-                return scope.check_permission(&directory, permission).map(|()| directory);
-            }
-            if ancestor.id == InodeId::ROOT || ancestor.kind != FileKind::Directory {
+            if [top, InodeId::ROOT].contains(&directory.id) || directory.kind != FileKind::Directory
+            {
                 break;
             }
-            ancestor = self.find_inode(ancestor.parent, max_age).await?.ok_or(Errno::Stale)?;
-            scope.check_permission(&ancestor, Permission::Search)?;
+            directory = self.find_inode(directory.parent, max_age).await?.ok_or(Errno::Stale)?;
+            if scope.check_permission(&directory, Permission::Search).is_err() {
+                return Ok(false);
+            }
         }
-        Err(Errno::AccessDenied.into())
+        Ok(directory.id == top)
+    }
+
+    /// For a file that was in the scope once. Fails with `Stale` if all its names have left.
+    async fn check_file(&self, scope: Scope, id: InodeId, permission: Permission) -> Result<()> {
+        let (runtime, mut backoff) = (self.cluster.get_runtime(), Backoff::FOREGROUND);
+        // A new name in another shard reaches the file's own shard with a delay.
+        let deadline = runtime.now() + MAX_USAGE_DELAY;
+        let mut max_age = MAX_DIRECTORY_AGE;
+        loop {
+            let is_last_attempt = runtime.now() >= deadline;
+            // An absent file is deleted, or has a number that is reserved for this client.
+            let Some((file, names)) = self.read_inode(id).await? else { return Ok(()) };
+            if names.is_empty() || names.len() >= MAX_NAME_DIRECTORY_COUNT - 1 {
+                return scope.check_permission(&file, permission);
+            }
+            for (directory, _) in names {
+                match self.check_ancestors(scope, directory, Permission::Search, max_age).await {
+                    Err(Error::Posix(_)) => {}
+                    result => return result.and(scope.check_permission(&file, permission)),
+                }
+            }
+            if is_last_attempt {
+                return Err(Errno::Stale.into());
+            }
+            max_age = Duration::ZERO;
+            backoff.wait(runtime).await;
+        }
+    }
+
+    async fn read_inode(&self, inode: InodeId) -> Result<Option<NamedInode>> {
+        let shard = inode.get_shard();
+        match self.shards.upgrade().ok_or(Error::Busy)?.get_leader(shard) {
+            Ok(leader) => read_named_inode(&leader, inode).await.map_err(|_| Error::Busy),
+            Err(_) if self.cluster.get_map().get_replicas(shard.into()).is_empty() => Ok(None),
+            Err(_) => self.call_shard(shard, &ReadCommittedInode { inode }).await,
+        }
     }
 
     async fn find_inode(&self, id: InodeId, max_age: Duration) -> Result<Option<Arc<Inode>>> {
@@ -104,19 +161,7 @@ impl Guard {
         if let Some((directory, _)) = cached.filter(|(_, time)| now - *time < max_age) {
             return Ok(Some(directory));
         }
-        let shard = id.get_shard();
-        let inode = match self.shards.upgrade().ok_or(Error::Busy)?.get_leader(shard) {
-            Ok(leader) => {
-                leader
-                    .query(move |reader| reader.read_inode(id))
-                    .await
-                    .map_err(|_| Error::Busy)?
-                    .value
-            }
-            Err(_) if self.cluster.get_map().get_replicas(shard.into()).is_empty() => None,
-            Err(_) => self.call_shard(shard, &ReadCommittedInode { inode: id }).await?,
-        };
-        let inode = inode.map(Arc::new);
+        let inode = self.read_inode(id).await?.map(|(inode, _)| Arc::new(inode));
         if let Some(directory) = inode.clone().filter(|inode| inode.kind == FileKind::Directory) {
             let mut directories = self.directories.lock();
             if directories.len() >= MAX_DIRECTORY_COUNT {
@@ -149,12 +194,10 @@ impl NamespaceGuard for Guard {
             if !has_capability {
                 return self.check_directory(scope, id, permission).await.map(drop);
             }
-            if !scope.is_root_squashed || permission == Permission::Inspect {
+            if permission == Permission::Hold {
                 return Ok(());
             }
-            // An absent file is deleted, or has a number that is reserved for this client.
-            let file = self.find_inode(id, Duration::ZERO).await?;
-            file.map_or(Ok(()), |file| scope.check_permission(&file, permission))
+            self.check_file(scope, id, permission).await
         })
     }
 
@@ -171,12 +214,9 @@ impl NamespaceGuard for Guard {
             }
             let shard = get_entry_shard(directory, &inode.partitions, &name);
             let request = Lookup { shard, directory, name, cache: CacheId::default() };
-            match self.call_shard(shard, &request).await?.value {
-                Some(found) => {
-                    self.check_inode(scope, found.entry.inode, Permission::Own, true).await
-                }
-                None => Ok(()),
-            }
+            let Some(found) = self.call_shard(shard, &request).await?.value else { return Ok(()) };
+            let inode = self.find_inode(found.entry.inode, Duration::ZERO).await?;
+            inode.map_or(Ok(()), |inode| scope.check_permission(&inode, Permission::Own))
         })
     }
 }

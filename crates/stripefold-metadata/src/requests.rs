@@ -33,7 +33,10 @@ define_request!(151, PushSummaries => (), Role::NODE);
 pub struct ReadCommittedInode {
     pub inode: InodeId,
 }
-define_request!(623, ReadCommittedInode => Option<stripefold_protocol::Inode>, Role::NODE);
+define_request!(623, ReadCommittedInode => Option<NamedInode>, Role::NODE);
+
+/// An inode with the result of [`stripefold_protocol::usage::GetNameCounts`].
+pub type NamedInode = (stripefold_protocol::Inode, Vec<(InodeId, i64)>);
 
 /// Delivers usage changes to the shard of their inodes. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

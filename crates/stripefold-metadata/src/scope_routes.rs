@@ -11,7 +11,7 @@ use stripefold_rpc::{Authorizer, Router};
 
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::ReadCommittedInode;
+use crate::requests::{NamedInode, ReadCommittedInode};
 use crate::state::Command;
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 16;
@@ -28,7 +28,7 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
         let node = node.clone();
         async move {
             let leader = node.wait_for_election(inode.get_shard()).await?;
-            Ok(leader.query(move |reader| reader.read_inode(inode)).await?.value)
+            read_named_inode(&leader, inode).await
         }
     });
     let permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODING_COUNT);
@@ -42,6 +42,13 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
             pack_store.read_range(stripe, range.start, range.len() as u32).await
         }
     });
+}
+
+pub async fn read_named_inode(leader: &Arc<Leader>, id: InodeId) -> Result<Option<NamedInode>> {
+    let query = leader.query(move |reader| {
+        reader.read_inode(id)?.map(|inode| Ok((inode, reader.read_name_counts(id)?))).transpose()
+    });
+    Ok(query.await?.value)
 }
 
 async fn get_capability_key(shards: Arc<Shards>) -> Result<[u8; 32]> {

@@ -28,6 +28,8 @@ pub enum Access {
     /// Removes or replaces a name of a directory.
     Removal(InodeId, Name),
     Superuser,
+    /// A change that needs no permission of its own.
+    Change,
     /// Reads a range of a stripe's user data.
     StripeRead(StripeId, std::ops::Range<u32>),
     StripeWrite(StripeId),
@@ -83,7 +85,7 @@ impl Access {
                 [Some(bytes), get_session(stripe)]
             }
             Self::StripeWrite(stripe) => [get_session(stripe), None],
-            Self::Removal(..) | Self::Superuser => [None, None],
+            Self::Removal(..) | Self::Superuser | Self::Change => [None, None],
         };
         resources.into_iter().flatten()
     }
@@ -119,12 +121,15 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
-        ReturnLocks => vec![Inode(request.inode, Inspect)],
+        ReturnLocks => vec![Inode(request.inode, Hold)],
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],
         RequestQuotaCredit => vec![Inode(request.directory, Inspect)],
-        RecordAccesses => request.accesses.iter().map(|item| Inode(item.inode, Inspect)).collect(),
+        RecordAccesses => {
+            let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
+            reads.chain([Access::Change]).collect()
+        },
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {
@@ -195,7 +200,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             _ => vec![Inode(*inode, Own), Access::Superuser],
         },
         Operation::SetPinned { inodes, is_pinned: true } => {
-            inodes.iter().map(|inode| Inode(*inode, Inspect)).collect()
+            inodes.iter().map(|inode| Inode(*inode, Hold)).collect()
         }
         Operation::ChangeSnapshots(_) => return None,
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],

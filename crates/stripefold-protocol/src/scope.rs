@@ -23,7 +23,9 @@ pub struct Scope {
 /// What a request does to an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permission {
-    /// Reads attributes, or holds a pin.
+    /// Keeps a pin or returns a lock, also of a file that has left the scope.
+    Hold,
+    /// Reads attributes, also of the directories above the subtree.
     Inspect,
     Search,
     /// Reads data, or lists a directory.
@@ -81,9 +83,10 @@ impl Scope {
         let has_bits = |bits: u16| (bits | u16::from(is_directory)) & !granted_bits == 0;
         let runs_as_root = !is_directory
             && (inode.uid == 0 && inode.mode & SETUID_BIT != 0
-                || inode.gid == 0 && inode.mode & SETGID_BIT != 0);
+                || inode.gid == 0 && inode.mode & SETGID_BIT != 0
+                || inode.security.has_value(SecurityXattr::Capability));
         let (is_permitted, errno) = match permission {
-            Permission::Inspect => return Ok(()),
+            Permission::Hold | Permission::Inspect => return Ok(()),
             Permission::Search => (has_bits(0o1), Errno::AccessDenied),
             Permission::Read => (has_bits(0o4), Errno::AccessDenied),
             Permission::Write => (has_bits(0o2) && !runs_as_root, Errno::AccessDenied),
@@ -117,7 +120,7 @@ impl Scope {
 
 impl Permission {
     pub fn is_change(self) -> bool {
-        !matches!(self, Self::Inspect | Self::Search | Self::Read)
+        !matches!(self, Self::Hold | Self::Inspect | Self::Search | Self::Read)
     }
 }
 

@@ -49,7 +49,9 @@ pub(crate) fn check_scope(scope: Scope, access: &Access) -> Result<()> {
     match access {
         Access::Inode(_, permission) if !permission.is_change() => Ok(()),
         Access::StripeRead(..) => Ok(()),
-        Access::Inode(..) | Access::Removal(..) | Access::StripeWrite(_) => scope.check_writable(),
+        Access::Inode(..) | Access::Removal(..) | Access::StripeWrite(_) | Access::Change => {
+            scope.check_writable()
+        }
         Access::Superuser => scope.check_superuser(),
     }
 }
@@ -90,7 +92,7 @@ impl Authorizer {
                 namespace.check_removal(peer.scope, directory, name).await
             }
             (Access::StripeRead(..) | Access::StripeWrite(_), _) if has_capability => Ok(()),
-            (Access::Superuser, _) => peer.scope.check_superuser(),
+            (access @ (Access::Superuser | Access::Change), _) => check_scope(peer.scope, &access),
             _ => Err(Errno::AccessDenied.into()),
         }
     }

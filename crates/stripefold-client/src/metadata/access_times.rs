@@ -20,7 +20,7 @@ pub(super) type PendingAccesses = BTreeMap<InodeId, FileAccess>;
 impl Metadata {
     pub fn record_access(&self, inode: &Inode) {
         let time = self.clock.choose_time();
-        if inode.is_atime_outdated(time) {
+        if inode.is_atime_outdated(time) && !self.cluster.get_rpc().get_scope().is_read_only {
             let mut pending = self.pending_accesses.lock();
             if pending.len() < MAX_PENDING_ACCESS_COUNT {
                 pending.insert(

@@ -59,7 +59,8 @@ impl Metadata {
         let mut quotas = QuotaList::new();
         for _ in 0..MAX_ANCESTOR_COUNT {
             let inode = match self.get_inode(directory).await {
-                Err(Error::Posix(Errno::Stale)) => break,
+                // A hard link can be outside the scope of the certificate.
+                Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
                 result => result?,
             };
             quotas.extend(inode.quota.as_ref().map(|limit| (directory, (**limit, 1))));

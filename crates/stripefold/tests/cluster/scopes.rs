@@ -225,9 +225,9 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
 
     for inode in [InodeId::ROOT, secret, packed, striped, left] {
         let shard = inode.get_shard();
-        assert_denied(
-            caller.call_shard(shard, GetInodes { shard, inodes: vec![inode], cache: CACHE }),
-        );
+        let result =
+            caller.call_shard(shard, GetInodes { shard, inodes: vec![inode], cache: CACHE });
+        assert_eq!(result.err(), (inode != InodeId::ROOT).then_some(Errno::AccessDenied.into()));
         assert_denied(caller.call_shard(shard, GetXattrs { inode }));
         assert_denied(caller.read_first_extent(inode));
         assert_denied(caller.send_operation(inode, build_truncation(inode)));
@@ -261,7 +261,10 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
             keys: keys.into(),
             urgent_keys: keys.into(),
         };
-        assert_eq!(caller.call_shard(shard, request).unwrap(), [None; 3]);
+        let grants = caller.call_shard(shard, request).unwrap();
+        // The attributes of an ancestor hold its quota.
+        let expected = [false, directory == InodeId::ROOT, false];
+        assert!(grants.iter().map(Option::is_some).eq(expected), "{grants:?}");
     }
 
     let (pack, own_range) = caller.wait_for_stripe(own_file);
@@ -293,6 +296,12 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
     wait_until("the moved directory is refused", || {
         caller.look_up_name(secret, "striped").is_err()
     });
+    assert_eq!(caller.read_first_extent(striped), Err(Errno::Stale.into()));
+    fs::rename(root.join("tenant/packed"), root.join("secret/moved")).unwrap();
+    wait_until("the moved file is refused", || {
+        caller.send_operation(own_file, build_truncation(own_file)).err()
+            == Some(Errno::Stale.into())
+    });
 }
 
 #[test]
@@ -317,6 +326,18 @@ fn a_subtree_mount_works_with_two_storage_nodes_down() {
         assert!(bytes == content);
     }
 
+    run_command(
+        cluster
+            .create_command(&["quota", "set", "--bytes", "20MiB"])
+            .arg(cluster.get_mountpoint(0)),
+    );
+    assert_errno(fs::write(inside.join("a/large"), vec![1; 30 << 20]), libc::EDQUOT);
+    run_command(cluster.create_command(&["tree", "usage"]).arg(inside));
+    let mut clone = cluster.create_command(&["tree", "clone", "a", "copy"]);
+    let output = run_failing_command(clone.current_dir(inside));
+    assert!(output.contains("restricted certificate"), "{output}");
+    run_command(cluster.create_command(&["tree", "remove"]).arg(inside.join("a")));
+
     let map = caller.cluster.get_map();
     for slot in
         pack.iterate_slots().skip((range.start / pack.get_fragment_length()) as usize).take(2)
@@ -338,13 +359,18 @@ fn a_read_only_certificate_changes_nothing() {
     assert_errno(fs::write(&path, ""), libc::EROFS);
 
     let (file, directory) = (get_inode_id(&path), get_inode_id(path.parent().unwrap()));
+    let accesses =
+        vec![FileAccess { inode: file, previous_atime: Timestamp(0), time: Timestamp(1) }];
     let errors = [
+        caller
+            .call_shard(file.get_shard(), RecordAccesses { shard: file.get_shard(), accesses })
+            .unwrap_err(),
         caller.send_operation(file, build_truncation(file)).unwrap_err(),
         caller.send_operation(directory, build_creation(directory, 1)).unwrap_err(),
         caller.send_operation(directory, build_rename(directory, directory)).unwrap_err(),
         caller.write_fragment(caller.wait_for_stripe(file).0).unwrap_err(),
     ];
-    assert_eq!(errors.map(|error| error.to_errno()), [Errno::ReadOnly; 4]);
+    assert_eq!(errors.map(|error| error.to_errno()), [Errno::ReadOnly; 5]);
     let result = caller.call_shard(InodeId::ROOT.get_shard(), GetCapabilityKey);
     assert!(matches!(result, Err(Error::Unauthorized(_))));
 }

@@ -100,6 +100,7 @@ fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
 
 impl Adapter {
     pub async fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Bytes> {
+        self.detect_overlay_directory(inode, name);
         match parse_acl_name(name).and_then(|xattr| self.acls.find_value(inode, xattr)) {
             Some(result) => result,
             None => self.client.get_xattr(inode, name).await,
@@ -114,6 +115,7 @@ impl Adapter {
         condition: XattrCondition,
         should_clear_setgid: bool,
     ) -> Result<()> {
+        self.detect_overlay_directory(inode, name);
         if should_clear_setgid {
             let mode = self.client.get_needed_attributes(inode, || false).await?.inode.mode;
             if mode & SETGID_BIT != 0 {

@@ -51,6 +51,7 @@ pub struct Adapter {
     /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
     setid_filter: InodeFilter,
     pub acls: ReportedAcls,
+    pub overlay_directories: InodeFilter,
 }
 
 /// The mode after a write, truncation or change of owner, if that differs.
@@ -87,6 +88,7 @@ impl Adapter {
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
+            overlay_directories: InodeFilter::default(),
         }
     }
 

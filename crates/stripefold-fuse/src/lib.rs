@@ -13,6 +13,7 @@ mod inode_filter;
 mod invalidation;
 mod locks;
 mod mount;
+mod overlayfs;
 mod procfs;
 mod readers;
 mod request_barrier;

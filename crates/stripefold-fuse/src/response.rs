@@ -13,6 +13,7 @@ use fuser::{
 };
 use stripefold_client::{
     AttributeReply, DirectoryEntry, EntryReply, FileHandle, FileSystemStatistics, LookupReply,
+    Validity,
 };
 use stripefold_coherence::{EntryTimeouts, ReplyKind};
 use stripefold_protocol::metadata::{FileLock, LockMode};
@@ -149,6 +150,8 @@ impl Response<ReplyEntry> for LookupReply {
         match self {
             Self::Found(entry) => entry.send(reply, call),
             Self::Absent(validity) => {
+                let is_in_overlay = call.adapter.overlay_directories.may_contain(call.inode);
+                let validity = if is_in_overlay { &Validity::default() } else { validity };
                 let timeout =
                     call.tracking.as_ref().zip(call.name.clone()).map(|(request, name)| {
                         call.adapter.coherence.grant_absence(

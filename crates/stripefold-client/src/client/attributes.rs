@@ -22,14 +22,18 @@ impl Client {
         needs_times: impl FnOnce() -> bool,
     ) -> Result<AttributeReply> {
         let metadata = &self.0.metadata;
-        let kind = metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode));
-        if kind != Some(FileKind::Directory) {
+        if self.find_kind(inode) != Some(FileKind::Directory) {
             let inode = metadata.get_inode(inode).await?;
             if inode.kind != FileKind::Directory {
                 return Ok(self.create_attribute_reply(inode));
             }
         }
         metadata.get_directory(inode, needs_times).await
+    }
+
+    /// The kind of `inode`, if it is cached.
+    pub fn find_kind(&self, inode: InodeId) -> Option<FileKind> {
+        self.0.metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode))
     }
 
     /// The attributes of an open file without a message. They can lack the changes that other

@@ -16,12 +16,11 @@ mod striped;
 mod types;
 
 pub use cache::create_loss_error;
-pub use client::UsageReport;
 pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, TreeImport,
-    get_permissions,
+    UsageReport, get_permissions,
 };
-pub use data::{ImageReader, ImageWriter, PackStore, StoredPack};
+pub use data::{ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore, StoredPack};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;

@@ -26,6 +26,7 @@ pub struct ReferenceAudit {
     pub images: BTreeMap<ImageId, Vec<Extent>>,
     pub attachments: BTreeMap<PinId, ImageId>,
     pins: BTreeSet<(ImageId, PinId)>,
+    copies: BTreeMap<ImageId, InodeId>,
     changing_images: BTreeSet<ImageId>,
     used_attachments: BTreeSet<PinId>,
 }
@@ -91,6 +92,7 @@ impl ReferenceAudit {
             ReferenceRow::Pin(image, pin) => _ = self.pins.insert((image, pin)),
             ReferenceRow::Attachment(image, pin) => _ = self.attachments.insert(pin, image),
             ReferenceRow::Hold(image, stripe) => _ = self.holds.insert((stripe.id, image), stripe),
+            ReferenceRow::Copy(holder, inode) => _ = self.copies.insert(holder, inode),
             ReferenceRow::LazyDirectory(id) => _ = self.lazy_directories.insert(id),
             ReferenceRow::PendingLinks(id, count) => _ = self.pending_link_counts.insert(id, count),
             _ => {}
@@ -103,6 +105,9 @@ impl ReferenceAudit {
         for stripe in self.holds.values().filter(|stripe| stripe.id.shard == shard) {
             stripes.get_count(stripe.id).1 += u64::from(stripe.length);
         }
+        let copied_stripes: BTreeSet<_> = (self.holds.keys())
+            .filter_map(|(stripe, holder)| Some((*self.copies.get(holder)?, *stripe)))
+            .collect();
         // The attachments of the last inode, and of those whose extents follow later.
         let (mut last_inode, mut long_inodes) = (None, BTreeMap::new());
         let visit_row = |row| match row {
@@ -116,6 +121,8 @@ impl ReferenceAudit {
             ReferenceRow::Extent { stripe, length, .. } if stripe.shard == shard => {
                 stripes.get_count(stripe).1 += u64::from(length);
             }
+            ReferenceRow::Extent { inode, stripe, .. }
+                if copied_stripes.contains(&(inode, stripe)) => {}
             ReferenceRow::Extent { inode, stripe, .. } => {
                 let last_pin = last_inode.filter(|(id, _)| *id == inode).map(|(_, pin)| pin);
                 let pin = last_pin.or_else(|| long_inodes.get(&inode).copied());
@@ -156,7 +163,9 @@ impl ReferenceAudit {
             check(is_used, &|| format!("image {image} has no pin and is not being deleted"));
         }
         for (_, image) in self.holds.keys() {
-            let is_used = self.images.contains_key(image) || is_changing(image);
+            let is_used = self.images.contains_key(image)
+                || self.copies.contains_key(image)
+                || is_changing(image);
             check(is_used, &|| format!("deleted image {image} still holds stripes"));
         }
     }

@@ -144,6 +144,26 @@ impl Adapter {
         Ok(())
     }
 
+    /// Copies up to `length` bytes to the position of `target`.
+    pub async fn copy_range(
+        &self,
+        source: (FileHandle, u64),
+        target: WriteRequest,
+        mut length: u64,
+    ) -> Result<u64> {
+        let (WriteRequest { handle, offset, .. }, range) =
+            (target, target.get_range(length as usize));
+        let copy = async {
+            length = self.client.copy_range(source, (handle, offset), length).await?;
+            Ok(())
+        };
+        let change = self.client.change_directly(handle, range, copy).await?;
+        if length > 0 {
+            self.finish_write(target, length as usize, Some(change)).await?;
+        }
+        Ok(length)
+    }
+
     pub async fn allocate(
         &self,
         inode: InodeId,

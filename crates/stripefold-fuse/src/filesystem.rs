@@ -535,12 +535,21 @@ impl Filesystem for RequestHandler {
         reply.error(Errno::ENOSYS);
     }
 
-    /// The kernel then copies with READ and WRITE. fuser's default would log.
     fn copy_file_range(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: u64, _: INodeNo, _: FileHandle, _: u64,
-        _: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64,
+        inode: INodeNo, handle: FileHandle, offset: u64, length: u64, _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
     ) {
-        reply.error(Errno::ENOSYS);
+        // After a copy the kernel discards whole pages, even with a mapping's stores beside the range.
+        let is_mapped = || self.0.client.find_mapped_size(to_id(inode)).is_some();
+        if length < client::MIN_SHARED_LENGTH || is_mapped() {
+            // The kernel then copies with READ and WRITE.
+            return self.0.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));
+        }
+        let (call, source) = (self.begin(request, inode), (to_handle(source), source_offset));
+        let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::empty());
+        let target = WriteRequest { inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
+        respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
     }
 
     fn ioctl(

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileAttr, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    FileAttr, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCopyFileRange,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use stripefold_client::{
     AttributeReply, DirectoryEntry, EntryReply, FileHandle, FileSystemStatistics, LookupReply,
@@ -45,7 +45,7 @@ macro_rules! implement_error_reply {
 
 implement_error_reply!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus);
 implement_error_reply!(ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs);
-implement_error_reply!(ReplyIoctl, ReplyWrite, ReplyXattr);
+implement_error_reply!(ReplyCopyFileRange, ReplyIoctl, ReplyWrite, ReplyXattr);
 
 /// The result of a successful request.
 pub trait Response<R>: Send + Sized + 'static {
@@ -102,6 +102,12 @@ impl Response<ReplyData> for Bytes {
 impl Response<ReplyIoctl> for Bytes {
     fn send(&self, reply: ReplyIoctl, _: &Call) {
         reply.ioctl(0, self);
+    }
+}
+
+impl Response<ReplyCopyFileRange> for u64 {
+    fn send(&self, reply: ReplyCopyFileRange, _: &Call) {
+        reply.copied(*self);
     }
 }
 

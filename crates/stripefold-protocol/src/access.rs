@@ -205,7 +205,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::ChangeSnapshots(_) => return None,
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
-        Operation::SetQuota { .. } => return None,
+        Operation::SetQuota { .. } | Operation::ShareExtents(_) => return None,
         Operation::CreateAndCommit { .. } => return None,
         Operation::ChangeImage { .. } | Operation::AttachImage { .. } => return None,
     })

@@ -173,6 +173,18 @@ impl Client {
         self.get_writable_handle(handle)?.file.append(data).await
     }
 
+    /// `copy_file_range`. Each handle is paired with its offset. Returns the length that it has committed.
+    pub async fn copy_range(
+        &self,
+        (source, source_offset): (FileHandle, u64),
+        (target, target_offset): (FileHandle, u64),
+        length: u64,
+    ) -> Result<u64> {
+        let (source, target) = (self.get_handle(source)?, self.get_writable_handle(target)?);
+        let range = source_offset..source_offset.saturating_add(length);
+        target.file.copy_range(&source.file, range, target_offset).await
+    }
+
     pub async fn allocate(
         &self,
         handle: FileHandle,

@@ -19,7 +19,7 @@ use crate::{AllocateMode, SeekTarget};
 /// After buffered writes are lost, every write and close of the handles that were open fails, so
 /// that no data is stored behind the gap. An `fsync` reports the loss and clears it for its handle.
 pub(crate) struct OpenFile {
-    file: Arc<File>,
+    pub(super) file: Arc<File>,
     /// The file's `failure_count` at the open or the last `fsync`.
     seen_failure_count: AtomicU64,
 }
@@ -160,7 +160,7 @@ impl OpenFile {
         result
     }
 
-    fn check_failure(&self, state: &FileState) -> Result<()> {
+    pub(super) fn check_failure(&self, state: &FileState) -> Result<()> {
         let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
         let failure = state.last_failure.as_ref().filter(|_| is_unseen).cloned();
         self.file.find_create_failure().or(failure).map_or(Ok(()), Err)
@@ -206,7 +206,7 @@ impl OpenFile {
     }
 }
 
-fn compute_end(offset: u64, length: u64) -> Result<u64> {
+pub(super) fn compute_end(offset: u64, length: u64) -> Result<u64> {
     let end = offset.checked_add(length).filter(|&end| end <= MAX_FILE_SIZE);
     end.ok_or(Errno::FileTooLarge.into())
 }

@@ -113,6 +113,7 @@ pub(super) fn list_changed_names(
 /// The inode that `operation` changes, other than the directories and targets of its names.
 pub(super) fn find_changed_inode(operation: &Operation) -> Option<InodeId> {
     match operation {
+        Operation::ShareExtents(request) => Some(request.inode),
         Operation::Link { target, .. } => Some(target.inode),
         Operation::Commit { inode, .. }
         | Operation::SetQuota { directory: inode, .. }

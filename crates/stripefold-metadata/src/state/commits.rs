@@ -17,8 +17,22 @@ impl Applier<'_> {
     pub(super) fn commit(
         &mut self,
         session: SessionId,
+        record: InodeRecord,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    ) -> Result<()> {
+        let references = match changes.is_empty() {
+            true => ReferenceChanges::default(),
+            false => self.validate_changes(session, &record.inode, &changes)?,
+        };
+        self.apply_commit(record, changes, references, attributes)
+    }
+
+    pub(super) fn apply_commit(
+        &mut self,
         mut record: InodeRecord,
         changes: Vec<FileChange>,
+        references: ReferenceChanges,
         attributes: AttributeChanges,
     ) -> Result<()> {
         if record.inode.kind == FileKind::Directory
@@ -30,7 +44,6 @@ impl Applier<'_> {
         self.effects.previous_data_version = record.inode.data_version;
         let has_data_changes = !changes.is_empty();
         if has_data_changes {
-            let references = self.validate_changes(session, &record.inode, &changes)?;
             self.get_reader().check_split_bytes(&record, &changes)?;
             // The kernel removes them at a truncation or `chown`, but not at a direct write.
             if changes.iter().any(|change| get_change_data(change).is_some()) {
@@ -38,6 +51,9 @@ impl Applier<'_> {
             }
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
+            if record.inode.size == 0 {
+                self.end_copies(&mut record);
+            }
         }
         let inode = &mut record.inode;
         self.apply_attributes(inode, attributes, has_data_changes);

@@ -167,6 +167,7 @@ impl Applier<'_> {
             return Ok(());
         };
         self.close_account(&mut record)?;
+        self.end_copies(&mut record);
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
         self.remove_inode_locks(id);

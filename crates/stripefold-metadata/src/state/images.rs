@@ -35,6 +35,8 @@ pub struct ImageState {
 pub enum ImageResource {
     Image(ImageId),
     Attachment(PinId),
+    /// The copies into a file since this log index. They are in use while its inode names them.
+    Copies(stripefold_protocol::InodeId, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ impl Workflow {
             _ => None,
         };
         match self {
+            Self::ShareExtents(copy) => vec![copy.holder],
             Self::AttachImage { attachment, .. } => vec![attachment.tree.image],
             Self::Image(ImageWorkflow::HoldStripes { image, .. }) => vec![*image],
             Self::Image(ImageWorkflow::Notify(steps)) => {
@@ -108,6 +111,7 @@ impl Reader<'_> {
                 return Ok(true);
             }
             ImageResource::Image(image) => build_encoded_key(Prefix::ImagePins, image),
+            ImageResource::Copies(inode, index) => return self.has_copies(inode, index),
             ImageResource::Attachment(pin) => build_encoded_key(Prefix::InodeBatches, pin),
         };
         self.store.has_keys(&start, &build_encoded_end(&start))
@@ -258,6 +262,9 @@ impl Applier<'_> {
             }
             match item.value {
                 resource if !is_confirmed => self.enqueue_if_unused(resource)?,
+                ImageResource::Copies(inode, index) => {
+                    self.release_copies((inode, index), &mut steps)?
+                }
                 ImageResource::Attachment(pin) => {
                     let image = self.remove_attachment(pin)?;
                     steps.extend(image.map(|image| (image.shard, ImageStep::Unpin { image, pin })));

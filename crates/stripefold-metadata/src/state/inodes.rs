@@ -32,6 +32,8 @@ pub struct InodeRecord {
     pub batch: Option<stripefold_protocol::image::InodeBatch>,
     #[serde(default)]
     pub account: super::usage::Account,
+    #[serde(default)]
+    pub copies: Option<super::shared_extents::Copies>,
 }
 
 impl InodeRecord {
@@ -44,6 +46,7 @@ impl InodeRecord {
             summaries: Vec::new(),
             batch: None,
             account: Default::default(),
+            copies: None,
         }
     }
 }

@@ -57,6 +57,7 @@ pub enum Prefix {
     UsageReceivedIndexes = 133,
     UsageBackfillPosition = 134,
     AccessBatches = 170,
+    Copies = 135,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -27,6 +27,7 @@ mod queries;
 mod reference_scan;
 mod removal;
 mod sessions;
+mod shared_extents;
 mod snapshots;
 mod splits;
 mod staging;

@@ -17,6 +17,7 @@ pub fn needs_space(operation: &Operation) -> bool {
         | Operation::CreateUnlinked { .. }
         | Operation::MakeDirectory { .. }
         | Operation::AttachImage { .. }
+        | Operation::ShareExtents(_)
         | Operation::Link { .. } => true,
         Operation::ChangeImage { change, .. } => !matches!(change, ImageChange::Release),
         Operation::SetXattr { value, .. } => value.is_some(),
@@ -107,6 +108,9 @@ impl Applier<'_> {
             }
             Operation::SetXattr { inode, name, value, condition } => {
                 self.set_xattr(inode, name, value, condition)?
+            }
+            Operation::ShareExtents(request) => {
+                return self.start_copy(session, *request).map(Some);
             }
             Operation::SetQuota { directory, limit } => self.set_quota(directory, limit)?,
             Operation::SetPinned { inodes, is_pinned } => {

@@ -19,6 +19,7 @@ const IMAGE_PREFIXES: &[Prefix] = &[
     Prefix::Images,
     Prefix::ImagePins,
     Prefix::StripeHolds,
+    Prefix::Copies,
     Prefix::Attachments,
     Prefix::ImageSources,
     Prefix::PendingLinks,
@@ -70,6 +71,7 @@ impl Reader<'_> {
             Prefix::UnusedImages => {
                 let image = match decode(value)? {
                     ImageResource::Image(image) => Some(image),
+                    ImageResource::Copies(..) => None,
                     ImageResource::Attachment(pin) => {
                         self.find_attachment(pin)?.map(|row| row.image)
                     }
@@ -87,6 +89,10 @@ impl Reader<'_> {
             Prefix::StripeHolds => {
                 let (image, _): (ImageId, StripeId) = decode(fields)?;
                 rows.push(ReferenceRow::Hold(image, decode(value)?));
+            }
+            Prefix::Copies => {
+                let (inode, _, holder, _) = super::shared_extents::parse_copy_key(key)?;
+                rows.push(ReferenceRow::Copy(holder, inode));
             }
             Prefix::Attachments => {
                 let image = decode::<Attachment>(value)?.image;

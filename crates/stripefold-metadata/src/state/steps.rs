@@ -98,6 +98,7 @@ pub enum Step {
     UnfreezeTrees(Vec<InodeId>),
     DetachTrees(Vec<InodeId>),
     Image(super::images::ImageStep),
+    CommitCopy(Box<super::shared_extents::ExtentCopy>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -179,6 +180,7 @@ impl Applier<'_> {
                 let entry = self.create_inode(directory, inode);
                 self.write_name(state, Some(entry), false)?;
             }
+            Step::CommitCopy(copy) => self.commit_copy(*copy)?,
             Step::AddLink(target) => self.add_link(target)?,
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,

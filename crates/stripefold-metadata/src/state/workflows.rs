@@ -70,6 +70,7 @@ pub enum Workflow {
     },
     Image(ImageWorkflow),
     Snapshot(super::snapshots::SnapshotWorkflow),
+    ShareExtents(Box<super::shared_extents::ExtentCopy>),
 }
 
 /// A name and the shard that holds it.
@@ -169,6 +170,7 @@ impl Workflow {
             Self::Split { directory, shard_count, is_counted } => {
                 execution.split(directory, shard_count, is_counted)
             }
+            Self::ShareExtents(copy) => execution.share_extents(copy),
             Self::SetSplitDirectoryAttributes { directory, shards, attributes } => {
                 let values =
                     execution.run_steps(build_steps(&shards, Step::ReadSummary(directory)))?;

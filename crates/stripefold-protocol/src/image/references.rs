@@ -35,6 +35,8 @@ pub enum ReferenceRow {
     Pin(ImageId, PinId),
     Attachment(ImageId, PinId),
     Hold(ImageId, Stripe),
+    /// The holds with this id belong to a file that shares their stripes.
+    Copy(ImageId, InodeId),
     /// None of its entries is materialized.
     LazyDirectory(InodeId),
     /// The number of a file's names that are not materialized.

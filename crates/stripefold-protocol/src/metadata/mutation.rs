@@ -7,8 +7,9 @@ use super::{AttributeChanges, Grant, LeaseKey, SessionHandle};
 use crate::acknowledgement::Ticket;
 use crate::image::{AttachOptions, ImageChange, ImageId, ImageTree};
 use crate::{
-    CacheId, Entry, Errno, ExtentData, FileKind, Inode, InodeId, MAX_SYMLINK_LENGTH, MODE_MASK,
-    Name, Result, Role, SecurityXattrs, SessionId, ShardId, Timestamp, define_request,
+    CacheId, Entry, Errno, Extent, ExtentData, FileKind, Inode, InodeId, MAX_SYMLINK_LENGTH,
+    MODE_MASK, Name, Result, Role, SecurityXattrs, SessionId, ShardId, Stripe, Timestamp,
+    define_request,
 };
 
 /// `sequence - completed_below` must stay below this.
@@ -143,6 +144,9 @@ pub enum Operation {
         directory: InodeId,
         limit: crate::usage::Usage,
     },
+    /// Fails with `Stale` if a stripe has lost its references, and with `NotSupported` if the bytes
+    /// have to be copied instead.
+    ShareExtents(Box<SharedExtents>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +157,25 @@ pub enum OwnershipChange {
     TakeOver,
     /// Replaces this expired session of the same client.
     Reclaim(SessionId),
+}
+
+/// Replaces `range` of a file with `extents`, which are in committed stripes, and holes between them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedExtents {
+    pub inode: InodeId,
+    pub range: std::ops::Range<u64>,
+    pub extents: Vec<Extent>,
+    pub attributes: AttributeChanges,
+}
+
+impl SharedExtents {
+    /// A pack is not shared, because its compaction knows only the files that it was written for.
+    pub fn find_shareable_stripe(extent: &Extent) -> Option<Stripe> {
+        match extent.data {
+            ExtentData::Stripe { stripe, .. } if !stripe.id.is_pack() => Some(stripe),
+            _ => None,
+        }
+    }
 }
 
 /// A regular file that a client has created under a write lease.

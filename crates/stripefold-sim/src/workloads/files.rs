@@ -1,4 +1,4 @@
-//! Overwrites, appends, truncates and holes, compared with a model (promises 1 to 3).
+//! Overwrites, appends, copies, truncates and holes, compared with a model (promises 1 to 3).
 
 use std::time::Duration;
 
@@ -83,7 +83,7 @@ impl PooledWorkload for Files {
                         .sleep(world.generate_duration(Duration::ZERO..=Duration::from_secs(2)))
                         .await
                 }
-                _ => change_content(mount, &file, &history).await?,
+                _ => change_content(mount, self.root, &file, &history).await?,
             }
         }
         let inode = file.inode;
@@ -116,6 +116,7 @@ impl PooledWorkload for Files {
 
 async fn change_content(
     mount: &SimulatedMount,
+    root: InodeId,
     file: &OpenHandle,
     history: &Mutex<FileHistory>,
 ) -> Result<()> {
@@ -147,14 +148,42 @@ async fn change_content(
             history.lock().begin_write(Some(content));
             client.append(file.handle, &data).await
         }
-        _ => {
+        choice => {
             tracing::debug!(%inode, offset, length, "write");
             content.resize(size.max(offset + length), 0);
             content[offset..offset + length].copy_from_slice(&data);
             history.lock().begin_write(Some(content));
-            client.write(file.handle, offset as u64, &data).await
+            match choice {
+                4 => copy_content(mount, root, (file, offset as u64), &data).await,
+                _ => client.write(file.handle, offset as u64, &data).await,
+            }
         }
     }
+}
+
+/// Writes `data` through a file that is deleted afterwards, and is often in another shard.
+async fn copy_content(
+    mount: &SimulatedMount,
+    root: InodeId,
+    (target, offset): (&OpenHandle, u64),
+    data: &[u8],
+) -> Result<()> {
+    let (world, client) = (&mount.world, &mount.client);
+    let name = format!("source-{}", world.generate_in_range(0..u64::MAX));
+    let location = create_location(*world.choose_item(&[root, InodeId::ROOT]), name);
+    let (source, source_offset) =
+        (mount.create_file(&location).await?, world.generate_in_range(0..100));
+    client.write(source.handle, source_offset, data).await?;
+    let mut length = 0;
+    while length < data.len() as u64 {
+        let source = (source.handle, source_offset + length);
+        let part_length =
+            client.copy_range(source, (target.handle, offset + length), u64::MAX).await?;
+        assert!(part_length > 0, "[wrong bytes] a copy has ended at {length} of {}", data.len());
+        length += part_length;
+    }
+    source.close().await?;
+    mount.unlink(&location).await
 }
 
 /// Returns the lengths of `versions`.

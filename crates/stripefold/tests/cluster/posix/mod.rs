@@ -5,6 +5,7 @@ mod acls;
 mod coherence;
 mod conformance;
 mod containers;
+mod copies;
 mod delayed_reply;
 mod differential;
 mod directory_lock;

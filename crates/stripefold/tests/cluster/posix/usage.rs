@@ -100,3 +100,33 @@ fn quota_refuses_the_write_or_create_and_shows_in_df() {
     run_cli(&a, "stripefold quota remove job");
     save_file(b.join("job/sub/unlimited"), "x").unwrap();
 }
+
+#[test]
+fn clones_and_copies_count_in_full_and_removed_trees_not_at_all() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_cli(
+        &a,
+        "mkdir -p source/first/secret source/second jobs; chmod 700 source/first/secret
+        head -c 1000000 /dev/urandom > source/first/secret/file; ln source/first/secret/file source/second
+        stripefold quota set jobs --bytes 3500kB; stripefold tree clone source jobs/clone",
+    );
+    wait_for_usage(&b, "stripefold tree usage jobs", 2_000_000, 7);
+    wait_for_usage(&b, "run_as_user tree usage jobs", 1_000_000, 6);
+    run_cli(&b, "diff -r source jobs/clone; cp source/second/file jobs/copy");
+    for command in [
+        "stripefold tree clone source jobs/refused",
+        "stripefold tree import source jobs/refused",
+        "cp source/second/file jobs/empty",
+    ] {
+        let error = run_cli(&a, &format!("! {command} 2>&1"));
+        assert!(error.contains("quota exceeded"), "{command}: {error}");
+    }
+    wait_for_usage(&b, "stripefold tree usage jobs", 3_000_000, 9);
+    run_cli(&a, "stripefold tree remove jobs/clone; stripefold tree clone source jobs/next");
+    wait_for_usage(&b, "stripefold tree usage jobs", 3_000_000, 9);
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+}

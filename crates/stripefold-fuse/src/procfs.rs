@@ -208,6 +208,20 @@ mod tests {
     }
 
     #[test]
+    fn thread_that_cannot_be_identified_has_no_known_groups_or_capabilities() {
+        let (table, unusable_table) = (ProcessTable::open(), ProcessTable { is_usable: false });
+        let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+        assert!(table.read_credentials(get_thread_id(), uid, gid).groups.is_some());
+        for user in [
+            unusable_table.read_credentials(get_thread_id(), uid, gid),
+            table.read_credentials(0, uid, gid),
+            table.read_credentials(get_thread_id(), uid + 1, gid),
+        ] {
+            assert_eq!((user.groups, user.capabilities), (None, 0));
+        }
+    }
+
+    #[test]
     fn thread_is_idle_only_on_evidence() {
         let (table, unusable_table) = (ProcessTable::open(), ProcessTable { is_usable: false });
         assert!(table.is_observable(get_thread_id()) && !table.is_idle(get_thread_id()));

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use stripefold_platform::Task;
 use stripefold_protocol::image::{AttachOptions, ImageBuilder, ImageInode, ImageTree};
 use stripefold_protocol::metadata::NewInode;
+use stripefold_protocol::usage::Usage;
 use stripefold_protocol::*;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Client;
 use crate::{ImageWriter, LookupReply};
@@ -24,9 +25,9 @@ const MAX_XATTR_VALUE_LENGTH: usize = 64 << 10;
 const ENTRY_BYTES: usize = 600;
 const EXTENT_BYTES: usize = 200;
 const XATTR_BYTES: usize = 100;
-const MAX_METADATA_BYTES: usize = 4 << 30;
-/// Shared by all imports of the process.
-static METADATA_BYTES: Semaphore = Semaphore::const_new(MAX_METADATA_BYTES);
+/// For all imports of a client together.
+pub(super) const MAX_IMPORT_MEMORY_BYTES: usize = 4 << 30;
+const QUOTA_CHECK_INTERVAL_BYTES: u64 = 64 << 20;
 
 /// Paths are relative to the target, and a later record replaces an earlier one, as in an archive.
 #[derive(Serialize, Deserialize)]
@@ -61,8 +62,9 @@ pub struct TreeImport {
     default_directory: ImageInode,
     builder: ImageBuilder,
     last_key: u64,
-    memory: SemaphorePermit<'static>,
+    memory: OwnedSemaphorePermit,
     writer: Arc<ImageWriter>,
+    data_bytes: u64,
     pack: Vec<u8>,
     pieces: Vec<Piece>,
     pending_packs: VecDeque<(Vec<Piece>, PackWrite)>,
@@ -86,6 +88,7 @@ impl Client {
         let inode = NewInode::new(FileKind::Directory, PERMISSION_BITS, user.uid, user.gid);
         let inode = NewInode { umask, ..inode }.inherit_from(&parent);
         let inode = inode.into_inode(directory, directory, 0, self.0.metadata.clock.choose_time());
+        let writer = Arc::new(self.begin_image(shard).await?);
         let mut import = TreeImport {
             client: self.clone(),
             parent,
@@ -94,8 +97,10 @@ impl Client {
             default_directory: ImageInode::new(&inode, Vec::new(), Vec::new()),
             builder: ImageBuilder::default(),
             last_key: ROOT_KEY,
-            memory: reserve_memory(0)?,
-            writer: Arc::new(self.begin_image(shard).await?),
+            memory: self
+                .reserve_import_memory((MAX_PENDING_PACK_COUNT + 1) * writer.get_stripe_length())?,
+            writer,
+            data_bytes: 0,
             pack: Vec::new(),
             pieces: Vec::new(),
             pending_packs: VecDeque::new(),
@@ -103,14 +108,16 @@ impl Client {
         import.builder.insert_inode(ROOT_KEY, import.default_directory.clone());
         Ok(import)
     }
-}
 
-fn reserve_memory(byte_count: usize) -> Result<SemaphorePermit<'static>> {
-    METADATA_BYTES.try_acquire_many(byte_count.try_into().unwrap_or(u32::MAX)).map_err(|_| {
-        Error::Invalid(format!(
-            "the running imports of this mount exceed {MAX_METADATA_BYTES} bytes of metadata"
-        ))
-    })
+    /// Fails instead of waiting, since an import returns its memory only at its end.
+    fn reserve_import_memory(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        let byte_count = byte_count.try_into().unwrap_or(u32::MAX);
+        self.0.import_memory.clone().try_acquire_many_owned(byte_count).map_err(|_| {
+            Error::Invalid(format!(
+                "the running imports of this mount exceed {MAX_IMPORT_MEMORY_BYTES} bytes of memory"
+            ))
+        })
+    }
 }
 
 fn parse_path(path: &[u8]) -> Result<Vec<Name>> {
@@ -154,7 +161,7 @@ impl TreeImport {
             inode.xattrs.iter().map(|(name, value)| XATTR_BYTES + name.len() + value.len());
         let length =
             inode.symlink_target.len() + inode.security.count_bytes() + xattrs.sum::<usize>();
-        self.memory.merge(reserve_memory(2 * length)?);
+        self.memory.merge(self.client.reserve_import_memory(2 * length)?);
         self.last_key += 1;
         let key = key.unwrap_or(self.last_key);
         self.builder.insert_inode(key, inode);
@@ -165,7 +172,8 @@ impl TreeImport {
         if self.builder.find_entry(parent_key, &name).is_some_and(|key| self.is_directory(key)) {
             return Err(Errno::IsDirectory.into());
         }
-        self.memory.merge(reserve_memory(ENTRY_BYTES + 2 * name.as_bytes().len())?);
+        self.memory
+            .merge(self.client.reserve_import_memory(ENTRY_BYTES + 2 * name.as_bytes().len())?);
         self.builder.insert_entry(parent_key, name, key).map(|()| key)
     }
 
@@ -270,6 +278,12 @@ impl TreeImport {
         if inode.is_none_or(|inode| inode.kind != FileKind::Regular || end > inode.size) {
             return Err(Error::Invalid(format!("the data up to offset {end} is outside the file")));
         }
+        self.data_bytes += bytes.len() as u64;
+        // The attach charges the quota, but an endless stream would fill the cluster before that.
+        if self.data_bytes % QUOTA_CHECK_INTERVAL_BYTES < bytes.len() as u64 {
+            let usage = Usage::from_bytes(self.data_bytes);
+            self.client.reserve_quota(self.parent.id, usage).await?.cancel_charge();
+        }
         while !bytes.is_empty() {
             let (start, length) = (self.pack.len(), bytes.len().min(capacity - self.pack.len()));
             self.pack.reserve_exact(capacity - start);
@@ -283,7 +297,7 @@ impl TreeImport {
                     last.end = range.end;
                 }
                 _ => {
-                    self.memory.merge(reserve_memory(EXTENT_BYTES)?);
+                    self.memory.merge(self.client.reserve_import_memory(EXTENT_BYTES)?);
                     self.pieces.push((self.last_key, offset, range));
                 }
             }

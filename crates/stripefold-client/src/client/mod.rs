@@ -57,6 +57,7 @@ struct ClientState {
     file_handles: HandleTable<OpenHandle>,
     directory_handles: HandleTable<tokio::sync::Mutex<DirectoryStream>>,
     open_inodes: Arc<OpenInodes>,
+    import_memory: Arc<tokio::sync::Semaphore>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
 }
 
@@ -91,6 +92,7 @@ impl Client {
             file_handles: HandleTable::default(),
             directory_handles: HandleTable::default(),
             open_inodes,
+            import_memory: tokio::sync::Semaphore::new(import::MAX_IMPORT_MEMORY_BYTES).into(),
             statistics: tokio::sync::Mutex::default(),
         }));
         client.0.metadata.clock.cluster_clock.synchronize_time().await?;

@@ -28,6 +28,7 @@ impl MountCommand for RemoveTree {
             Err(Error::Posix(Errno::ArgumentTooLong)) => {
                 bail!("it has too many parts in different shards; remove its subdirectories first")
             }
+            Err(Error::Posix(Errno::Stale)) => bail!("it was replaced while the command ran"),
             result => Ok(result?),
         }
     }

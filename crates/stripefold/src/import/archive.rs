@@ -171,7 +171,7 @@ impl Archive<'_> {
         };
         let uid = find_id(AccountKind::User, entry.uname.as_deref(), entry.uid)?;
         let gid = find_id(AccountKind::Group, entry.gname.as_deref(), entry.gid)?;
-        let mtime = Timestamp(i128::from(entry.mtime) * 1_000_000_000);
+        let mtime = Timestamp(i128::from(entry.mtime.cast_signed()) * 1_000_000_000);
         let (mut inode, mut atime) =
             (build_inode(NewInode::new(kind, entry.mode as u16, uid, gid), mtime), None);
         inode.device = encode_device(entry.dev_major.unwrap_or(0), entry.dev_minor.unwrap_or(0))?;

@@ -91,7 +91,7 @@ fn bad_archives_and_targets_get_clear_errors_and_leave_nothing() {
 }
 
 #[test]
-fn user_gains_no_owner_device_or_access() {
+fn user_gains_no_owner_device_access_or_quota() {
     if !check_root() {
         return;
     }
@@ -120,6 +120,13 @@ fn user_gains_no_owner_device_or_access() {
         let error = run_cli_script(&a, &format!("! {import} {arguments} 2>&1"));
         assert!(error.contains(expected), "{arguments}: {error}");
     }
+    let local = create_directory();
+    let script = format!(
+        "stripefold quota set {a:?}/shared --bytes 1MB; truncate -s 1T zeros
+         ! tar c zeros | head -c 100M | {import} - {a:?}/shared/other 2>&1"
+    );
+    let error = run_cli_script(local.path(), &script);
+    assert!(error.contains("uota exceeded"), "{error}");
     assert_eq!(run_script(&a, "find . -name other"), "");
 }
 

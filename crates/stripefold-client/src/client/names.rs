@@ -220,7 +220,7 @@ impl Client {
         directory: InodeId,
         inode: NewInode,
     ) -> Result<NewInode> {
-        match self.0.metadata.get_inode(directory).await {
+        match self.0.metadata.get_parent_inode(directory).await {
             Err(Error::Posix(Errno::Stale)) => Err(Errno::NotFound.into()),
             parent => Ok(inode.inherit_from(&*parent?)),
         }

@@ -9,13 +9,15 @@ use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
     Revocation, SessionHandle,
 };
-use stripefold_protocol::{Error, Result, ShardId};
+use stripefold_protocol::{Error, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
 
 /// How long a call waits for a lease that would save it later work.
 pub(super) const LEASE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// Longer, because a shard that answers this late is overloaded, and a read would wait in the same queue.
+const PARENT_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
@@ -80,6 +82,18 @@ impl Metadata {
         let answer = self.wait_for_lease_answers(shard, &keys);
         drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, answer).await);
         self.access_cache(shard, |cache| cache.has_lease(key))
+    }
+
+    /// Like `get_inode`, for a directory above a change. Concurrent changes share the request for its
+    /// lease; otherwise each would read the inode, which overloads its shard at the start of a storm.
+    pub async fn get_parent_inode(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
+        if let Some(inode) = self.find_inode(directory) {
+            return Ok(inode);
+        }
+        let keys = [LeaseKey::Attributes(directory)];
+        let answer = self.wait_for_lease_answers(directory.get_shard(), &keys);
+        drop(self.get_runtime().run_with_timeout(PARENT_LEASE_TIMEOUT, answer).await);
+        self.get_inode(directory).await
     }
 
     /// Returns once none of `keys` is being requested from `shard`.

@@ -58,7 +58,7 @@ impl Metadata {
     ) -> Result<QuotaList> {
         let mut quotas = QuotaList::new();
         for _ in 0..MAX_ANCESTOR_COUNT {
-            let inode = match self.get_inode(directory).await {
+            let inode = match self.get_parent_inode(directory).await {
                 // A hard link can be outside the scope of the certificate.
                 Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
                 result => result?,

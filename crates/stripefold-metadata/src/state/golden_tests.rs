@@ -8,6 +8,7 @@ use super::*;
 
 stripefold_golden::define_golden_tests!(
     "disk-2",
+    fence: super::removal::Fence,
     header: Header,
     access_batch: access_times::AccessBatch,
     inode: inodes::InodeRecord,

@@ -84,10 +84,10 @@ fn bad_archives_and_targets_get_clear_errors_and_leave_nothing() {
         run_cli_script(local.path(), "! stripefold tree import archive mount/existing 2>&1");
     assert!(error.contains("File exists"), "{error}");
     assert_eq!(list_names(&a), ["existing"]);
-    let script =
-        "umask 027; tar cP --transform 's,^,/x/y/,' file | stripefold tree import - mount/new
-         stat -c %a mount/new/x/y; cmp file mount/new/x/y/file";
-    assert_eq!(run_cli_script(local.path(), script), "750");
+    let script = "umask 027; touch -d @-5 file
+         tar cP --transform 's,^,/x/y/,' file | stripefold tree import - mount/new
+         stat -c %a mount/new/x/y; stat -c %Y mount/new/x/y/file; cmp file mount/new/x/y/file";
+    assert_eq!(run_cli_script(local.path(), script), "750\n-5");
 }
 
 #[test]

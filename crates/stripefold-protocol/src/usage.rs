@@ -187,7 +187,7 @@ pub struct ListUsage {
     /// Subdirectories are left out unless [`TreeUsage::is_listable_with`] this state.
     pub directory: Inode,
     pub is_split: bool,
-    pub start_hash: u64,
+    pub hashes: std::ops::Range<u64>,
     /// The limit of [`UsagePage::largest_entries`].
     pub max_entry_count: usize,
 }
@@ -234,10 +234,12 @@ pub struct RequestQuotaCredit {
     pub directory: InodeId,
     /// A random identity of the caller.
     pub holder: u64,
+    /// A request that a later one has overtaken changes nothing.
+    pub sequence: u64,
     /// What the caller has spent and the usage can still lack.
     pub held: Usage,
-    /// The sum of the unspent parts of all its earlier credits.
-    pub total_returned: Usage,
+    /// The sum over all its earlier credits, whose rest it no longer uses.
+    pub total_spent: Usage,
     /// Nothing is granted unless this much is.
     pub required: Usage,
     pub desired: Usage,

@@ -11,7 +11,7 @@ use stripefold_protocol::usage::{
 };
 use stripefold_protocol::{
     EXECUTE_ACCESS, Entry, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result,
-    ShardId, UserCredentials,
+    UserCredentials, get_partition_start,
 };
 
 use super::Client;
@@ -119,8 +119,19 @@ impl Client {
             let is_split = partitions.is_some();
             let shards =
                 partitions.map_or(vec![directory.id.get_shard()], |shards| shards.to_vec());
-            let parts = stream::iter(shards).map(|shard| {
-                self.list_partition_usage(directory, shard, is_split, max_entry_count)
+            // Few partitions are read as several hash ranges each, which uses more cores.
+            let factor = if is_split { (CONCURRENT_READ_COUNT / shards.len()).max(1) } else { 1 };
+            let range_count = shards.len() * factor;
+            let parts = stream::iter(0..range_count).map(|index| {
+                let [start, end] =
+                    [index, index + 1].map(|index| get_partition_start(index, range_count));
+                self.list_range_usage(ListUsage {
+                    shard: shards[index / factor],
+                    directory: directory.clone(),
+                    is_split,
+                    hashes: start..end,
+                    max_entry_count,
+                })
             });
             let (mut parts, mut listing) =
                 (parts.buffer_unordered(CONCURRENT_READ_COUNT), Listing::default());
@@ -134,18 +145,11 @@ impl Client {
         metadata.follow_splits(attempt).await
     }
 
-    async fn list_partition_usage(
-        &self,
-        directory: &Inode,
-        shard: ShardId,
-        is_split: bool,
-        max_entry_count: usize,
-    ) -> Result<Listing> {
-        let (mut listing, mut next_hash) = (Listing::default(), Some(0));
+    async fn list_range_usage(&self, mut request: ListUsage) -> Result<Listing> {
+        let (mut listing, mut next_hash) = (Listing::default(), Some(request.hashes.start));
         while let Some(start_hash) = next_hash {
-            let directory = directory.clone();
-            let request = ListUsage { shard, directory, is_split, start_hash, max_entry_count };
-            let page = self.0.metadata.query_shard(shard, &request).await?.value;
+            request.hashes.start = start_hash;
+            let page = self.0.metadata.query_shard(request.shard, &request).await?.value;
             let report = &mut listing.report;
             next_hash = page.next_hash;
             report.total += page.total;
@@ -159,7 +163,7 @@ impl Client {
                     listing.restricted_trees.push((name, entry.inode, usage));
                 }
             }
-            keep_largest_entries(&mut report.largest_entries, max_entry_count);
+            keep_largest_entries(&mut report.largest_entries, request.max_entry_count);
         }
         Ok(listing)
     }

@@ -27,7 +27,8 @@ pub(super) struct Credit {
 struct State {
     limit: Usage,
     unspent: Usage,
-    total_returned: Usage,
+    total_spent: Usage,
+    request_count: u64,
     expiry_time: Instant,
     uncommitted: Usage,
     /// Each amount with the time by which the usage includes it.
@@ -41,13 +42,9 @@ pub(super) struct CreditShare {
 }
 
 impl State {
-    fn return_unspent_credit(&mut self) {
-        self.total_returned += std::mem::take(&mut self.unspent);
-    }
-
     fn remove_expired_amounts(&mut self, now: Instant) {
         if now >= self.expiry_time {
-            self.return_unspent_credit();
+            self.unspent = Usage::ZERO;
         }
         let expired_count = self.committed.partition_point(|(time, _)| *time <= now);
         self.committed.drain(..expired_count);
@@ -81,6 +78,7 @@ impl Credit {
         amount.is_within(state.unspent).then(|| {
             state.unspent -= amount;
             state.uncommitted += amount;
+            state.total_spent += amount;
             CreditShare { credit: self.clone(), amount }
         })
     }
@@ -124,13 +122,15 @@ impl Credit {
         let request_time = self.runtime.now();
         let request = {
             let mut state = self.lock_state();
-            state.return_unspent_credit();
+            state.unspent = Usage::ZERO;
+            state.request_count += 1;
             let held = state.sum_held_amounts();
             RequestQuotaCredit {
                 directory: self.directory,
                 holder: self.holder,
+                sequence: state.request_count,
                 held,
-                total_returned: state.total_returned,
+                total_spent: state.total_spent,
                 required: amount,
                 desired: held.combine_fields(MIN_CREDIT, u64::max),
             }
@@ -146,7 +146,7 @@ impl Credit {
     pub fn update_limit(&self, limit: Usage) {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.limit, limit) != limit {
-            state.return_unspent_credit();
+            state.unspent = Usage::ZERO;
         }
     }
 }
@@ -155,6 +155,7 @@ impl CreditShare {
     pub fn cancel_share(mut self) {
         let (amount, mut state) = (std::mem::take(&mut self.amount), self.credit.state.lock());
         state.uncommitted -= amount;
+        state.total_spent -= amount;
         state.unspent += amount;
     }
 

@@ -31,8 +31,10 @@ struct Ledger {
 }
 
 struct Holder {
+    sequence: u64,
     held: Usage,
-    total_returned: Usage,
+    granted: Usage,
+    total_spent: Usage,
     /// When all of `held` has reached the usage or expired.
     expiry_time: Instant,
 }
@@ -44,18 +46,23 @@ impl Ledger {
         (limit, usage): (Usage, Usage),
         now: Instant,
     ) -> QuotaCredit {
+        let (sequence, available) = (request.sequence, limit - usage);
+        if self.holders.get(&request.holder).is_some_and(|holder| holder.sequence > sequence) {
+            return QuotaCredit { granted: Usage::ZERO, available };
+        }
         self.outstanding -= usage - std::mem::replace(&mut self.last_usage, usage);
         match self.holders.remove(&request.holder) {
             Some(holder) => {
                 self.total_held -= holder.held;
-                self.outstanding -= request.total_returned - holder.total_returned;
+                self.outstanding =
+                    self.outstanding + request.total_spent - holder.total_spent - holder.granted;
             }
             None => self.outstanding += request.held,
         }
         self.total_held += request.held;
         self.outstanding = self.outstanding.combine_fields(self.total_held, u64::min);
 
-        let (free, share_count) = (limit - usage - self.outstanding, self.holders.len() as u64 + 2);
+        let (free, share_count) = (available - self.outstanding, self.holders.len() as u64 + 2);
         let share = request
             .desired
             .combine_fields(free, |desired, free| desired.min(free / 2 / share_count));
@@ -63,12 +70,13 @@ impl Ledger {
             true => share.combine_fields(request.required, u64::max),
             false => Usage::ZERO,
         };
-        let (held, total_returned) = (request.held + granted, request.total_returned);
+        let (held, total_spent) = (request.held + granted, request.total_spent);
         let expiry_time = now + CREDIT_LIFETIME + MAX_COMMIT_DELAY + MAX_USAGE_DELAY;
-        self.holders.insert(request.holder, Holder { held, total_returned, expiry_time });
+        self.holders
+            .insert(request.holder, Holder { sequence, held, granted, total_spent, expiry_time });
         self.total_held += granted;
         self.outstanding += granted;
-        QuotaCredit { granted, available: limit - usage }
+        QuotaCredit { granted, available }
     }
 }
 
@@ -101,4 +109,23 @@ impl Leader {
         });
         credit.await
     }
+}
+
+#[test]
+fn only_the_latest_request_of_a_holder_has_credit() {
+    let (limit, mut ledger) = (Usage::from_bytes(100), Ledger::default());
+    let mut request_credit = |(holder, sequence)| {
+        let (directory, held, total_spent) = (InodeId::ROOT, Usage::ZERO, Usage::ZERO);
+        let request = RequestQuotaCredit {
+            directory,
+            holder,
+            sequence,
+            held,
+            total_spent,
+            required: limit,
+            desired: limit,
+        };
+        ledger.grant_credit(&request, (limit, Usage::ZERO), Instant::default()).granted.bytes
+    };
+    assert_eq!([(1, 2), (1, 3), (1, 1), (2, 1)].map(&mut request_credit), [100, 100, 0, 0]);
 }

@@ -50,13 +50,13 @@ impl Reader<'_> {
             return Err(partition.create_split_error(directory));
         }
         let (mut page, mut entries) = (UsagePage::default(), Vec::new());
-        let start_key = build_key(Prefix::Entry, &[directory.0, request.start_hash], &[]);
+        let start_key = build_key(Prefix::Entry, &[directory.0, request.hashes.start], &[]);
         self.scan_entries(directory, &start_key, |name, record| {
-            if entries.len() >= PAGE_LENGTH {
-                let hash = name.compute_hash(directory);
-                if *page.next_hash.get_or_insert(hash + 1) <= hash {
-                    return false;
-                }
+            let hash = name.compute_hash(directory);
+            if hash >= request.hashes.end
+                || entries.len() >= PAGE_LENGTH && *page.next_hash.get_or_insert(hash + 1) <= hash
+            {
+                return false;
             }
             entries.extend(record.entry.map(|entry| (name, entry)));
             true

@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{RenameMode, Snapshot, SnapshotKey};
 use stripefold_protocol::{FileKind, InodeId, Name, Result, UserCredentials};
+use stripefold_sim_platform::World;
 
 use super::{ObjectPool, Workload, generate_content, generate_length};
-use crate::checks::list_tree;
-use crate::{Location, SimulatedMount, create_location};
+use crate::{FileModel, SimulatedMount, TreeModel, create_location, locate_path, resolve_path};
 
 const DIRECTORY_COUNT: usize = 4;
-const MAX_WRITER_PATH_COUNT: usize = 6;
-const STEP_CHANGE_COUNT: usize = 6;
+const MAX_WRITER_PATH_COUNT: usize = 8;
+const MAX_STEP_CHANGE_COUNT: usize = 10;
 
 /// The content at each path, or `None` for a directory. Names start with their writer's index, and
 /// those that differ only in the suffix `.link` are hard links.
@@ -75,21 +75,29 @@ pub async fn read_snapshot(mount: &SimulatedMount, snapshot: &Snapshot) -> Resul
         let inode = mount.lookup(&(root, name)).await?;
         root = inode.unwrap_or_else(|| panic!("[close-to-open] {:?} is absent", snapshot.key));
     }
-    let (mut state, mut link_groups) = (TreeState::new(), BTreeMap::new());
-    let mut prefixes = BTreeMap::from([(root, String::new())]);
-    for ((directory, name), entry) in list_tree(mount, root).await? {
-        let path = format!("{}{}", prefixes[&directory], name.as_bytes().escape_ascii());
-        let content = if entry.kind == FileKind::Directory {
-            prefixes.insert(entry.inode, format!("{path}/"));
-            None
-        } else {
-            let inode = *link_groups.entry(get_link_group(&path).to_owned()).or_insert(entry.inode);
-            assert!(inode == entry.inode, "[snapshot] {path} is no longer a hard link");
-            Some(mount.read_file(inode).await?)
-        };
-        state.insert(path, content);
+    let (model, mut link_groups) = (TreeModel::read_tree(mount, root).await?, BTreeMap::new());
+    for (path, file) in model.0.iter().filter_map(|(path, file)| Some((path, file.as_ref()?))) {
+        let id = *link_groups.entry(get_link_group(path)).or_insert(file.id);
+        assert!(id == file.id, "[snapshot] {path} is no longer a hard link");
     }
-    Ok(state)
+    Ok(convert_model(model, ""))
+}
+
+fn convert_model(model: TreeModel, prefix: &str) -> TreeState {
+    let rows = model.0.into_iter();
+    rows.map(|(path, file)| (format!("{prefix}{path}"), file.map(|file| file.content))).collect()
+}
+
+/// A file in a subdirectory, with a hard link inside or outside that.
+fn generate_model(world: &World, name: &str) -> TreeModel {
+    let content = generate_content(0, generate_length(world, 14)).into();
+    let (directory, file) = (format!("/{name}-directory"), Some(FileModel { id: 1, content }));
+    let link_directory = if world.generate_bool(0.7) { &directory } else { "" };
+    TreeModel(BTreeMap::from([
+        (format!("{link_directory}/{name}-file.link"), file.clone()),
+        (format!("{directory}/{name}-file"), file),
+        (directory, None),
+    ]))
 }
 
 impl Snapshots {
@@ -106,20 +114,6 @@ impl Snapshots {
         Ok(Self { root, source, writers: ObjectPool::new(), name_count, snapshots })
     }
 
-    async fn locate_path(&self, mount: &SimulatedMount, path: &str) -> Result<Location> {
-        let (parent, name) = path.rsplit_once('/').expect("writers use subdirectories");
-        Ok(create_location(self.resolve_path(mount, parent).await?, name))
-    }
-
-    async fn resolve_path(&self, mount: &SimulatedMount, path: &str) -> Result<InodeId> {
-        let mut inode = self.root;
-        for name in path.split('/') {
-            let child = mount.lookup(&create_location(inode, name)).await?;
-            inode = child.unwrap_or_else(|| panic!("[close-to-open] {path} is absent"));
-        }
-        Ok(inode)
-    }
-
     async fn change_tree(
         &self,
         mount: &SimulatedMount,
@@ -134,10 +128,10 @@ impl Snapshots {
         let paths: Vec<_> = state.keys().collect();
         let path = (!paths.is_empty()).then(|| *world.choose_item(&paths));
         let content = path.and_then(|path| state[path].clone());
-        // A writer's only directory is its first path, and never moves into itself.
+        // Only files move into the writer's own directories, which avoids cycles.
         let directory = (state.iter().find(|(_, content)| content.is_none()))
             .filter(|_| content.is_some() && world.generate_bool(0.3))
-            .map_or(format!("d{}", world.generate_in_range(0..DIRECTORY_COUNT)), |row| {
+            .map_or(format!("/d{}", world.generate_in_range(0..DIRECTORY_COUNT)), |row| {
                 row.0.clone()
             });
         let number = self.name_count.fetch_add(1, Relaxed);
@@ -146,22 +140,29 @@ impl Snapshots {
             |path| paths.iter().filter(move |other| get_link_group(other) == get_link_group(path));
         match (path, content, world.generate_in_range(0..10)) {
             (None, ..) => {
-                set_content(&new_path, None);
-                let location = self.locate_path(mount, &new_path).await?;
-                mount.make_node(&location, FileKind::Directory).await.map(drop)
+                let model = generate_model(world, get_file_name(&new_path));
+                let image_writer = mount.client.begin_image(self.root.get_shard()).await?;
+                let tree = model.write_image(&image_writer, u32::MAX.into()).await?;
+                history.lock().begin_change(world.now(), |state| {
+                    *state = convert_model(model, &new_path);
+                    state.insert(new_path.clone(), None);
+                });
+                let location = locate_path(mount, self.root, &new_path).await?;
+                mount.attach_image(&location, tree, Default::default()).await.map(drop)
             }
             (.., 0..3) if paths.len() < MAX_WRITER_PATH_COUNT => {
                 let content = Bytes::from(generate_content(number, generate_length(world, 14)));
                 set_content(&new_path, Some(Bytes::new()));
                 set_content(&new_path, Some(content.clone()));
                 mount
-                    .write_file(&self.locate_path(mount, &new_path).await?, &content)
+                    .write_file(&locate_path(mount, self.root, &new_path).await?, &content)
                     .await
                     .map(drop)
             }
             (Some(path), Some(content), 3..6) => {
                 let content = Bytes::from(generate_content(number, content.len()));
-                let file = mount.open_for_writing(self.resolve_path(mount, path).await?).await?;
+                let file =
+                    mount.open_for_writing(resolve_path(mount, self.root, path).await?).await?;
                 let rows = list_links(path).map(|link| (link.to_string(), Some(content.clone())));
                 history.lock().begin_change(world.now(), |state| state.extend(rows));
                 mount.client.write(file.handle, 0, &content).await?;
@@ -172,12 +173,12 @@ impl Snapshots {
             {
                 let link = format!("{directory}/{}.link", get_file_name(path));
                 set_content(&link, Some(content));
-                let inode = self.resolve_path(mount, path).await?;
-                mount.link(inode, &self.locate_path(mount, &link).await?).await
+                let inode = resolve_path(mount, self.root, path).await?;
+                mount.link(inode, &locate_path(mount, self.root, &link).await?).await
             }
             (Some(path), Some(_), 0 | 6) => {
                 history.lock().begin_change(world.now(), |state| drop(state.remove(path)));
-                mount.unlink(&self.locate_path(mount, path).await?).await
+                mount.unlink(&locate_path(mount, self.root, path).await?).await
             }
             (Some(path), ..) => {
                 let target = format!("{directory}/{}", get_file_name(path));
@@ -190,8 +191,8 @@ impl Snapshots {
                 history.lock().begin_change(world.now(), |state| {
                     *state = std::mem::take(state).into_iter().map(move_path).collect();
                 });
-                let source = self.locate_path(mount, path).await?;
-                let target = self.locate_path(mount, &target).await?;
+                let source = locate_path(mount, self.root, path).await?;
+                let target = locate_path(mount, self.root, &target).await?;
                 mount.rename(&source, &target, RenameMode::Replace).await
             }
         }
@@ -247,7 +248,7 @@ impl Workload for Snapshots {
             let world = &mount.world;
             if world.generate_bool(0.6) {
                 let (writer, history) = self.writers.acquire_object(world);
-                for _ in 0..STEP_CHANGE_COUNT {
+                for _ in 0..world.generate_in_range(1..=MAX_STEP_CHANGE_COUNT) {
                     self.change_tree(mount, writer, &history).await?;
                     history.lock().acknowledge_changes(world.now());
                 }

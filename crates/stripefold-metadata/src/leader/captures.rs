@@ -31,13 +31,27 @@ impl Leader {
         request: ReadCapture,
     ) -> Result<Versioned<CapturePage>> {
         let ReadCapture { capture: id, sequence, roots, freeze_duration, .. } = request;
-        let mut index = self.query(|_| Ok(())).await?.index;
+        let index = self.query(|_| Ok(())).await?.index;
         let captures = self.get_captures();
         let capture =
             if sequence == 0 { captures.start_capture(id) } else { captures.get_capture(id) }?;
+        let guard = capture.page_lock.clone().lock_owned().await;
         capture.progress.lock().begin_page(sequence, &roots)?;
         self.restart_capture_timers(id, capture.clone(), freeze_duration.min(MAX_FREEZE_DURATION));
+        self.fill_page(id, &capture).await?;
+        let page = capture.progress.lock().take_page();
+        if !page.is_last {
+            // The next request repeats a read that fails here.
+            let leader = self.clone();
+            self.spawn(async move {
+                let _guard = guard;
+                drop(leader.fill_page(id, &capture).await);
+            });
+        }
+        Ok(Versioned { index, value: page })
+    }
 
+    async fn fill_page(self: &Arc<Self>, id: u64, capture: &Capture) -> Result<()> {
         let leader = self.clone();
         let read_batch = Arc::new(move |reader: Reader<'_>| {
             let check_write_lease =
@@ -48,13 +62,12 @@ impl Leader {
         });
         while !capture.progress.lock().is_page_complete() {
             let result = self.read_with_disk(read_batch.clone(), true).await;
-            let lazy_directories;
-            Versioned { index, value: lazy_directories } = self.stop_on_disk_error(result)?;
+            let lazy_directories = self.stop_on_disk_error(result)?.value;
             for batch in lazy_directories.chunks(MAX_CONCURRENT_MATERIALIZATION_COUNT) {
                 try_join_all(batch.iter().map(|id| self.materialize_directory(*id))).await?;
             }
         }
-        Ok(Versioned { index, value: capture.progress.lock().take_page() })
+        Ok(())
     }
 
     fn restart_capture_timers(&self, id: u64, capture: Arc<Capture>, freeze_duration: Duration) {

@@ -3,7 +3,7 @@
 //! None of this is replicated. A capture is correct because it observes every applied write set. A
 //! freeze only makes it finish, so it may begin and end at any time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::directories::EntryRecord;
 use super::inodes::InodeRecord;
-use super::keys::{Prefix, build_entry_key, build_key, parse_key};
+use super::keys::{Prefix, build_entry_key, build_inode_key, build_key, parse_key};
 use super::{ImageSource, Reader, find_covering_directory};
 
 /// Per shard. Each adds a hash lookup to every applied change.
@@ -30,6 +30,9 @@ const MAX_CAPTURE_COUNT: usize = 32;
 const MAX_PAGE_SIZE: usize = 4 << 20;
 /// Limits the time for which a capture holds the shard's read lock.
 const MAX_BATCH_READ_COUNT: usize = 1024;
+const MIN_SCANNED_INODE_COUNT: usize = 8;
+const MAX_SCANNED_INODE_COUNT: usize = 256;
+const MAX_SCANNED_GAP: u64 = 8;
 
 /// Shared by a replica's state and its copy for execution.
 #[derive(Clone, Default)]
@@ -42,6 +45,8 @@ pub struct Capture {
     pub is_idle: AtomicBool,
     /// Signals a request, and the end of the capture.
     pub requested: Arc<Notify>,
+    /// Held while a page is read, so that no task blocks its thread on `progress`.
+    pub page_lock: Arc<tokio::sync::Mutex<()>>,
     pub progress: Mutex<CaptureProgress>,
 }
 
@@ -171,7 +176,7 @@ impl CaptureProgress {
         }
         self.next_sequence += 1;
         // Changes wait for the next round, so that writers cannot prolong this one.
-        if self.round.is_empty() {
+        if self.round.is_empty() && self.records.is_empty() {
             self.round = take(&mut self.next_round);
         }
         for root in roots {
@@ -202,6 +207,7 @@ impl CaptureProgress {
         check_write_lease: impl Fn(InodeId) -> Result<()>,
     ) -> Result<Vec<InodeId>> {
         let (mut read_count, mut cold_items, mut lazy_directories) = (0, Vec::new(), Vec::new());
+        let mut scanned_inodes = VecDeque::new();
         while read_count < MAX_BATCH_READ_COUNT
             && !self.is_page_complete()
             && let Some(item) = self.round.pop_first()
@@ -212,7 +218,9 @@ impl CaptureProgress {
                 Item::Listing(directory, name) => self.read_listing(reader, *directory, name),
                 Item::Entry(directory, name) => self.read_entry(reader, *directory, name),
                 Item::Extents(id, offset) => self.read_extents(reader, *id, *offset),
-                Item::Inode(id) => self.read_inode(reader, *id),
+                Item::Inode(id) => self
+                    .find_inode(reader, *id, &mut scanned_inodes)
+                    .and_then(|inode| self.add_inode_record(reader, *id, inode)),
             };
             match result {
                 Err(Error::Conflict) => drop(self.next_round.insert(item)),
@@ -264,8 +272,45 @@ impl CaptureProgress {
         self.records.push(record);
     }
 
-    fn read_inode(&mut self, reader: Reader<'_>, id: InodeId) -> Result<()> {
-        let Some(inode) = reader.read_inode(id)? else {
+    /// Adds the next inodes of the round to `scanned`, if one scan is faster than their lookups.
+    fn find_inode(
+        &self,
+        reader: Reader<'_>,
+        id: InodeId,
+        scanned: &mut VecDeque<Inode>,
+    ) -> Result<Option<Inode>> {
+        let mut ids = vec![id.0];
+        let max_count = if scanned.is_empty() { MAX_SCANNED_INODE_COUNT - 1 } else { 0 };
+        for item in self.round.iter().take(max_count) {
+            match item {
+                Item::Inode(next) if next.0 - ids[ids.len() - 1] <= MAX_SCANNED_GAP => {
+                    ids.push(next.0)
+                }
+                _ => break,
+            }
+        }
+        if ids.len() >= MIN_SCANNED_INODE_COUNT {
+            let end_key = build_inode_key(InodeId(ids[ids.len() - 1] + 1));
+            reader.store.scan_values(&build_inode_key(id), &end_key, |key, value| {
+                if ids.binary_search(&parse_key::<1>(key)?.0[0]).is_ok() {
+                    scanned.push_back(decode::<InodeRecord>(value)?.inode);
+                }
+                Ok(true)
+            })?;
+        }
+        match scanned.pop_front_if(|inode| inode.id == id) {
+            Some(inode) => Ok(Some(inode)),
+            None => reader.read_inode(id),
+        }
+    }
+
+    fn add_inode_record(
+        &mut self,
+        reader: Reader<'_>,
+        id: InodeId,
+        inode: Option<Inode>,
+    ) -> Result<()> {
+        let Some(inode) = inode else {
             self.add_record(CaptureRecord::Inode(id, None));
             return Ok(());
         };

@@ -22,7 +22,7 @@ const ENCODED_EXTENT_BYTES: usize = 64;
 /// numbers in order of key, which should be the order of their data.
 #[derive(Clone, Default)]
 pub struct ImageBuilder {
-    inodes: FxHashMap<u64, ImageInode>,
+    inodes: FxHashMap<u64, Box<ImageInode>>,
     directories: FxHashMap<u64, BTreeMap<Name, u64>>,
     entry_count: usize,
 }
@@ -51,11 +51,11 @@ type Links = FxHashMap<u64, (u32, (usize, usize))>;
 impl ImageBuilder {
     /// Replaces any inode with this `key`.
     pub fn insert_inode(&mut self, key: u64, inode: ImageInode) {
-        self.inodes.insert(key, inode);
+        self.inodes.insert(key, Box::new(inode));
     }
 
     pub fn find_inode(&mut self, key: u64) -> Option<&mut ImageInode> {
-        self.inodes.get_mut(&key)
+        self.inodes.get_mut(&key).map(Box::as_mut)
     }
 
     /// Replaces any entry with this `name`. Entries with the same `key` are hard links.
@@ -75,7 +75,10 @@ impl ImageBuilder {
     }
 
     fn get_inode(&self, key: u64) -> Result<&ImageInode> {
-        self.inodes.get(&key).ok_or_else(|| Error::Invalid(format!("image lacks inode {key:#x}")))
+        self.inodes
+            .get(&key)
+            .map(Box::as_ref)
+            .ok_or_else(|| Error::Invalid(format!("image lacks inode {key:#x}")))
     }
 
     fn list_entries(&self, key: u64) -> Vec<(u64, &Name)> {

@@ -126,13 +126,16 @@ impl Converter {
         let (mut stack, mut lazy_trees) = (vec![root], Vec::new());
         while let Some(id) = stack.pop() {
             // A further hard link finds its inode taken.
-            let Some((CapturedInode { mut inode, xattrs }, entries)) = tree.take_inode(id) else {
+            let Some((CapturedInode { mut inode, xattrs }, mut entries)) = tree.take_inode(id)
+            else {
                 self.builder.find_inode(id.0).ok_or(Errno::NotFound)?;
                 continue;
             };
             if id == root && inode.link_count == 0 {
                 return Err(Errno::NotFound.into());
             }
+            // They then leave the stack in the order of their memory.
+            entries.sort_unstable_by_key(|(_, child)| std::cmp::Reverse(*child));
             for (name, child) in entries {
                 self.builder.insert_entry(id.0, name, child.0)?;
                 stack.push(child);

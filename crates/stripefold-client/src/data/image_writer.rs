@@ -99,8 +99,14 @@ impl ImageWriter {
     /// Stores the tree below `root_key`. Keep the writer until that tree is attached. Fails with
     /// `Stale` if an extent refers to a stripe that has lost its last reference.
     pub async fn seal(&self, builder: ImageBuilder, root_key: u64) -> Result<ImageTree> {
-        let encoded = self.context.runtime.run_blocking(move || builder.encode(root_key)).await?;
-        let EncodedImage { content, root, directory, stripes } = encoded;
+        let runtime = self.context.runtime.clone();
+        let (encoded, builder) =
+            runtime.run_blocking(move || (builder.encode(root_key), builder)).await;
+        // Freeing a large builder would delay the writes.
+        self.context
+            .runtime
+            .spawn(async move { runtime.run_blocking(move || drop(builder)).await });
+        let EncodedImage { content, root, directory, stripes } = encoded?;
         let (has_held_all, parts) =
             futures::try_join!(self.hold_stripes(stripes), self.write_data(content))?;
         has_held_all.then_some(()).ok_or(Errno::Stale)?;

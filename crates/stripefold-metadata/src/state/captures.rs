@@ -64,7 +64,7 @@ enum Item {
 #[derive(Default)]
 pub struct CaptureProgress {
     next_sequence: u64,
-    /// The digest of each inode that has been read.
+    /// The digest of each inode that has been read. To save time it is 0 until the second read.
     inodes: FxHashMap<InodeId, Option<u64>>,
     partitions: FxHashSet<InodeId>,
     /// The partitions that were returned as a [`LazyTree`].
@@ -317,7 +317,8 @@ impl CaptureProgress {
         let xattrs = if inode.has_xattrs { reader.get_xattrs(id)? } else { Vec::new() };
         // A volatile file can return to its directory's lease without a change of its digest.
         let inode = Inode { is_volatile: false, ..inode };
-        self.inodes.insert(id, Some(compute_digest(&inode)));
+        let digest = self.inodes.entry(id).or_default();
+        *digest = Some(digest.map_or(0, |_| compute_digest(&inode)));
         if let Some(directory) = find_covering_directory(&inode) {
             self.add_covering_directory(directory);
         }

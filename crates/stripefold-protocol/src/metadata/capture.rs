@@ -96,7 +96,13 @@ impl CaptureRecord {
         });
         let other_size = match self {
             Self::Inode(_, Some(captured)) => {
-                let encoded_size = serialized_size(captured);
+                let CapturedInode { inode, xattrs } = &**captured;
+                let encoded_size = serialized_size(&(
+                    xattrs,
+                    &inode.symlink_target,
+                    &inode.security,
+                    &inode.partitions,
+                ));
                 size_of::<CapturedInode>() + encoded_size.unwrap_or_default()
             }
             Self::Entries(.., entries) => {

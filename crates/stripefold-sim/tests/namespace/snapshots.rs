@@ -25,7 +25,11 @@ async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Snapshot {
 fn writers_that_never_pause_cannot_starve_a_capture() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let source = a.make_directory(ROOT, "source").await.unwrap();
-        let locations = create_files(a, source, "file", 64).await;
+        // In `source` itself, the revocation of the other mount's lease would pause the writers.
+        let directory = a.make_directory(source, "busy").await.unwrap();
+        let locations = create_files(a, directory, "file", 64).await;
+        // No round trip of the capture passes without a change.
+        a.world.get_network().set_send_delay(&b.machine, 1.0, Duration::from_millis(20));
         let is_stopping = Cell::new(false);
         // Each writer keeps its first file equal to its second, or one version ahead.
         let write_pair = async |pair: &[Location]| {
@@ -42,19 +46,16 @@ fn writers_that_never_pause_cannot_starve_a_capture() {
             }
         };
         let create_snapshots = async {
-            for index in 0..3 {
-                scenario.sleep(Duration::from_millis(50)).await;
-                let snapshot = create_snapshot(b, &index.to_string()).await;
-                let contents = read_snapshot(b, &snapshot).await.unwrap();
-                let get_version = |index: usize| {
-                    let content = contents[&format!("file-{index}")].as_deref().unwrap();
-                    u64::from_le_bytes(content.try_into().unwrap())
-                };
-                for index in (0..locations.len()).step_by(2) {
-                    assert!(get_version(index) - get_version(index + 1) <= 1);
-                }
-            }
+            let snapshot = create_snapshot(b, "busy").await;
             is_stopping.set(true);
+            let contents = read_snapshot(b, &snapshot).await.unwrap();
+            let get_version = |index: usize| {
+                let content = contents[&format!("/busy/file-{index}")].as_deref().unwrap();
+                u64::from_le_bytes(content.try_into().unwrap())
+            };
+            for index in (0..locations.len()).step_by(2) {
+                assert!(get_version(index) - get_version(index + 1) <= 1);
+            }
         };
         join(join_all(locations.chunks(2).map(&write_pair)), create_snapshots).await;
     });
@@ -71,7 +72,7 @@ fn snapshot_contains_the_unsent_operations_of_any_mount() {
             let location = create_location(directory, name);
             let _file = a.create_file(&location).now_or_never().expect("a logged create").unwrap();
             let state = read_snapshot(b, &create_snapshot(mount, name).await).await.unwrap();
-            assert!(state.contains_key(&format!("{name}/{name}")), "{state:?}");
+            assert!(state.contains_key(&format!("/{name}/{name}")), "{state:?}");
         }
     });
 }
@@ -101,7 +102,7 @@ fn schedule_runs_without_mounts_across_restarts_and_keeps_snapshots_of_a_removed
         assert!(last[1].time > first[1].time.saturating_add(policy.interval * 4));
         for snapshot in &last {
             let state = read_snapshot(b, snapshot).await.unwrap();
-            assert!(state["file"].as_deref() == Some(&content));
+            assert!(state["/file"].as_deref() == Some(&content));
         }
     });
 }

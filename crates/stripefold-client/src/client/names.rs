@@ -16,13 +16,19 @@ const MAX_LOOKUP_ATTEMPTS: usize = 3;
 
 impl Client {
     pub async fn lookup(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
-        match self.find_cached_name(directory, name) {
-            Some(reply) => Ok(reply),
+        let reply = match self.find_cached_name(directory, name) {
+            Some(reply) => reply,
             None => {
                 let attempt = || self.fetch_name(directory, name);
-                Box::pin(self.0.metadata.follow_splits(attempt)).await
+                Box::pin(self.0.metadata.follow_splits(attempt)).await?
             }
+        };
+        if let LookupReply::Found(EntryReply { attributes, .. }) = &reply
+            && attributes.inode.kind == FileKind::Directory
+        {
+            self.0.metadata.end_directory_lookup(attributes.inode.id);
         }
+        Ok(reply)
     }
 
     /// The result of `lookup`, if the name is present and no message is needed.
@@ -55,6 +61,9 @@ impl Client {
         let partition = metadata.locate_name(directory, name);
         let mut cached =
             metadata.access_cache(partition.shard, |cache| cache.find_name(partition, name));
+        if let Some(Some(Entry { inode, kind: FileKind::Directory })) = cached {
+            metadata.begin_directory_lookup(directory, inode).await;
+        }
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let found = match cached.take() {
                 Some(entry) => entry.map(|entry| (entry, None)),

@@ -20,6 +20,8 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_WINDOW: usize = 1024;
 /// The window grows by this multiple of each visited directory, which bounds the wasted reads.
 const WINDOW_GROWTH_FACTOR: usize = 8;
+/// The same for a lookup, which uses only a part of the listing.
+const LOOKUP_GROWTH_FACTOR: usize = 3;
 /// The weight of a directory that is being read.
 const ESTIMATED_WEIGHT: usize = 32;
 const MAX_BATCH_LENGTH: usize = 256;
@@ -95,10 +97,51 @@ impl WalkWindow {
         }
         self.recent_misses.retain(|miss| miss.1 != parent);
         self.push_pending(siblings.into_iter());
-        // A lookup that hits is not reported, so only these misses can move the window.
         self.window = self.window.saturating_add(INITIAL_WINDOW);
         self.record_step(now);
         true
+    }
+
+    /// Call before the uncached attributes of `directory` are read for a lookup. During a walk it
+    /// returns true, and `directory` is then the first pending one.
+    pub fn begin_lookup(
+        &mut self,
+        directory: InodeId,
+        now: Instant,
+        list_siblings: impl FnOnce() -> Vec<InodeId>,
+    ) -> bool {
+        let is_needed = self.window > 0
+            && now - self.last_step_time < DESCENT_TIMEOUT
+            && !self.unvisited.contains_key(&directory);
+        if is_needed {
+            self.push_pending([directory].into_iter().chain(list_siblings()));
+        }
+        is_needed
+    }
+
+    /// Call when a lookup has found a `directory` that was read ahead.
+    pub fn end_lookup(
+        &mut self,
+        directory: InodeId,
+        subdirectories: Vec<InodeId>,
+        max_window: usize,
+        now: Instant,
+    ) {
+        let weight = self.unvisited.get(&directory).map_or(0, |item| item.weight);
+        self.remove_unvisited(directory);
+        self.window = self.window.saturating_add(LOOKUP_GROWTH_FACTOR * weight);
+        // Lookups skip directories, which must not fill the largest window.
+        if self.window >= max_window && self.unvisited_weight > max_window / 4 * 3 {
+            let mut items: Vec<_> =
+                self.unvisited.iter().map(|(id, item)| (item.request_time, *id, item.weight)).collect();
+            items.sort_unstable();
+            for &(_, id, weight) in &items[..items.len() / 2] {
+                self.remove_unvisited(id);
+                self.window = self.window.saturating_sub(weight);
+            }
+        }
+        self.push_pending(subdirectories.into_iter());
+        self.record_step(now);
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.

@@ -44,15 +44,45 @@ impl Metadata {
         if inode.kind != FileKind::Directory {
             return;
         }
-        let partition = get_home_partition(inode.parent);
-        let list_siblings = || {
-            let listing = self.access_cache(partition.shard, |cache| cache.find_listing(partition));
-            list_subdirectories(&listing.unwrap_or_default())
-        };
+        let list_siblings = || self.list_cached_subdirectories(inode.parent);
         let mut window = self.walks.window.lock();
         if window.record_miss(inode.parent, inode.id, self.get_runtime().now(), list_siblings) {
             self.start_tree_reads(&mut window, 0);
         }
+    }
+
+    fn list_cached_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+        let partition = get_home_partition(directory);
+        let listing = self.access_cache(partition.shard, |cache| cache.find_listing(partition));
+        list_subdirectories(&listing.unwrap_or_default())
+    }
+
+    /// Call when a lookup in `parent` lacks the attributes of `directory`. In a walk, one round trip
+    /// then fetches them, the listing and the leases, which would otherwise take four.
+    pub async fn begin_directory_lookup(self: &Arc<Self>, parent: InodeId, directory: InodeId) {
+        {
+            let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
+            if window.begin_lookup(directory, now, || self.list_cached_subdirectories(parent)) {
+                self.start_tree_reads(&mut window, 1);
+            }
+        }
+        self.wait_for_tree_reads(&[directory]).await;
+    }
+
+    /// Continues a walk that follows paths without listing them, as `make` does.
+    pub fn end_directory_lookup(self: &Arc<Self>, directory: InodeId) {
+        let mut window = self.walks.window.lock();
+        if window.is_in_flight(directory) == Some(false) {
+            let (subdirectories, now) =
+                (self.list_cached_subdirectories(directory), self.get_runtime().now());
+            window.end_lookup(directory, subdirectories, self.get_max_window(), now);
+            self.start_tree_reads(&mut window, 0);
+        }
+    }
+
+    fn get_max_window(&self) -> usize {
+        let cache_size = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
+        (cache_size / 1024 / CACHE_SHARE_DIVISOR).min(MAX_WINDOW)
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
@@ -108,8 +138,7 @@ impl Metadata {
     }
 
     fn start_tree_reads(self: &Arc<Self>, window: &mut WalkWindow, urgent_count: usize) {
-        let cache_size = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
-        let max_window = (cache_size / 1024 / CACHE_SHARE_DIVISOR).min(MAX_WINDOW);
+        let max_window = self.get_max_window();
         let is_cached = |id: InodeId| {
             self.access_cache(id.get_shard(), |cache| !cache.is_worth_reading_ahead(id))
         };

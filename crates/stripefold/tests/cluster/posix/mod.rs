@@ -24,6 +24,7 @@ mod snapshots;
 pub mod support;
 mod times;
 mod tools;
+mod tree_clone;
 mod tree_import;
 mod tree_removal;
 mod usage;

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use super::support::*;
 use crate::harness::{TestCluster, create_directory, run_command, wait_until};
 
-const CREATE_SOURCE: &str = r#"
+pub const CREATE_SOURCE: &str = r#"
     mkdir -p source/a/empty source/$(printf 'long%.0s' {1..60}); cd source
     head -c 9000000 /dev/urandom > large; : > empty; echo text > $'a/\xff\n name'
     for index in {1..50}; do head -c $((index * 97)) /dev/urandom > a/$index; done
@@ -16,10 +16,10 @@ const CREATE_SOURCE: &str = r#"
     setfattr -n 'user.a=%b' -v 0x000a0aff a/2; setfattr -n user.empty a
     setfacl -m u:1234:rw,g:root:r a/3; setfacl -dm u:1234:r a/empty
     chmod 4751 a/4; chmod 1777 a; chmod 750 .; touch -hd @1234567890.123456789 a/5 symlink a"#;
-const DESCRIBE_TREE: &str = r#"
+pub const DESCRIBE_TREE: &str = r#"
     find . -printf '%p %y %m %U %G %n %l %Ts\n' | sort | cat -v
     find . -type f -exec md5sum {} + | sort | cat -v; stat -c '%s %t:%T' sparse hole device* 2>&1 || true"#;
-const DESCRIBE_DETAILS: &str = r#"
+pub const DESCRIBE_DETAILS: &str = r#"
     find . -printf '%p %T@\n' | sort | cat -v
     find . -print0 | sort -z | xargs -0 getfattr -hdm - -e hex | cat -v"#;
 

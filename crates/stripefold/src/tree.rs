@@ -45,7 +45,7 @@ impl TreeCommand {
     }
 }
 
-fn clone_tree(source: &Path, target: &Path) -> Result<()> {
+pub fn clone_tree(source: &Path, target: &Path) -> Result<()> {
     let source = CommandChannel::open_directory(source)?;
     let (parent, name) = CommandChannel::open_parent(target)?;
     let command = CloneTree { source: source.get_token(), name };
@@ -57,7 +57,7 @@ fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
     result.with_context(|| format!("cannot change the ownership of {path:?}"))
 }
 
-fn remove_tree(path: &Path) -> Result<()> {
+pub fn remove_tree(path: &Path) -> Result<()> {
     let (channel, name) = CommandChannel::open_parent(path)?;
     let spinner = ProgressBar::new_spinner().with_message("checking permissions");
     let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());

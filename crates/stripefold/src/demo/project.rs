@@ -17,7 +17,7 @@ const HEADER_COUNT: usize = 8;
 const FUNCTIONS_PER_UNIT: usize = 12;
 /// Every unit of this period has a table that is long enough for stripes of full width.
 const LARGE_UNIT_PERIOD: usize = 10;
-const PROGRAM_NAME: &str = "program";
+pub const PROGRAM_NAME: &str = "program";
 
 /// All paths are relative, so that the outputs do not depend on the build directory.
 pub struct Project {
@@ -59,6 +59,14 @@ impl Project {
                 root.join(get_unit_path(index, "c")),
                 self.generate_unit(index, &mut random)?,
             )?;
+        }
+        Ok(())
+    }
+
+    /// Changes the result of every unit.
+    pub fn edit_sources(&self, root: &Path) -> Result<()> {
+        for path in (0..self.unit_count).map(|index| root.join(get_unit_path(index, "c"))) {
+            fs::write(&path, fs::read_to_string(&path)?.replace("(x + table", "(x - table"))?;
         }
         Ok(())
     }

@@ -20,8 +20,6 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_WINDOW: usize = 1024;
 /// The window grows by this multiple of each visited directory, which bounds the wasted reads.
 const WINDOW_GROWTH_FACTOR: usize = 8;
-/// The same for a lookup, which uses only a part of the listing.
-const LOOKUP_GROWTH_FACTOR: usize = 3;
 /// The weight of a directory that is being read.
 const ESTIMATED_WEIGHT: usize = 32;
 const MAX_BATCH_LENGTH: usize = 256;
@@ -106,6 +104,7 @@ impl WalkWindow {
     /// returns true, and `directory` is then the first pending one.
     pub fn begin_lookup(
         &mut self,
+        parent: InodeId,
         directory: InodeId,
         now: Instant,
         list_siblings: impl FnOnce() -> Vec<InodeId>,
@@ -114,7 +113,8 @@ impl WalkWindow {
             && now - self.last_step_time < DESCENT_TIMEOUT
             && !self.unvisited.contains_key(&directory);
         if is_needed {
-            self.push_pending([directory].into_iter().chain(list_siblings()));
+            self.record_miss(parent, directory, now, list_siblings);
+            self.push_pending([directory].into_iter());
         }
         is_needed
     }
@@ -129,11 +129,14 @@ impl WalkWindow {
     ) {
         let weight = self.unvisited.get(&directory).map_or(0, |item| item.weight);
         self.remove_unvisited(directory);
-        self.window = self.window.saturating_add(LOOKUP_GROWTH_FACTOR * weight);
+        self.window = self.window.saturating_add(weight);
         // Lookups skip directories, which must not fill the largest window.
         if self.window >= max_window && self.unvisited_weight > max_window / 4 * 3 {
-            let mut items: Vec<_> =
-                self.unvisited.iter().map(|(id, item)| (item.request_time, *id, item.weight)).collect();
+            let mut items: Vec<_> = self
+                .unvisited
+                .iter()
+                .map(|(id, item)| (item.request_time, *id, item.weight))
+                .collect();
             items.sort_unstable();
             for &(_, id, weight) in &items[..items.len() / 2] {
                 self.remove_unvisited(id);

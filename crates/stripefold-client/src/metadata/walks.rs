@@ -62,7 +62,9 @@ impl Metadata {
     pub async fn begin_directory_lookup(self: &Arc<Self>, parent: InodeId, directory: InodeId) {
         {
             let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
-            if window.begin_lookup(directory, now, || self.list_cached_subdirectories(parent)) {
+            if window
+                .begin_lookup(parent, directory, now, || self.list_cached_subdirectories(parent))
+            {
                 self.start_tree_reads(&mut window, 1);
             }
         }

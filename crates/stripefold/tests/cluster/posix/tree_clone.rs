@@ -14,7 +14,10 @@ fn clone_equals_its_source_and_is_independent_of_it() {
     let expected = run_script(&a.join("source"), &describe_tree);
     warm_caches(|| assert!(!a.join("first").exists() && !b.join("first").exists()));
     let snapshot = run_cli_script(&a, "stripefold snapshot create source built");
-    run_cli_script(&a, &format!("for name in first second; do stripefold tree clone {snapshot} $name; done"));
+    run_cli_script(
+        &a,
+        &format!("for name in first second; do stripefold tree clone {snapshot} $name; done"),
+    );
     for mount in [&a, &b] {
         assert_eq!(run_script(&mount.join("first"), &describe_tree), expected);
     }
@@ -68,7 +71,8 @@ fn user_gains_no_owner_privilege_or_access() {
 fn fsck_checks_lazy_directories_without_materializing_them() {
     let cluster = TestCluster::configure().with_storage_nodes(6).start();
     let [a, _] = cluster.get_mounts();
-    let clone = "cd ..; stripefold tree clone source clone; rm -r source; cat clone/link > /dev/null";
+    let clone =
+        "cd ..; stripefold tree clone source clone; rm -r source; cat clone/link > /dev/null";
     run_cli_script(&a, &format!("{CREATE_SOURCE}; mv large a; {clone}"));
     let create_command = || cluster.create_command(&["admin", "fsck"]);
     let report = run_command(&mut create_command());

@@ -33,6 +33,7 @@ pub(super) struct WalkWindow {
     /// The latest uncached directories that were looked up, each after its parent.
     recent_misses: VecDeque<(Instant, InodeId, InodeId)>,
     last_step_time: Instant,
+    last_listing_time: Option<Instant>,
     /// The limit of `unvisited_weight`.
     window: usize,
     /// A stack, so that the order is close to that of a depth-first walk.
@@ -54,6 +55,7 @@ pub(super) struct TreeRequest {
     pub shard: ShardId,
     pub directories: Vec<InodeId>,
     pub max_weight: usize,
+    pub is_recursive: bool,
 }
 
 impl WalkWindow {
@@ -100,51 +102,39 @@ impl WalkWindow {
         true
     }
 
-    /// Call before the uncached attributes of `directory` are read for a lookup. During a walk it
-    /// returns true, and `directory` is then the first pending one.
-    pub fn begin_lookup(
-        &mut self,
-        parent: InodeId,
-        directory: InodeId,
-        now: Instant,
-        list_siblings: impl FnOnce() -> Vec<InodeId>,
-    ) -> bool {
-        let is_needed = self.window > 0
-            && now - self.last_step_time < DESCENT_TIMEOUT
-            && !self.unvisited.contains_key(&directory);
-        if is_needed {
-            self.record_miss(parent, directory, now, list_siblings);
-            self.push_pending([directory].into_iter());
-        }
-        is_needed
+    /// True during a walk that looks paths up without listing directories, as `make` does.
+    pub fn is_following_paths(&self, now: Instant) -> bool {
+        let is_recent = |time| now - time < DESCENT_TIMEOUT;
+        self.window > 0
+            && is_recent(self.last_step_time)
+            && !self.last_listing_time.is_some_and(is_recent)
     }
 
-    /// Call when a lookup has found a `directory` that was read ahead.
-    pub fn end_lookup(
-        &mut self,
-        directory: InodeId,
-        subdirectories: Vec<InodeId>,
-        max_window: usize,
-        now: Instant,
-    ) {
-        let weight = self.unvisited.get(&directory).map_or(0, |item| item.weight);
-        self.remove_unvisited(directory);
-        self.window = self.window.saturating_add(weight);
-        // Lookups skip directories, which must not fill the largest window.
-        if self.window >= max_window && self.unvisited_weight > max_window / 4 * 3 {
-            let mut items: Vec<_> = self
-                .unvisited
-                .iter()
-                .map(|(id, item)| (item.request_time, *id, item.weight))
-                .collect();
-            items.sort_unstable();
-            for &(_, id, weight) in &items[..items.len() / 2] {
-                self.remove_unvisited(id);
-                self.window = self.window.saturating_sub(weight);
-            }
+    /// Returns true for the first lookup that finds a `directory` that was read ahead.
+    pub fn record_lookup(&mut self, directory: InodeId, now: Instant) -> bool {
+        let item = self.unvisited.get_mut(&directory).filter(|item| !item.is_in_flight);
+        let weight = item.map_or(0, |item| std::mem::take(&mut item.weight));
+        if weight > 0 {
+            self.unvisited_weight -= weight;
+            self.window = self.window.saturating_add(weight);
+            self.record_step(now);
+            self.remove_expired(now);
         }
-        self.push_pending(subdirectories.into_iter());
-        self.record_step(now);
+        weight > 0
+    }
+
+    /// Like [`Self::take_requests`], but for `directories` without their descendants, since paths
+    /// lead into few of those.
+    pub fn take_flat_requests(
+        &mut self,
+        mut directories: Vec<InodeId>,
+        take_requests: impl FnOnce(&mut Self) -> Vec<TreeRequest>,
+    ) -> Vec<TreeRequest> {
+        directories.reverse();
+        let pending = std::mem::replace(&mut self.pending, directories);
+        let requests = take_requests(self);
+        self.pending = pending;
+        requests.into_iter().map(|request| TreeRequest { is_recursive: false, ..request }).collect()
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
@@ -158,6 +148,7 @@ impl WalkWindow {
             let (_, siblings) = self.recent_listings.remove(index).unwrap_or_default();
             self.push_pending(siblings.into_iter().filter(|id| *id != directory));
         }
+        self.last_listing_time = Some(now);
         self.record_step(now);
         true
     }
@@ -241,7 +232,7 @@ impl WalkWindow {
         let requests = batches.into_iter().map(|(shard, directories)| {
             let max_weight =
                 weight_share.max(directories.len() * ESTIMATED_WEIGHT).min(MAX_TREE_WEIGHT);
-            TreeRequest { shard, directories, max_weight }
+            TreeRequest { shard, directories, max_weight, is_recursive: true }
         });
         requests.collect()
     }
@@ -260,7 +251,7 @@ impl WalkWindow {
         for &(id, weight) in results {
             self.insert_unvisited(id, Unvisited { weight, request_time: now, is_in_flight: false });
         }
-        if !results.is_empty() {
+        if request.is_recursive && !results.is_empty() {
             let mut remaining = [&request.directories[..], &subdirectories].concat();
             remaining.retain(|id| !self.unvisited.contains_key(id));
             self.push_pending(remaining.into_iter());

@@ -61,30 +61,43 @@ impl Metadata {
     /// then fetches them, the listing and the leases, which would otherwise take four.
     pub async fn begin_directory_lookup(self: &Arc<Self>, parent: InodeId, directory: InodeId) {
         {
-            let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
-            if window
-                .begin_lookup(parent, directory, now, || self.list_cached_subdirectories(parent))
+            let mut window = self.walks.window.lock();
+            if window.is_following_paths(self.get_runtime().now())
+                && window.is_in_flight(directory).is_none()
             {
-                self.start_tree_reads(&mut window, 1);
+                let directories =
+                    [vec![directory], self.list_local_subdirectories(parent)].concat();
+                self.start_flat_reads(&mut window, directories, 1);
             }
         }
         self.wait_for_tree_reads(&[directory]).await;
     }
 
-    /// Continues a walk that follows paths without listing them, as `make` does.
+    /// In a walk, reads the next level below the `directory` that a lookup has found.
     pub fn end_directory_lookup(self: &Arc<Self>, directory: InodeId) {
-        let mut window = self.walks.window.lock();
-        if window.is_in_flight(directory) == Some(false) {
-            let (subdirectories, now) =
-                (self.list_cached_subdirectories(directory), self.get_runtime().now());
-            window.end_lookup(directory, subdirectories, self.get_max_window(), now);
-            self.start_tree_reads(&mut window, 0);
+        let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
+        if window.is_following_paths(now) && window.record_lookup(directory, now) {
+            self.start_flat_reads(&mut window, self.list_local_subdirectories(directory), 0);
         }
     }
 
-    fn get_max_window(&self) -> usize {
-        let cache_size = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
-        (cache_size / 1024 / CACHE_SHARE_DIVISOR).min(MAX_WINDOW)
+    /// Those in other shards start other trees, such as the clones of other jobs.
+    fn list_local_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+        let mut subdirectories = self.list_cached_subdirectories(directory);
+        subdirectories.retain(|id| id.get_shard() == directory.get_shard());
+        subdirectories
+    }
+
+    fn start_flat_reads(
+        self: &Arc<Self>,
+        window: &mut WalkWindow,
+        directories: Vec<InodeId>,
+        urgent_count: usize,
+    ) {
+        let take_requests = |window: &mut _| self.take_tree_requests(window, urgent_count);
+        for request in window.take_flat_requests(directories, take_requests) {
+            self.spawn_background(self.clone().read_tree(request));
+        }
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
@@ -140,14 +153,22 @@ impl Metadata {
     }
 
     fn start_tree_reads(self: &Arc<Self>, window: &mut WalkWindow, urgent_count: usize) {
-        let max_window = self.get_max_window();
+        for request in self.take_tree_requests(window, urgent_count) {
+            self.spawn_background(self.clone().read_tree(request));
+        }
+    }
+
+    fn take_tree_requests(
+        self: &Arc<Self>,
+        window: &mut WalkWindow,
+        urgent_count: usize,
+    ) -> Vec<TreeRequest> {
+        let cache_size = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
+        let max_window = (cache_size / 1024 / CACHE_SHARE_DIVISOR).min(MAX_WINDOW);
         let is_cached = |id: InodeId| {
             self.access_cache(id.get_shard(), |cache| !cache.is_worth_reading_ahead(id))
         };
-        let now = self.get_runtime().now();
-        for request in window.take_requests(max_window, urgent_count, now, is_cached) {
-            self.spawn_background(self.clone().read_tree(request));
-        }
+        window.take_requests(max_window, urgent_count, self.get_runtime().now(), is_cached)
     }
 
     async fn read_tree(self: Arc<Self>, request: TreeRequest) {
@@ -155,6 +176,7 @@ impl Metadata {
             shard: request.shard,
             directories: request.directories.clone(),
             max_weight: request.max_weight,
+            is_recursive: request.is_recursive,
             cache: self.get_cache_id(),
         };
         // A grant takes longer than the read. The shard refuses it where others are making changes.

@@ -20,7 +20,7 @@ impl Leader {
         scope: Scope,
         request: ReadTree,
     ) -> Result<Versioned<Vec<TreeItem>>> {
-        let ReadTree { directories, max_weight, cache, .. } = request;
+        let ReadTree { directories, max_weight, is_recursive, cache, .. } = request;
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
         while remaining_weight > 0 && !queue.is_empty() {
@@ -35,8 +35,11 @@ impl Leader {
                 let weight =
                     item.content.as_ref().map_or(DIRECTORY_WEIGHT, TreeDirectory::get_weight);
                 remaining_weight = remaining_weight.saturating_sub(weight);
-                let subdirectories =
-                    item.content.iter().flat_map(TreeDirectory::list_subdirectories);
+                let subdirectories = item
+                    .content
+                    .iter()
+                    .filter(|_| is_recursive)
+                    .flat_map(TreeDirectory::list_subdirectories);
                 // A client that holds the lease probably has the listing, and otherwise asks for it.
                 self.read(|reader| {
                     queue.extend(subdirectories.filter(|id| {

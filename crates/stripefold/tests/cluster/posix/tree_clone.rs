@@ -70,10 +70,10 @@ fn user_gains_no_owner_privilege_or_access() {
 #[test]
 fn fsck_checks_lazy_directories_without_materializing_them() {
     let cluster = TestCluster::configure().with_storage_nodes(6).start();
-    let [a, _] = cluster.get_mounts();
-    let clone =
-        "cd ..; stripefold tree clone source clone; rm -r source; cat clone/link > /dev/null";
+    let [a, b] = cluster.get_mounts();
+    let clone = "cd ..; stripefold tree clone source clone; rm -r source";
     run_cli_script(&a, &format!("{CREATE_SOURCE}; mv large a; {clone}"));
+    run_script(&b, "cat clone/link > /dev/null");
     let create_command = || cluster.create_command(&["admin", "fsck"]);
     let report = run_command(&mut create_command());
     assert!(report.contains("Checked 2 directories, 6 files"), "{report}");

@@ -122,7 +122,7 @@ impl File {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let data = batch.seal();
         if self.context.space.try_reserve_inline(
-            self.id.get_shard(),
+            &state.inode,
             data.len(),
             &mut batch.reservation,
         ) {

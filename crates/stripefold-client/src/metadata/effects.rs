@@ -36,6 +36,9 @@ impl Metadata {
     pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects) {
         self.cache_effects(effects);
         effects.entries.iter().for_each(|change| self.refresh_directory_times(change.directory));
+        if let Some(change) = effects.entries.first().filter(|_| effects.is_directory_contended) {
+            self.contended_directories.record_contention(change.directory, self.get_runtime().now());
+        }
         // The kernel puts an append at its cached file size, which can be stale.
         if let Operation::Commit { inode, changes, .. } = operation
             && self.get_kernel_cache().is_some()

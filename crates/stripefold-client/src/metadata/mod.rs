@@ -43,6 +43,7 @@ use crate::KernelCache;
 use crate::cache::{CacheContext, CacheRequest, ShardCache};
 use crate::clock::ChangeClock;
 use crate::page_cache::PageCacheVersions;
+use crate::space::ContendedDirectories;
 
 /// Shared as `Arc<Metadata>`. Every call retries for a bounded time.
 pub(crate) struct Metadata {
@@ -59,6 +60,7 @@ pub(crate) struct Metadata {
     eviction_lock: Mutex<()>,
     pub page_cache: PageCacheVersions,
     pending_accesses: parking_lot::Mutex<access_times::PendingAccesses>,
+    pub contended_directories: ContendedDirectories,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     /// Set once a shard has lost changes that this client has seen.
@@ -114,6 +116,7 @@ impl Metadata {
             eviction_lock: Mutex::new(()),
             page_cache: PageCacheVersions::default(),
             pending_accesses: Default::default(),
+            contended_directories: ContendedDirectories::default(),
             walks: Walks::default(),
             quotas: Default::default(),
             rollback: OnceLock::new(),

@@ -11,11 +11,11 @@ mod window;
 
 use std::sync::Arc;
 
-use stripefold_protocol::{MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
+use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
 pub(crate) use self::grant::Grant;
 use self::grant::GrantShare;
-pub(crate) use self::staging::StagingCredit;
+pub(crate) use self::staging::{ContendedDirectories, StagingCredit};
 pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
@@ -105,7 +105,7 @@ impl Space {
     /// Returns true if the `length` bytes of `reservation` may travel in their commit.
     pub fn try_reserve_inline(
         &self,
-        shard: ShardId,
+        inode: &Inode,
         length: usize,
         reservation: &mut Reservation,
     ) -> bool {
@@ -113,8 +113,10 @@ impl Space {
         if is_always_inline(length, settings) {
             return true;
         }
+        let now = self.metadata.get_runtime().now();
         if length <= settings.inline_limit.as_u64()
-            && let Some(session) = self.metadata.find_shard_session(shard)
+            && (inode.size > 0 || !self.metadata.contended_directories.is_contended(inode.parent, now))
+            && let Some(session) = self.metadata.find_shard_session(inode.id.get_shard())
             && staging::try_take_credit(&self.metadata, &session, length)
         {
             reservation.staged_grant = grant::try_take_share(&self.metadata, session, length);

@@ -1,15 +1,37 @@
 //! The bytes that a session may send to its shard in commits instead of writing stripes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
+use stripefold_protocol::InodeId;
 use stripefold_protocol::space::RequestStagingCredit;
 
 use crate::metadata::{Metadata, Session};
 
 const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONTENDED_DIRECTORY_COUNT: usize = 64;
+
+/// Directories whose new files are not staged. Their creates wait for the shard's log under the
+/// kernel's directory lock, whereas a stripe delays only its own `close`.
+#[derive(Default)]
+pub(crate) struct ContendedDirectories(Mutex<VecDeque<(InodeId, Instant)>>);
+
+impl ContendedDirectories {
+    pub fn record_contention(&self, directory: InodeId, now: Instant) {
+        let mut reports = self.0.lock();
+        reports.retain(|(id, _)| *id != directory);
+        reports.push_front((directory, now));
+        reports.truncate(MAX_CONTENDED_DIRECTORY_COUNT);
+    }
+
+    pub fn is_contended(&self, directory: InodeId, now: Instant) -> bool {
+        self.0.lock().iter().any(|(id, time)| *id == directory && now < *time + CONTENTION_TIMEOUT)
+    }
+}
 
 pub(crate) struct StagingCredit(Mutex<State>);
 

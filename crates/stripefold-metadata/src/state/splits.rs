@@ -19,6 +19,9 @@ const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 /// It takes about 44 clients to set this many bits of [`Activity::client_bits`].
 const MANY_CLIENT_BIT_COUNT: u32 = 32;
 const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
+/// A partition is contended from this many client switches on, at this mean interval or less.
+const CONTENDED_SWITCH_COUNT: u32 = 16;
+const CONTENDED_SWITCH_INTERVAL: Duration = Duration::from_millis(10);
 /// A split moves all entries in one write set, which holds this many of the longest names. A
 /// directory gets larger only while the cluster has a single shard, and then stays whole.
 pub(super) const MAX_SPLIT_ENTRY_COUNT: u64 = 32_768;
@@ -42,6 +45,12 @@ impl Activity {
         self.client_switch_count += u32::from(self.last_cache != cache);
         self.client_bits |= 1 << (cache.0 % 64);
         self.last_cache = cache;
+    }
+
+    fn is_contended(&self, time: Timestamp) -> bool {
+        let max_duration = CONTENDED_SWITCH_INTERVAL * self.client_switch_count;
+        self.client_switch_count >= CONTENDED_SWITCH_COUNT
+            && time.saturating_add(ACTIVITY_WINDOW) <= self.window_end.saturating_add(max_duration)
     }
 
     /// One client alone gains nothing from a split, since its kernel serializes its creates, and nor
@@ -103,9 +112,12 @@ impl Applier<'_> {
         has_new_entry: bool,
     ) {
         let configuration = self.state.header.configuration;
+        if has_new_entry {
+            partition.activity.record_entry(self.cache, self.time);
+            self.effects.is_directory_contended = partition.activity.is_contended(self.time);
+        }
         if has_new_entry && partition.shards.is_empty() && partition.status == PartitionStatus::Open
         {
-            partition.activity.record_entry(self.cache, self.time);
             let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))

@@ -330,6 +330,9 @@ pub struct Effects {
     /// The leases of a new directory.
     #[serde(default)]
     pub grants: Vec<(LeaseKey, Grant)>,
+    /// Several clients are adding entries to the directory of a new file at a high rate.
+    #[serde(default)]
+    pub is_directory_contended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

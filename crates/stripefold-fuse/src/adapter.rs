@@ -180,6 +180,9 @@ impl Adapter {
                     return Ok((entry, self.describe_open_file(file, flags)?));
                 }
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
+                Err(error) if is_exclusive => {
+                    return Err(self.resolve_create_error(directory, name, error).await);
+                }
                 Err(error) => return Err(error),
             }
             let LookupReply::Found(mut entry) = self.client.lookup(directory, name).await? else {

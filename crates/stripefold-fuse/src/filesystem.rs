@@ -187,6 +187,9 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));
+        if self.0.can_skip_lookup(request, call.inode, &location.1) {
+            return call.run(reply, async { Ok(client::LookupReply::Absent(Default::default())) });
+        }
         respond!(call, reply, |adapter| adapter.lookup(&tracking, location).await);
     }
 

@@ -7,6 +7,7 @@ mod acls;
 mod adapter;
 mod convert;
 mod dispatch;
+mod exclusive_creates;
 mod file_data;
 mod filesystem;
 mod inode_filter;

@@ -79,6 +79,17 @@ impl ProcessTable {
         UserCredentials { uid, gid, groups, capabilities: capabilities.unwrap_or(0) }
     }
 
+    /// True only if the thread waits for the LOOKUP of the last component in an `open` with `O_EXCL`.
+    /// Only root can read the kernel's stack.
+    pub fn is_creating_exclusively(&self, thread_id: ThreadId) -> bool {
+        let mask = (libc::O_CREAT | libc::O_EXCL) as u64;
+        let line = self.read_file(thread_id, "syscall").unwrap_or_default();
+        Registers::parse(&line).and_then(|registers| registers.get_open_flags()).is_some_and(|flags| flags & mask == mask)
+            && self.read_file(thread_id, "stack").is_some_and(|stack| {
+                stack.contains(" fuse_atomic_open+") && !stack.contains(" link_path_walk")
+            })
+    }
+
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {
         self.is_usable.then(|| read_thread_file(thread_id, name))?
     }
@@ -107,33 +118,50 @@ impl Threads for ProcessTable {
     }
 }
 
-/// `line` has the number of the call, its 6 arguments, the stack pointer and the program counter,
-/// unless the thread is running.
-fn parse_system_call(line: &str) -> Option<SystemCall> {
-    const STACK_POINTER_INDEX: usize = 6;
-    let (number, registers) = line.split_once(' ')?;
-    let number: c_long = number.parse().ok()?;
-    let get_register = |index| {
-        u64::from_str_radix(registers.split_whitespace().nth(index)?.strip_prefix("0x")?, 16).ok()
-    };
-    // A 32-bit program has other numbers, and an `io_uring` worker shows the call of its creator.
-    if get_register(STACK_POINTER_INDEX).is_some_and(|address| address <= u32::MAX.into()) {
-        return None;
+/// The system call in which a thread waits.
+struct Registers {
+    number: c_long,
+    arguments: [u64; 6],
+}
+
+impl Registers {
+    /// `line` has the number of the call, its 6 arguments, the stack pointer and the program counter,
+    /// unless the thread is running.
+    fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let number = fields.next()?.parse().ok()?;
+        let parse_value = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
+        let values: Vec<_> = fields.map(parse_value).collect::<Option<_>>()?;
+        let [arguments @ .., stack_pointer, _]: [u64; 8] = values.try_into().ok()?;
+        // A 32-bit program has other numbers, and an `io_uring` worker shows the call of its creator.
+        (stack_pointer > u32::MAX.into()).then_some(Self { number, arguments })
     }
-    let classify_open = |flags_index| {
-        let flags = get_register(flags_index)?;
-        Some(if flags & libc::O_CREAT as u64 == 0 { SystemCall::Other } else { SystemCall::Change })
-    };
+
+    fn get_open_flags(&self) -> Option<u64> {
+        match self.number {
+            libc::SYS_openat => Some(self.arguments[2]),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open => Some(self.arguments[1]),
+            _ => None,
+        }
+    }
+}
+
+fn parse_system_call(line: &str) -> Option<SystemCall> {
+    // A thread that waits outside a system call, as in a page fault, has no arguments.
+    if line.starts_with("-1 ") {
+        return Some(SystemCall::Other);
+    }
+    let registers @ Registers { number, .. } = Registers::parse(line)?;
+    let is_create = registers.get_open_flags().is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
     Some(match number {
-        libc::SYS_openat => classify_open(2)?,
+        _ if is_create => SystemCall::Change,
         libc::SYS_renameat2 => SystemCall::Rename,
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
         libc::SYS_renameat => SystemCall::Rename,
         libc::SYS_bind => SystemCall::Bind,
         _ if CHANGING_CALLS.contains(&number) => SystemCall::Change,
         _ if CREATING_CALLS.contains(&number) => SystemCall::Create,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => classify_open(1)?,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename => SystemCall::Rename,
         #[cfg(target_arch = "x86_64")]

@@ -21,6 +21,7 @@ mod quotas;
 mod removal;
 mod sessions;
 mod snapshot_schedules;
+mod split_conflicts;
 mod staging_credits;
 mod transactions;
 mod tree_reads;

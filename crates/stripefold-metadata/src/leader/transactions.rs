@@ -11,6 +11,7 @@ use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
 use super::{Leader, RETRY_BACKOFF, RETRY_DELAY, SHARD_CALL_TIMEOUT};
+use super::split_conflicts::find_routing_name;
 use crate::requests::ExecuteStep;
 use crate::state::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,
@@ -37,9 +38,15 @@ impl Leader {
         self.check_transaction_count()?;
         let origin = (request.session.id, request.sequence, request.cache);
         let (observed_time, ticket) = (request.observed_time, request.ticket);
+        let routing_name = find_routing_name(&request.operation);
         let command = Command::Mutate { owner, is_disk_full, request };
         let output = self.propose_with_ticket(observed_time, command, ticket, preview_mutation);
-        self.finish_mutation(output.await?.reply, origin).await?
+        match (self.finish_mutation(output.await?.reply, origin).await?, routing_name) {
+            (Err(Error::Conflict), Some((directory, name))) => {
+                Err(Box::pin(self.wait_for_split(directory, name)).await)
+            }
+            (result, _) => result,
+        }
     }
 
     pub(super) fn check_transaction_count(&self) -> Result<()> {

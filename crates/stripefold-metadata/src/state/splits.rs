@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey};
 use stripefold_protocol::{
-    CacheId, Entry, InodeId, Name, Result, ShardId, Timestamp, encode, get_entry_shard,
+    CacheId, Entry, Error, InodeId, Name, Result, ShardId, Timestamp, encode, get_entry_shard,
 };
 
 use super::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
@@ -81,6 +81,14 @@ impl Reader<'_> {
     pub(super) fn is_splitting(&self, directory: InodeId) -> Result<bool> {
         let status = self.find_partition(directory)?.map(|partition| partition.status);
         Ok(matches!(status, Some(PartitionStatus::Draining | PartitionStatus::Moving)))
+    }
+
+    /// Fails with `Conflict` during a split, and with `DirectorySplit` if another shard holds `name`.
+    pub fn check_name_shard(&self, directory: InodeId, name: Name) -> Result<()> {
+        if self.is_splitting(directory)? {
+            return Err(Error::Conflict);
+        }
+        self.read_name(directory, name).map(drop)
     }
 
     /// Returns the entries that each of `shards` gets in a split.
@@ -192,6 +200,7 @@ impl Applier<'_> {
             }
         }
         record.inode.partitions = shards;
+        self.events.has_unlocked_entry = true;
         self.revoke_lease(LeaseKey::Attributes(directory));
         self.write_inode(record);
         Ok(())

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -257,7 +258,7 @@ impl StateMachine for ControllerMachine {
         Ok(Self { state: Arc::new(state) })
     }
 
-    fn apply(&mut self, _: u64, command: &[u8], store: &mut GroupStore) -> Result<bool> {
+    fn apply(&mut self, _: u64, command: &Bytes, store: &mut GroupStore) -> Result<bool> {
         let change: Change = decode(command)?;
         let is_current = change.base_sequence == self.state.sequence;
         if is_current {

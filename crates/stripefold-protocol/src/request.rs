@@ -56,7 +56,7 @@ macro_rules! define_request {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_io(value, Vec::with_capacity(128)).expect("sequences have a known length")
+    postcard::to_io(value, Vec::with_capacity(256)).expect("sequences have a known length")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

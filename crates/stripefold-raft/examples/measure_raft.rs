@@ -31,7 +31,7 @@ impl StateMachine for Register {
         Ok(Self)
     }
 
-    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<()> {
+    fn apply(&mut self, index: u64, command: &Bytes, store: &mut GroupStore) -> Result<()> {
         store.put_new(index.to_be_bytes().to_vec(), command.to_vec());
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use raft::eraftpb::Entry;
 use stripefold_protocol::{RaftGroupId, Result};
 use tokio::sync::mpsc;
@@ -28,7 +29,7 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self>;
 
     /// Deterministic. An error is fatal for the process.
-    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore)
+    fn apply(&mut self, index: u64, command: &Bytes, store: &mut GroupStore)
     -> Result<Self::Output>;
 }
 
@@ -37,7 +38,7 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 /// Lets groups with different state machines share a host.
 pub(crate) trait AnyMachine: Any + Send + Sync {
     fn reload(&mut self, group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<()>;
-    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput>;
+    fn apply(&mut self, index: u64, command: &Bytes, store: &mut GroupStore) -> Result<AnyOutput>;
 }
 
 impl<M: StateMachine> AnyMachine for M {
@@ -46,7 +47,7 @@ impl<M: StateMachine> AnyMachine for M {
         Ok(())
     }
 
-    fn apply(&mut self, index: u64, command: &[u8], store: &mut GroupStore) -> Result<AnyOutput> {
+    fn apply(&mut self, index: u64, command: &Bytes, store: &mut GroupStore) -> Result<AnyOutput> {
         Ok(Box::new(StateMachine::apply(self, index, command, store)?))
     }
 }

@@ -27,7 +27,7 @@ impl StateMachine for Discard {
         Ok(Self)
     }
 
-    fn apply(&mut self, _: u64, _: &[u8], _: &mut GroupStore) -> Result<()> {
+    fn apply(&mut self, _: u64, _: &Bytes, _: &mut GroupStore) -> Result<()> {
         Ok(())
     }
 }

@@ -39,21 +39,18 @@ impl GroupStore {
         (result, encode_write_set(self.recorded_changes.take().unwrap_or_default()))
     }
 
-    /// Passes each key and its new value to `observe`.
+    /// Passes each key and its new value to `observe`. The values share the allocation of `write_set`.
     pub fn apply_write_set(
         &mut self,
-        write_set: &[u8],
+        write_set: &Bytes,
         mut observe: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
-        let Some((&WRITE_SET_VERSION, changes)) = write_set.split_first() else {
+        let Some((&WRITE_SET_VERSION, mut changes)) = write_set.split_first() else {
             return Err(Error::Invalid(format!(
                 "a log entry has version {:?}, but this program reads {WRITE_SET_VERSION}",
                 write_set.first()
             )));
         };
-        // All values share this allocation.
-        let buffer = Bytes::copy_from_slice(changes);
-        let mut changes = &buffer[..];
         while !changes.is_empty() {
             let RecordedChange { key, value, is_new } =
                 decode_change(&mut changes).ok_or_else(|| {
@@ -61,7 +58,7 @@ impl GroupStore {
                     Error::Corrupt(format!("a write set is malformed at offset {offset}"))
                 })?;
             observe(key, value)?;
-            self.change_overlay(key, value.map(|value| buffer.slice_ref(value)), is_new);
+            self.change_overlay(key, value.map(|value| write_set.slice_ref(value)), is_new);
         }
         Ok(())
     }
@@ -127,7 +124,7 @@ mod tests {
             keys.push(key.to_vec());
             Ok(())
         };
-        store.apply_write_set(GOLDEN_WRITE_SET, observe).unwrap();
+        store.apply_write_set(&GOLDEN_WRITE_SET.into(), observe).unwrap();
         assert_eq!(keys, [&b"a"[..], b"b", b"cc"]);
         let values = ["a", "b", "cc"].map(|key| store.get(key.as_bytes()).unwrap());
         assert_eq!(values, [Some("new".into()), Some("B".into()), None]);
@@ -135,7 +132,7 @@ mod tests {
 
     #[test]
     fn truncated_or_newer_write_set_is_refused() {
-        let apply = |bytes| GroupStore::new_in_memory().apply_write_set(bytes, |_, _| Ok(()));
+        let apply = |bytes| GroupStore::new_in_memory().apply_write_set(&Bytes::from_static(bytes), |_, _| Ok(()));
         assert!(matches!(apply(&GOLDEN_WRITE_SET[..7]), Err(Error::Corrupt(_))));
         assert!(matches!(apply(b"\x03"), Err(Error::Invalid(_))));
     }

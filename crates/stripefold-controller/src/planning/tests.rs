@@ -298,8 +298,8 @@ fn a_large_state_replicates_reloads_and_reaches_watchers_as_deltas() {
         for change in machine.state.compute_changes(&farm.state) {
             let command = encode(&change);
             assert!(command.len() <= MAX_COMMAND_LENGTH);
-            assert_eq!(machine.apply(0, &command, &mut store), Ok(true));
-            assert_eq!(machine.apply(0, &command, &mut store), Ok(false));
+            assert_eq!(machine.apply(0, &command.clone().into(), &mut store), Ok(true));
+            assert_eq!(machine.apply(0, &command.clone().into(), &mut store), Ok(false));
         }
         assert!(
             ControllerMachine::load(Default::default(), 0, &store).unwrap().state == machine.state

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_controller::Member;
@@ -27,7 +28,7 @@ impl StateMachine for Register {
         store.get(b"value")?.map_or(Ok(0), |value| decode(&value)).map(Self)
     }
 
-    fn apply(&mut self, _: u64, command: &[u8], store: &mut GroupStore) -> Result<u64> {
+    fn apply(&mut self, _: u64, command: &Bytes, store: &mut GroupStore) -> Result<u64> {
         self.0 = self.0.max(decode(command)?);
         store.put(&b"value"[..], encode(&self.0));
         Ok(self.0)

@@ -56,6 +56,7 @@ mod test_cluster;
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::image::ImageId;
@@ -283,7 +284,7 @@ impl StateMachine for ShardState {
         })
     }
 
-    fn apply(&mut self, index: u64, entry: &[u8], store: &mut GroupStore) -> Result<()> {
+    fn apply(&mut self, index: u64, entry: &Bytes, store: &mut GroupStore) -> Result<()> {
         match version_1::decode_command(entry) {
             Some(command) => self.execute_command(index, command?, store, true).map(drop),
             None => store.apply_write_set(entry, |key, value| self.observe_change(key, value)),

@@ -98,8 +98,10 @@ where
 
     /// Follows a change of the store. Returns the row's key if the change belongs to this table.
     pub fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<Option<K>> {
-        let Some(key) = key.strip_prefix(&[self.prefix as u8]) else { return Ok(None) };
-        let key = decode(key)?;
+        if key.first() != Some(&(self.prefix as u8)) {
+            return Ok(None);
+        }
+        let key = decode(&key[1..])?;
         match value {
             Some(value) => self.rows.insert(key, decode(value)?),
             None => self.rows.remove(&key),

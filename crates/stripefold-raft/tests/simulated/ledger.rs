@@ -37,7 +37,7 @@ impl StateMachine for Ledger {
         Ok(Self { length: store.get(LENGTH_KEY)?.map_or(0, |value| parse_number(&value)) })
     }
 
-    fn apply(&mut self, _: u64, command: &[u8], store: &mut GroupStore) -> Result<u64> {
+    fn apply(&mut self, _: u64, command: &Bytes, store: &mut GroupStore) -> Result<u64> {
         let position = self.length;
         assert_eq!(store.get(&create_key(b'i', position))?, None, "an entry is applied twice");
         store.put_new(create_key(b'i', position), command[..8].to_vec());

@@ -127,6 +127,10 @@ impl Disk for SystemDisk {
         Ok(Arc::new(LsmStore::open(&self.path.join(name), memtable_bytes)?))
     }
 
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        crate::store::list_stores(&self.path)
+    }
+
     fn remove_store(&self, name: &str) -> io::Result<()> {
         remove_store(&self.path.join(name))
     }

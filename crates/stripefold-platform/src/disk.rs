@@ -24,6 +24,8 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>>;
     /// Creates the store if it is absent. An unknown version fails with `Unsupported`.
     fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>>;
+    /// Includes stores whose creation or removal was interrupted.
+    fn list_stores(&self) -> io::Result<Vec<String>>;
     /// The store must not be open.
     fn remove_store(&self, name: &str) -> io::Result<()>;
     fn get_space(&self) -> io::Result<DiskSpace>;

@@ -96,19 +96,20 @@ impl CacheMisses {
             }
             // The earlier reads end at about the same time as the last one.
             let Some(key) = keys.pop() else { break };
-            drop(store.store.get(&key));
+            drop(store.access_store(&key, |store| store.get(&key)));
         }
         if let Some(Range { start, end }) = self.range.take() {
             self.has_loaded_range = true;
             let mut count = 0;
-            drop(store.store.scan(&start, &end, &mut |_, _| {
+            let mut count_key = |_: &[u8], _: &[u8]| {
                 count += 1;
                 if count < MAX_LOADED_RANGE_LENGTH {
                     ControlFlow::Continue(())
                 } else {
                     ControlFlow::Break(())
                 }
-            }));
+            };
+            drop(store.access_store(&start, |store| store.scan(&start, &end, &mut count_key)));
         }
     }
 }

@@ -209,7 +209,7 @@ impl GroupStore {
             frozen: self.frozen.clone(),
             store: store.clone(),
             key_space: *key_space,
-            reader: store.store.create_snapshot(),
+            reader: store.create_snapshot(*key_space),
             start,
             end,
         })

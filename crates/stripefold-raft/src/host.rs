@@ -25,6 +25,7 @@ use crate::log_writer::{LogQueue, run_log_writer};
 
 use crate::node::{Counters, Node, Timing};
 use crate::replica::Replica;
+use crate::separate_stores::SeparateStores;
 use crate::space::{HostSpace, LogLimits};
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
@@ -79,7 +80,9 @@ impl RaftHost {
 
     /// Deletes the log and the store. No host may be open on `disk`.
     pub fn erase(disk: &dyn Disk) -> Result<()> {
-        disk.remove_store(STORE_NAME)?;
+        for name in disk.list_stores()?.iter().filter(|name| name.starts_with(STORE_NAME)) {
+            disk.remove_store(name)?;
+        }
         let names = disk.list_files()?;
         let is_own = |name: &&String| name.starts_with(LOG_NAME) || name.starts_with(ROLLBACK_FILE);
         let mut names = names.iter().filter(is_own);
@@ -205,14 +208,15 @@ async fn recover_node(
     let store = lifecycle.retry_on_full_disk(|| disk.open_store(STORE_NAME));
     let store = store.map_err(|error| lifecycle.report_disk_error(error))?;
     let store = Arc::new(StateStore {
-        store,
+        shared: store,
+        separate: SeparateStores::new(disk.clone()),
         runtime: runtime.clone(),
         lifecycle: lifecycle.clone(),
         recent_misses: Default::default(),
     });
+    let checkpoints = store.load_checkpoints()?;
     // What a killed process wrote can still be only in the page cache.
     store.sync().await?;
-    let checkpoints = store.read_checkpoints()?;
     let unused_key_spaces = store.list_unused_key_spaces(&checkpoints)?;
 
     let log_limits = LogLimits::new(&settings, disk.get_space()?);

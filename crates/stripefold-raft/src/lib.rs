@@ -27,6 +27,7 @@ mod node;
 mod overlay_key;
 mod replica;
 mod rollback;
+mod separate_stores;
 mod snapshot;
 mod space;
 mod state_store;

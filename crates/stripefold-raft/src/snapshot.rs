@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{OptionFuture, join};
 use metrics::counter;
-use stripefold_platform::{KeyValueReader, WriteBatch};
+use stripefold_platform::KeyValueReader;
 use stripefold_protocol::{Error, NodeId, Result};
 
 use crate::checkpoint::write_checkpoint;
@@ -23,9 +24,8 @@ use crate::transport::{Peer, WRITE_TIMEOUT};
 use crate::{GroupMembers, GroupStore};
 
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
-/// Enough for the store to ingest them as a table, and few enough for a short sync, which the
-/// checkpoints of all groups wait for.
-const CHUNKS_PER_WRITE: u64 = 32;
+/// The memory of the pairs that the receiver ingests as one table.
+pub(crate) const WRITE_SIZE: u64 = 32 << 20;
 /// For a receiver that answers heartbeats. A large store can halt its writes for a whole compaction.
 const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(1800);
 
@@ -33,7 +33,27 @@ pub(crate) struct IncomingSnapshot {
     transfer: u64,
     next_sequence: u64,
     pub key_space: KeySpace,
-    unwritten: WriteBatch,
+    unwritten: Pairs,
+    unwritten_size: u64,
+    has_written: bool,
+}
+
+type Pairs = Vec<(Bytes, Bytes)>;
+
+fn measure_pair(key: &[u8], value: &[u8]) -> usize {
+    size_of::<(Bytes, Bytes)>() + key.len() + value.len()
+}
+
+impl IncomingSnapshot {
+    async fn write_pairs(&mut self, node: &Arc<Node>) -> Result<()> {
+        if !self.has_written && self.unwritten_size >= node.log_limits.min_separate_snapshot_size {
+            let key_space = self.key_space;
+            self.key_space = node.run_disk_job(move |node| node.store.create_separate_store(key_space)).await?;
+        }
+        let (key_space, pairs) = (self.key_space, std::mem::take(&mut self.unwritten));
+        (self.unwritten_size, self.has_written) = (0, true);
+        node.run_disk_job(move |node| node.store.write_bulk(key_space, &pairs)).await
+    }
 }
 
 struct SnapshotSource {
@@ -46,12 +66,13 @@ struct SnapshotSource {
 impl SnapshotSource {
     fn open(node: &Node, group: &GroupCore) -> Result<Self> {
         write_checkpoint(node, group)?;
-        let reader = node.store.store.create_snapshot();
+        let _guard = group.checkpoint_lock.lock();
+        let reader = node.store.create_snapshot(group.applied.read().checkpoint.key_space);
         let checkpoint = node.store.read_checkpoint(&*reader, group.id)?;
         Ok(Self { reader, checkpoint, next_key: Some(Vec::new()) })
     }
 
-    fn read_chunk(&mut self, node: &Node) -> Result<Vec<(Bytes, Bytes)>> {
+    fn read_chunk(&mut self, node: &Node) -> Result<Pairs> {
         let (mut pairs, mut length) = (Vec::new(), 0);
         let start = self.next_key.take().unwrap_or_default();
         node.store.scan_to_end(
@@ -63,7 +84,7 @@ impl SnapshotSource {
                     self.next_key = Some(key.to_vec());
                     return ControlFlow::Break(());
                 }
-                length += size_of::<(Bytes, Bytes)>() + key.len() + value.len();
+                length += measure_pair(key, value);
                 pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
                 ControlFlow::Continue(())
             },
@@ -99,17 +120,17 @@ async fn stream_chunks(
     term: u64,
 ) -> Result<Option<u64>> {
     let job_group = group.clone();
-    let mut source = node.run_disk_job(move |node| SnapshotSource::open(node, &job_group)).await?;
+    let source = node.run_disk_job(move |node| SnapshotSource::open(node, &job_group)).await?;
     let Checkpoint { applied, members, .. } = source.checkpoint.clone();
     let transfer = node.runtime.generate_u64();
-    let mut sequence = 0;
-    while source.next_key.is_some()
+    let read_chunk = |mut source: SnapshotSource| {
+        node.run_disk_job(move |node| Ok((source.read_chunk(node)?, source)))
+    };
+    let (mut sequence, mut next_chunk) = (0, Some(read_chunk(source).await));
+    while let Some((pairs, source)) = next_chunk.transpose()?
         && members.contains(peer.id)
         && group.replica.lock().is_sending_snapshot(term, peer.id)
     {
-        let pairs;
-        (pairs, source) =
-            node.run_disk_job(move |node| Ok((source.read_chunk(node)?, source))).await?;
         let chunk = SnapshotChunk {
             group: group.id,
             term,
@@ -120,7 +141,10 @@ async fn stream_chunks(
             pairs,
             is_last: source.next_key.is_none(),
         };
-        match send_chunk(node, group, peer, chunk).await {
+        let next_read = OptionFuture::from((!chunk.is_last).then(|| read_chunk(source)));
+        let answer;
+        (next_chunk, answer) = join(next_read, send_chunk(node, group, peer, chunk)).await;
+        match answer {
             Ok(SnapshotAnswer::Continue) => sequence += 1,
             Ok(SnapshotAnswer::Complete) => return Ok(Some(applied.index)),
             Err(error) => {
@@ -182,6 +206,8 @@ pub(crate) async fn receive_chunk(
             next_sequence: 0,
             key_space,
             unwritten: Vec::new(),
+            unwritten_size: 0,
+            has_written: false,
         });
     }
     let is_next = |state: &&mut IncomingSnapshot| {
@@ -190,11 +216,9 @@ pub(crate) async fn receive_chunk(
     let state = incoming.as_mut().filter(is_next).ok_or(Error::Busy)?;
     state.next_sequence += 1;
     let key_space = state.key_space;
-    let pairs = std::mem::take(&mut chunk.pairs);
     let last_position = state.unwritten.len().saturating_sub(1);
-    state
-        .unwritten
-        .extend(pairs.into_iter().map(|(key, value)| (key_space.add_prefix(&key), Some(value))));
+    state.unwritten_size += chunk.pairs.iter().map(|(key, value)| measure_pair(key, value) as u64).sum::<u64>();
+    state.unwritten.append(&mut chunk.pairs);
     if !state.unwritten[last_position..].is_sorted_by(|left, right| left.0 < right.0) {
         *incoming = None;
         node.store.delete_key_space(key_space);
@@ -203,14 +227,20 @@ pub(crate) async fn receive_chunk(
             chunk.group
         )));
     }
-    if !chunk.is_last && !state.next_sequence.is_multiple_of(CHUNKS_PER_WRITE) {
+    if !chunk.is_last && state.unwritten_size < WRITE_SIZE {
         return Ok(SnapshotAnswer::Continue);
     }
-    let batch = std::mem::take(&mut state.unwritten);
-    node.run_disk_job(move |node| node.store.write_bulk(batch)).await?;
+    state.write_pairs(&node).await?;
+    let key_space = state.key_space;
     if !chunk.is_last {
         node.store.sync_on_thread().await?;
         return Ok(SnapshotAnswer::Continue);
+    }
+    if key_space.is_separate() {
+        let (applied, members) = (chunk.applied, chunk.members.clone());
+        let checkpoint = Checkpoint { key_space, applied, members, ..group.applied.read().checkpoint.clone() };
+        node.run_disk_job(move |node| node.store.write_checkpoint(chunk.group, &checkpoint, Vec::new())).await?;
+        node.store.sync_on_thread().await?;
     }
     // The log can have grown during the write.
     let is_needed = group.update(&node, |replica| {
@@ -242,7 +272,10 @@ pub(crate) async fn install_snapshot(
         let _guard = job_group.checkpoint_lock.lock();
         let state = &mut *job_group.applied.write();
         let checkpoint = Checkpoint { key_space, applied, members, ..state.checkpoint.clone() };
-        node.store.write_checkpoint(job_group.id, &checkpoint, Vec::new())?;
+        match key_space == state.checkpoint.key_space {
+            true => node.store.write_checkpoint(job_group.id, &checkpoint, Vec::new())?,
+            false => node.store.switch_key_space(job_group.id, &checkpoint)?,
+        }
         node.checkpoints.release_memory(state.store.get_active_size());
         state.store = GroupStore::new(node.store.clone(), key_space);
         state.written_index = applied.index;

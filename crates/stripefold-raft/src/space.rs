@@ -10,6 +10,7 @@ use stripefold_protocol::{Result, Settings};
 
 use crate::lifecycle::Lifecycle;
 use crate::node::Node;
+use crate::snapshot::WRITE_SIZE;
 
 /// `raft_log_retention` is at most this share of the disk.
 const RETENTION_DIVISOR: u64 = 32;
@@ -27,6 +28,9 @@ const MIN_RESERVE_BYTES: u64 = 64 << 20;
 const MAX_RESERVE_BYTES: u64 = 32 << 30;
 /// The share of a disk that its file system may keep for itself.
 const FILE_SYSTEM_DIVISOR: u64 = 16;
+/// On a smaller disk, the journals and compactions of several stores would exceed the reserves.
+const MIN_SEPARATE_STORE_DISK_BYTES: u64 = 64 << 30;
+const SEPARATE_SNAPSHOT_DIVISOR: u64 = 8;
 const FULL_DISK_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -34,6 +38,8 @@ pub(crate) struct LogLimits {
     pub retention: u64,
     pub catch_up_retention: u64,
     pub window_size: u64,
+    /// From this size on, a received snapshot gets a store of its own.
+    pub min_separate_snapshot_size: u64,
 }
 
 impl LogLimits {
@@ -42,7 +48,11 @@ impl LogLimits {
         let retention = settings.raft_log_retention.as_u64().min(get_share(RETENTION_DIVISOR));
         let catch_up_retention =
             (retention * CATCH_UP_RETENTION_FACTOR).min(get_share(CATCH_UP_DIVISOR));
-        Self { retention, catch_up_retention, window_size: get_share(WINDOW_DIVISOR) }
+        let min_separate_snapshot_size = match disk.capacity_bytes {
+            MIN_SEPARATE_STORE_DISK_BYTES.. => WRITE_SIZE.min(retention / SEPARATE_SNAPSHOT_DIVISOR),
+            _ => u64::MAX,
+        };
+        Self { retention, catch_up_retention, window_size: get_share(WINDOW_DIVISOR), min_separate_snapshot_size }
     }
 }
 
@@ -65,17 +75,20 @@ impl Node {
     pub async fn measure_space(self: &Arc<Self>) -> Result<HostSpace> {
         let disk = self.disk.clone();
         let disk = self.runtime.run_blocking(move || disk.get_space()).await?;
-        let store = &self.store.store;
-        let reserve_bytes = ((disk.available_bytes + store.get_disk_bytes()) / RESERVE_DIVISOR)
+        let stores = self.store.list_stores();
+        let stored_bytes: u64 = stores.iter().map(|store| store.get_disk_bytes()).sum();
+        // A compaction that finds the disk full is repeated, so the stores can share this space.
+        let compaction_bytes = stores.iter().map(|store| store.get_reserve_bytes()).fold(0, u64::max);
+        let reserve_bytes = ((disk.available_bytes + stored_bytes) / RESERVE_DIVISOR)
             .clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
             .min(disk.capacity_bytes / RESERVE_DIVISOR);
         let pending_bytes = self.checkpoints.get_overlay_size() as u64;
-        let required_bytes = store.get_reserve_bytes() + 2 * pending_bytes + 2 * reserve_bytes;
+        let required_bytes = compaction_bytes + 2 * pending_bytes + 2 * reserve_bytes;
         let fixed_bytes =
             disk.capacity_bytes / FILE_SYSTEM_DIVISOR + self.log_limits.catch_up_retention;
         let usable_bytes = disk.capacity_bytes.saturating_sub(fixed_bytes);
         let own_available_bytes =
-            usable_bytes.saturating_sub(store.get_disk_bytes() + required_bytes);
+            usable_bytes.saturating_sub(stored_bytes + required_bytes);
         let available_bytes = disk.available_bytes.saturating_sub(required_bytes);
         Ok(HostSpace {
             capacity_bytes: usable_bytes.saturating_sub(2 * reserve_bytes),

@@ -4,6 +4,9 @@
 //! |---|---|
 //! | `0u32, group: u32` | the group's [`Checkpoint`] |
 //! | `group + 1: u32, generation: u32, key` | a value of the state machine |
+//!
+//! A key space with [`SEPARATE_BIT`] has a store of its own, which also holds its checkpoint. The
+//! checkpoint in the shared store then only names that key space.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,17 +23,23 @@ use crate::GroupMembers;
 use crate::cache_misses::RecentMisses;
 use crate::entry::EntryId;
 use crate::lifecycle::Lifecycle;
+use crate::separate_stores::SeparateStores;
 
 const PREFIX_LENGTH: usize = 8;
 const FIRST_KEY_SPACE: KeySpace = KeySpace(1 << 32);
+const SEPARATE_BIT: u64 = 1 << 63;
 
 /// The key prefix of one generation of a group. A snapshot is received into a new generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeySpace(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct KeySpace(pub u64);
 
 impl KeySpace {
     pub fn add_prefix(self, key: &[u8]) -> Bytes {
         [&self.0.to_be_bytes(), key].concat().into()
+    }
+
+    pub fn is_separate(self) -> bool {
+        self.0 & SEPARATE_BIT != 0
     }
 
     fn from_key(key: &[u8]) -> Option<Self> {
@@ -60,7 +69,8 @@ fn get_checkpoint_key(group: RaftGroupId) -> Bytes {
 }
 
 pub(crate) struct StateStore {
-    pub store: Arc<dyn KeyValueStore>,
+    pub shared: Arc<dyn KeyValueStore>,
+    pub separate: SeparateStores,
     pub runtime: Runtime,
     pub lifecycle: Arc<Lifecycle>,
     pub recent_misses: RecentMisses,
@@ -75,8 +85,25 @@ impl StateStore {
         self.convert_result(self.lifecycle.retry_on_full_disk(write))
     }
 
+    /// Passes the store that holds `prefixed_key` to `access`.
+    pub fn access_store<T>(&self, prefixed_key: &[u8], access: impl FnOnce(&dyn KeyValueStore) -> T) -> T {
+        self.access_key_space(KeySpace::from_key(prefixed_key).unwrap_or(FIRST_KEY_SPACE), access)
+    }
+
+    fn access_key_space<T>(&self, key_space: KeySpace, access: impl FnOnce(&dyn KeyValueStore) -> T) -> T {
+        access(self.separate.find_store(key_space).as_deref().unwrap_or(&*self.shared))
+    }
+
+    pub fn list_stores(&self) -> Vec<Arc<dyn KeyValueStore>> {
+        [self.separate.list_stores(), vec![self.shared.clone()]].concat()
+    }
+
+    pub fn create_snapshot(&self, key_space: KeySpace) -> Arc<dyn KeyValueReader> {
+        self.access_key_space(key_space, |store| store.create_snapshot())
+    }
+
     pub fn get(&self, prefixed_key: &[u8]) -> Result<Option<Bytes>> {
-        self.convert_result(self.store.get(prefixed_key))
+        self.convert_result(self.access_store(prefixed_key, |store| store.get(prefixed_key)))
     }
 
     pub fn try_get(
@@ -84,7 +111,7 @@ impl StateStore {
         prefixed_key: &[u8],
         may_start_read: bool,
     ) -> Result<Poll<Option<Bytes>>> {
-        self.convert_result(self.store.try_get(prefixed_key, may_start_read))
+        self.convert_result(self.access_store(prefixed_key, |store| store.try_get(prefixed_key, may_start_read)))
     }
 
     pub fn scan(
@@ -96,7 +123,7 @@ impl StateStore {
     ) -> Result<()> {
         let (start, end) = (key_space.add_prefix(start), key_space.add_prefix(end));
         self.convert_result(
-            self.store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value)),
+            self.access_key_space(key_space, |store| store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value))),
         )
     }
 
@@ -114,8 +141,9 @@ impl StateStore {
         )
     }
 
-    pub fn write_bulk(&self, batch: WriteBatch) -> Result<()> {
-        self.run_write(|| self.store.write_bulk(batch.clone()))
+    pub fn write_bulk(&self, key_space: KeySpace, pairs: &[(Bytes, Bytes)]) -> Result<()> {
+        let batch = pairs.iter().map(|(key, value)| (key_space.add_prefix(key), Some(value.clone())));
+        self.run_write(|| self.access_key_space(key_space, |store| store.write_bulk(batch.clone().collect())))
     }
 
     pub fn write_checkpoint(
@@ -125,13 +153,22 @@ impl StateStore {
         mut changes: WriteBatch,
     ) -> Result<()> {
         changes.push((get_checkpoint_key(group), Some(encode(checkpoint).into())));
-        self.run_write(|| self.store.write(changes.clone()))
+        self.run_write(|| self.access_key_space(checkpoint.key_space, |store| store.write(changes.clone())))
+    }
+
+    /// Makes the key space of `checkpoint` that of `group`. A separate one must hold a synced checkpoint.
+    pub fn switch_key_space(&self, group: RaftGroupId, checkpoint: &Checkpoint) -> Result<()> {
+        let change = (get_checkpoint_key(group), Some(encode(checkpoint).into()));
+        self.run_write(|| self.shared.write(vec![change.clone()]))
     }
 
     pub async fn sync(&self) -> Result<()> {
-        // A later sync could succeed without the writes that this one lost.
-        let result = self.convert_result(self.store.sync().await);
-        result.inspect_err(|error| self.lifecycle.report_failure(error))
+        for store in self.list_stores() {
+            // A later sync could succeed without the writes that this one lost.
+            let result = self.convert_result(store.sync().await);
+            result.inspect_err(|error| self.lifecycle.report_failure(error))?;
+        }
+        Ok(())
     }
 
     pub async fn sync_on_thread(self: &Arc<Self>) -> Result<()> {
@@ -147,9 +184,10 @@ impl StateStore {
         decode(&self.convert_result(reader.get(&get_checkpoint_key(group)))?.unwrap_or_default())
     }
 
-    pub fn read_checkpoints(&self) -> Result<BTreeMap<RaftGroupId, Checkpoint>> {
+    /// Opens the separate stores that the groups use.
+    pub fn load_checkpoints(&self) -> Result<BTreeMap<RaftGroupId, Checkpoint>> {
         let mut pairs = Vec::new();
-        self.convert_result(self.store.scan(
+        self.convert_result(self.shared.scan(
             &[],
             &FIRST_KEY_SPACE.add_prefix(&[]),
             &mut |key, value| {
@@ -159,7 +197,12 @@ impl StateStore {
         ))?;
         let parse = |(key, checkpoint): (Option<KeySpace>, Result<Checkpoint>)| {
             let key = key.ok_or_else(|| Error::Corrupt("checkpoint key is too short".into()))?;
-            Ok((RaftGroupId(key.0 as u32), checkpoint?))
+            let (group, key_space) = (RaftGroupId(key.0 as u32), checkpoint?.key_space);
+            if key_space.is_separate() {
+                // A missing store is opened without a checkpoint, which is reported as damage.
+                self.run_write(|| self.separate.open_store(key_space))?;
+            }
+            Ok((group, self.read_checkpoint(&*self.create_snapshot(key_space), group)?))
         };
         pairs.into_iter().map(parse).collect()
     }
@@ -167,7 +210,7 @@ impl StateStore {
     /// Returns the first key space from `start` that holds a key.
     fn find_key_space(&self, start: KeySpace, end: KeySpace) -> Result<Option<KeySpace>> {
         let mut found = None;
-        self.convert_result(self.store.scan(
+        self.convert_result(self.shared.scan(
             &start.add_prefix(&[]),
             &end.add_prefix(&[]),
             &mut |key, _| {
@@ -183,10 +226,17 @@ impl StateStore {
         loop {
             let generation = self.runtime.generate_u64() >> 32;
             let key_space = KeySpace((u64::from(group.0) + 1) << 32 | generation);
-            if self.find_key_space(key_space, KeySpace(key_space.0 + 1))?.is_none() {
+            if self.find_key_space(key_space, KeySpace(key_space.0 + 1))?.is_none()
+ && self.separate.find_store(KeySpace(key_space.0 | SEPARATE_BIT)).is_none() {
                 return Ok(key_space);
             }
         }
+    }
+
+    /// Returns the key space that takes the place of the empty `key_space`.
+    pub fn create_separate_store(&self, key_space: KeySpace) -> Result<KeySpace> {
+        let key_space = KeySpace(key_space.0 | SEPARATE_BIT);
+        self.run_write(|| self.separate.open_store(key_space)).map(|()| key_space)
     }
 
     /// Lists what a crash has left of replaced generations and incomplete snapshots.
@@ -195,9 +245,10 @@ impl StateStore {
         checkpoints: &BTreeMap<RaftGroupId, Checkpoint>,
     ) -> Result<Vec<KeySpace>> {
         let used = checkpoints.values().map(|checkpoint| checkpoint.key_space);
-        let mut unused = Vec::new();
+        let mut unused = self.convert_result(self.separate.list_key_spaces())?;
+        unused.retain(|key_space| self.separate.find_store(*key_space).is_none());
         let mut start = FIRST_KEY_SPACE;
-        for end in used.chain([KeySpace(u64::MAX - 1)]) {
+        for end in used.filter(|key_space| !key_space.is_separate()).chain([KeySpace(u64::MAX - 1)]) {
             while let Some(key_space) = self.find_key_space(start, end)? {
                 unused.push(key_space);
                 start = KeySpace(key_space.0 + 1);
@@ -211,9 +262,12 @@ impl StateStore {
     pub fn delete_key_space(self: &Arc<Self>, key_space: KeySpace) {
         let store = self.clone();
         self.runtime.spawn(self.lifecycle.supervise(async move {
+            if key_space.is_separate() {
+                return store.convert_result(store.separate.remove_store(&store.runtime, key_space).await);
+            }
             let (start, end) = (key_space.add_prefix(&[]), key_space.get_end_key());
             let job_store = store.clone();
-            let job = move || job_store.run_write(|| job_store.store.delete_range(&start, &end));
+            let job = move || job_store.run_write(|| job_store.shared.delete_range(&start, &end));
             store.runtime.run_blocking(job).await?;
             // An idle node writes no checkpoint that would make the deletion durable.
             store.sync_on_thread().await

@@ -101,6 +101,10 @@ impl IdentityDisk {
         Self { disk, prefix: format!("{node_id}-") }
     }
 
+    fn strip_prefixes(&self, names: &[String]) -> Vec<String> {
+        names.iter().filter_map(|name| name.strip_prefix(&self.prefix)).map(String::from).collect()
+    }
+
     fn add_prefix(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
@@ -112,12 +116,11 @@ impl Disk for IdentityDisk {
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let names = self.disk.list_files()?;
-        Ok(names
-            .iter()
-            .filter_map(|name| name.strip_prefix(&self.prefix))
-            .map(String::from)
-            .collect())
+        Ok(self.strip_prefixes(&self.disk.list_files()?))
+    }
+
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        Ok(self.strip_prefixes(&self.disk.list_stores()?))
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {

@@ -45,6 +45,17 @@ pub fn prepare_store(path: &Path) -> io::Result<()> {
     remove_directory(&temporary_path)
 }
 
+pub fn list_stores(parent: &Path) -> io::Result<Vec<String>> {
+    let mut names = std::collections::BTreeSet::new();
+    for entry in fs::read_dir(parent)? {
+        let entry = entry?;
+        if entry.path().is_dir() {
+            names.insert(entry.file_name().to_string_lossy().trim_end_matches(".tmp").to_owned());
+        }
+    }
+    Ok(Vec::from_iter(names))
+}
+
 pub fn remove_store(path: &Path) -> io::Result<()> {
     let temporary_path = get_temporary_path(path);
     remove_directory(&temporary_path)?;
@@ -77,11 +88,13 @@ fn create_store(
         create_private_directory(path)?;
         let position = Journal::open(path, LogPosition::default(), drop)?.get_end();
         let first_pair = (Bytes::from_static(POSITION_KEY), tree::encode_position(position));
-        let last_pair = (Bytes::from_static(END_KEY), Bytes::new());
         let pairs = pairs.map(|pair| pair.and_then(|pair| tree::check_key(&pair.0).map(|()| pair)));
-        let pairs = [Ok(first_pair)].into_iter().chain(pairs).chain([Ok(last_pair)]);
+        let pairs = [Ok(first_pair)].into_iter().chain(pairs);
         let tree = tree::create_tree(&path.join(TREE_DIRECTORY), Default::default())?;
         ingest_changes(&tree, pairs.map(|pair| pair.map(|(key, value)| (key, Some(value)))))?;
+        tree::move_to_last_level(&tree)?;
+        // In a table of its own, so that ascending bulk writes overlap no table and are never rewritten.
+        ingest_changes(&tree, [Ok((Bytes::from_static(END_KEY), Some(Bytes::new())))].into_iter())?;
         tree::move_to_last_level(&tree)?;
         File::create(path.join(format!("{MARKER_PREFIX}{STORE_VERSION}")))?;
         File::open(path)?.sync_all()

@@ -26,7 +26,7 @@ use stripefold_platform::{
     DiskSpace, KeyValueReader, KeyValueStore, ScanVisitor, WriteBatch, delete_keys_in_range,
 };
 
-pub(crate) use directory::remove_store;
+pub(crate) use directory::{list_stores, remove_store};
 use engine::{Engine, Job};
 
 /// A smaller batch is not worth a table of its own and the flush that precedes it.

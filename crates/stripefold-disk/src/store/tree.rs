@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
@@ -32,6 +32,9 @@ pub const GARBAGE_WATERMARK: SeqNo = SeqNo::MAX;
 const CACHE_BYTES: u64 = 256 << 20;
 const OPEN_TABLE_LIMIT: usize = 256;
 
+/// Shared by all stores of the process.
+static BLOCK_CACHE: LazyLock<Arc<Cache>> = LazyLock::new(|| Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)));
+
 pub type Change = (Bytes, Option<Bytes>);
 
 pub fn create_tree(path: &Path, counter: SequenceNumberCounter) -> io::Result<AnyTree> {
@@ -43,7 +46,7 @@ pub fn create_tree(path: &Path, counter: SequenceNumberCounter) -> io::Result<An
         BloomConstructionPolicy::BitsPerKey(10.0),
     ];
     Config::new(path, counter, Default::default())
-        .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+        .use_cache(BLOCK_CACHE.clone())
         .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_TABLE_LIMIT))))
         .filter_policy(FilterPolicy::new(filters.map(FilterPolicyEntry::Bloom)))
         .filter_block_partitioning_policy(partitioning.clone())

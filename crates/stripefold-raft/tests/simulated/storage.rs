@@ -75,9 +75,17 @@ fn a_follower_catches_up_from_the_disk_of_a_restarted_leader() {
 
 #[test]
 fn a_snapshot_survives_a_power_loss_at_each_disk_operation() {
-    for operation_count in 0..30 {
+    // Only a large disk gives the snapshot a store of its own.
+    for (capacity_bytes, expected_store_count) in [(1 << 30, 1), (1 << 40, 2)] {
+        check_power_losses(capacity_bytes, expected_store_count);
+    }
+}
+
+fn check_power_losses(capacity_bytes: u64, expected_store_count: usize) {
+    for operation_count in 0..40 {
         Simulation::new(operation_count).run(|world| async move {
             let cluster = Cluster::start(world.clone(), 3, 1, create_small_log_settings()).await;
+            cluster.machines[2].get_disk().set_capacity(capacity_bytes);
             cluster.write_many(GROUP, 5, 100).await;
             cluster.machines[2].kill();
             cluster.write_many(GROUP, 20, 100_000).await;
@@ -92,14 +100,17 @@ fn a_snapshot_survives_a_power_loss_at_each_disk_operation() {
             cluster.write_many(GROUP, 1, 100).await;
             cluster.check_convergence(GROUP).await;
             world.sleep(Duration::from_secs(1)).await;
-            let store =
-                cluster.machines[2].start(Role::Node).disk.open_store("raft-state").unwrap();
+            let disk = cluster.machines[2].start(Role::Node).disk;
+            let store_names = disk.list_stores().unwrap();
+            assert_eq!(store_names.len(), expected_store_count, "{store_names:?}");
             let mut prefixes = BTreeSet::new();
             let mut collect_prefix = |key: &[u8], _: &[u8]| {
                 prefixes.insert(key[..8].to_vec());
                 ControlFlow::Continue(())
             };
-            store.scan(&[], &[u8::MAX], &mut collect_prefix).unwrap();
+            for name in store_names {
+                disk.open_store(&name).unwrap().scan(&[], &[u8::MAX], &mut collect_prefix).unwrap();
+            }
             assert_eq!(prefixes.len(), 2, "expected the checkpoint and one generation");
         });
     }
@@ -112,8 +123,8 @@ fn a_snapshot_completes_although_its_receiver_stalls_repeatedly() {
         let cluster = Cluster::start(world.clone(), 3, 1, create_small_log_settings()).await;
         cluster.write_many(GROUP, 5, 100).await;
         cluster.machines[2].kill();
-        // The receiver syncs after 32 chunks, and each of these values fills one.
-        for _ in 0..40 {
+        // The receiver syncs after 32 MiB.
+        for _ in 0..70 {
             cluster.write_many(GROUP, 1, 600_000).await;
         }
         world.sleep(Duration::from_secs(3)).await;
@@ -122,7 +133,7 @@ fn a_snapshot_completes_although_its_receiver_stalls_repeatedly() {
         cluster.start_node(2);
         world.sleep(20 * stall).await;
         let length = cluster.find_group(2, GROUP).unwrap().read(|ledger, _, _| ledger.length);
-        assert_eq!(length, 45);
+        assert_eq!(length, 75);
     });
 }
 

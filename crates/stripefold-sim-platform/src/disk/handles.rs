@@ -118,6 +118,10 @@ impl Disk for DiskHandle {
         Ok(Arc::new(store))
     }
 
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        Ok(self.lock_state()?.image.stores.keys().cloned().collect())
+    }
+
     fn remove_store(&self, name: &str) -> io::Result<()> {
         self.begin_operation()?.image.stores.remove(name);
         Ok(())

@@ -10,8 +10,15 @@ use crate::adapter::Adapter;
 
 impl Adapter {
     /// True only if the kernel would follow an absent `name` with a CREATE that has `O_EXCL`.
-    pub fn can_skip_lookup(&self, request: &fuser::Request, directory: InodeId, name: &Name) -> bool {
-        let Some(parent) = self.client.find_unleasable_parent(directory, name) else { return false };
+    pub fn can_skip_lookup(
+        &self,
+        request: &fuser::Request,
+        directory: InodeId,
+        name: &Name,
+    ) -> bool {
+        let Some(parent) = self.client.find_unleasable_parent(directory, name) else {
+            return false;
+        };
         let Some((uid, gid)) = request.uid().zip(request.gid()) else { return false };
         let user = UserCredentials { uid, gid, groups: None, capabilities: 0 };
         user.check_access(&parent.get_access_rules(), WRITE_ACCESS).is_ok()
@@ -20,7 +27,12 @@ impl Adapter {
 
     /// Gives `EEXIST` its precedence over other refusals. The lookup also records the entry, so that
     /// further attempts on a lock file cost no log entry.
-    pub async fn resolve_create_error(&self, directory: InodeId, name: &Name, error: Error) -> Error {
+    pub async fn resolve_create_error(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        error: Error,
+    ) -> Error {
         let is_present = matches!(error, Error::Posix(_))
             && matches!(self.client.lookup(directory, name).await, Ok(LookupReply::Found(_)));
         if is_present { Errno::Exists.into() } else { error }

@@ -84,7 +84,9 @@ impl ProcessTable {
     pub fn is_creating_exclusively(&self, thread_id: ThreadId) -> bool {
         let mask = (libc::O_CREAT | libc::O_EXCL) as u64;
         let line = self.read_file(thread_id, "syscall").unwrap_or_default();
-        Registers::parse(&line).and_then(|registers| registers.get_open_flags()).is_some_and(|flags| flags & mask == mask)
+        Registers::parse(&line)
+            .and_then(|registers| registers.get_open_flags())
+            .is_some_and(|flags| flags & mask == mask)
             && self.read_file(thread_id, "stack").is_some_and(|stack| {
                 stack.contains(" fuse_atomic_open+") && !stack.contains(" link_path_walk")
             })
@@ -153,7 +155,8 @@ fn parse_system_call(line: &str) -> Option<SystemCall> {
         return Some(SystemCall::Other);
     }
     let registers @ Registers { number, .. } = Registers::parse(line)?;
-    let is_create = registers.get_open_flags().is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
+    let is_create =
+        registers.get_open_flags().is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
     Some(match number {
         _ if is_create => SystemCall::Change,
         libc::SYS_renameat2 => SystemCall::Rename,

@@ -29,8 +29,12 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn load(group: RaftGroupId, applied_index: u64, store: &GroupStore) -> Result<Self>;
 
     /// Deterministic. An error is fatal for the process.
-    fn apply(&mut self, index: u64, command: &Bytes, store: &mut GroupStore)
-    -> Result<Self::Output>;
+    fn apply(
+        &mut self,
+        index: u64,
+        command: &Bytes,
+        store: &mut GroupStore,
+    ) -> Result<Self::Output>;
 }
 
 pub(crate) type AnyOutput = Box<dyn Any + Send>;

@@ -48,7 +48,8 @@ impl IncomingSnapshot {
     async fn write_pairs(&mut self, node: &Arc<Node>) -> Result<()> {
         if !self.has_written && self.unwritten_size >= node.log_limits.min_separate_snapshot_size {
             let key_space = self.key_space;
-            self.key_space = node.run_disk_job(move |node| node.store.create_separate_store(key_space)).await?;
+            self.key_space =
+                node.run_disk_job(move |node| node.store.create_separate_store(key_space)).await?;
         }
         let (key_space, pairs) = (self.key_space, std::mem::take(&mut self.unwritten));
         (self.unwritten_size, self.has_written) = (0, true);
@@ -217,7 +218,8 @@ pub(crate) async fn receive_chunk(
     state.next_sequence += 1;
     let key_space = state.key_space;
     let last_position = state.unwritten.len().saturating_sub(1);
-    state.unwritten_size += chunk.pairs.iter().map(|(key, value)| measure_pair(key, value) as u64).sum::<u64>();
+    state.unwritten_size +=
+        chunk.pairs.iter().map(|(key, value)| measure_pair(key, value) as u64).sum::<u64>();
     state.unwritten.append(&mut chunk.pairs);
     if !state.unwritten[last_position..].is_sorted_by(|left, right| left.0 < right.0) {
         *incoming = None;
@@ -238,8 +240,12 @@ pub(crate) async fn receive_chunk(
     }
     if key_space.is_separate() {
         let (applied, members) = (chunk.applied, chunk.members.clone());
-        let checkpoint = Checkpoint { key_space, applied, members, ..group.applied.read().checkpoint.clone() };
-        node.run_disk_job(move |node| node.store.write_checkpoint(chunk.group, &checkpoint, Vec::new())).await?;
+        let checkpoint =
+            Checkpoint { key_space, applied, members, ..group.applied.read().checkpoint.clone() };
+        node.run_disk_job(move |node| {
+            node.store.write_checkpoint(chunk.group, &checkpoint, Vec::new())
+        })
+        .await?;
         node.store.sync_on_thread().await?;
     }
     // The log can have grown during the write.

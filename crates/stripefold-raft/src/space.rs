@@ -49,10 +49,17 @@ impl LogLimits {
         let catch_up_retention =
             (retention * CATCH_UP_RETENTION_FACTOR).min(get_share(CATCH_UP_DIVISOR));
         let min_separate_snapshot_size = match disk.capacity_bytes {
-            MIN_SEPARATE_STORE_DISK_BYTES.. => WRITE_SIZE.min(retention / SEPARATE_SNAPSHOT_DIVISOR),
+            MIN_SEPARATE_STORE_DISK_BYTES.. => {
+                WRITE_SIZE.min(retention / SEPARATE_SNAPSHOT_DIVISOR)
+            }
             _ => u64::MAX,
         };
-        Self { retention, catch_up_retention, window_size: get_share(WINDOW_DIVISOR), min_separate_snapshot_size }
+        Self {
+            retention,
+            catch_up_retention,
+            window_size: get_share(WINDOW_DIVISOR),
+            min_separate_snapshot_size,
+        }
     }
 }
 
@@ -78,7 +85,8 @@ impl Node {
         let stores = self.store.list_stores();
         let stored_bytes: u64 = stores.iter().map(|store| store.get_disk_bytes()).sum();
         // A compaction that finds the disk full is repeated, so the stores can share this space.
-        let compaction_bytes = stores.iter().map(|store| store.get_reserve_bytes()).fold(0, u64::max);
+        let compaction_bytes =
+            stores.iter().map(|store| store.get_reserve_bytes()).fold(0, u64::max);
         let reserve_bytes = ((disk.available_bytes + stored_bytes) / RESERVE_DIVISOR)
             .clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
             .min(disk.capacity_bytes / RESERVE_DIVISOR);
@@ -87,8 +95,7 @@ impl Node {
         let fixed_bytes =
             disk.capacity_bytes / FILE_SYSTEM_DIVISOR + self.log_limits.catch_up_retention;
         let usable_bytes = disk.capacity_bytes.saturating_sub(fixed_bytes);
-        let own_available_bytes =
-            usable_bytes.saturating_sub(stored_bytes + required_bytes);
+        let own_available_bytes = usable_bytes.saturating_sub(stored_bytes + required_bytes);
         let available_bytes = disk.available_bytes.saturating_sub(required_bytes);
         Ok(HostSpace {
             capacity_bytes: usable_bytes.saturating_sub(2 * reserve_bytes),

@@ -86,11 +86,19 @@ impl StateStore {
     }
 
     /// Passes the store that holds `prefixed_key` to `access`.
-    pub fn access_store<T>(&self, prefixed_key: &[u8], access: impl FnOnce(&dyn KeyValueStore) -> T) -> T {
+    pub fn access_store<T>(
+        &self,
+        prefixed_key: &[u8],
+        access: impl FnOnce(&dyn KeyValueStore) -> T,
+    ) -> T {
         self.access_key_space(KeySpace::from_key(prefixed_key).unwrap_or(FIRST_KEY_SPACE), access)
     }
 
-    fn access_key_space<T>(&self, key_space: KeySpace, access: impl FnOnce(&dyn KeyValueStore) -> T) -> T {
+    fn access_key_space<T>(
+        &self,
+        key_space: KeySpace,
+        access: impl FnOnce(&dyn KeyValueStore) -> T,
+    ) -> T {
         access(self.separate.find_store(key_space).as_deref().unwrap_or(&*self.shared))
     }
 
@@ -111,7 +119,9 @@ impl StateStore {
         prefixed_key: &[u8],
         may_start_read: bool,
     ) -> Result<Poll<Option<Bytes>>> {
-        self.convert_result(self.access_store(prefixed_key, |store| store.try_get(prefixed_key, may_start_read)))
+        self.convert_result(
+            self.access_store(prefixed_key, |store| store.try_get(prefixed_key, may_start_read)),
+        )
     }
 
     pub fn scan(
@@ -122,9 +132,9 @@ impl StateStore {
         visitor: ScanVisitor<'_>,
     ) -> Result<()> {
         let (start, end) = (key_space.add_prefix(start), key_space.add_prefix(end));
-        self.convert_result(
-            self.access_key_space(key_space, |store| store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value))),
-        )
+        self.convert_result(self.access_key_space(key_space, |store| {
+            store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value))
+        }))
     }
 
     /// Visits the keys of `key_space` from `start` in `reader`.
@@ -142,8 +152,11 @@ impl StateStore {
     }
 
     pub fn write_bulk(&self, key_space: KeySpace, pairs: &[(Bytes, Bytes)]) -> Result<()> {
-        let batch = pairs.iter().map(|(key, value)| (key_space.add_prefix(key), Some(value.clone())));
-        self.run_write(|| self.access_key_space(key_space, |store| store.write_bulk(batch.clone().collect())))
+        let batch =
+            pairs.iter().map(|(key, value)| (key_space.add_prefix(key), Some(value.clone())));
+        self.run_write(|| {
+            self.access_key_space(key_space, |store| store.write_bulk(batch.clone().collect()))
+        })
     }
 
     pub fn write_checkpoint(
@@ -153,7 +166,9 @@ impl StateStore {
         mut changes: WriteBatch,
     ) -> Result<()> {
         changes.push((get_checkpoint_key(group), Some(encode(checkpoint).into())));
-        self.run_write(|| self.access_key_space(checkpoint.key_space, |store| store.write(changes.clone())))
+        self.run_write(|| {
+            self.access_key_space(checkpoint.key_space, |store| store.write(changes.clone()))
+        })
     }
 
     /// Makes the key space of `checkpoint` that of `group`. A separate one must hold a synced checkpoint.
@@ -227,7 +242,8 @@ impl StateStore {
             let generation = self.runtime.generate_u64() >> 32;
             let key_space = KeySpace((u64::from(group.0) + 1) << 32 | generation);
             if self.find_key_space(key_space, KeySpace(key_space.0 + 1))?.is_none()
- && self.separate.find_store(KeySpace(key_space.0 | SEPARATE_BIT)).is_none() {
+                && self.separate.find_store(KeySpace(key_space.0 | SEPARATE_BIT)).is_none()
+            {
                 return Ok(key_space);
             }
         }
@@ -248,7 +264,8 @@ impl StateStore {
         let mut unused = self.convert_result(self.separate.list_key_spaces())?;
         unused.retain(|key_space| self.separate.find_store(*key_space).is_none());
         let mut start = FIRST_KEY_SPACE;
-        for end in used.filter(|key_space| !key_space.is_separate()).chain([KeySpace(u64::MAX - 1)]) {
+        for end in used.filter(|key_space| !key_space.is_separate()).chain([KeySpace(u64::MAX - 1)])
+        {
             while let Some(key_space) = self.find_key_space(start, end)? {
                 unused.push(key_space);
                 start = KeySpace(key_space.0 + 1);
@@ -263,7 +280,8 @@ impl StateStore {
         let store = self.clone();
         self.runtime.spawn(self.lifecycle.supervise(async move {
             if key_space.is_separate() {
-                return store.convert_result(store.separate.remove_store(&store.runtime, key_space).await);
+                return store
+                    .convert_result(store.separate.remove_store(&store.runtime, key_space).await);
             }
             let (start, end) = (key_space.add_prefix(&[]), key_space.get_end_key());
             let job_store = store.clone();

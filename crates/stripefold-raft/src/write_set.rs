@@ -132,7 +132,9 @@ mod tests {
 
     #[test]
     fn truncated_or_newer_write_set_is_refused() {
-        let apply = |bytes| GroupStore::new_in_memory().apply_write_set(&Bytes::from_static(bytes), |_, _| Ok(()));
+        let apply = |bytes| {
+            GroupStore::new_in_memory().apply_write_set(&Bytes::from_static(bytes), |_, _| Ok(()))
+        };
         assert!(matches!(apply(&GOLDEN_WRITE_SET[..7]), Err(Error::Corrupt(_))));
         assert!(matches!(apply(b"\x03"), Err(Error::Invalid(_))));
     }

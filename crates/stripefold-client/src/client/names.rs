@@ -48,11 +48,12 @@ impl Client {
     /// Sends no message.
     pub fn find_unleasable_parent(&self, directory: InodeId, name: &Name) -> Option<Arc<Inode>> {
         let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(directory));
-        let is_unknown = metadata.access_cache(metadata.locate_name(directory, name).shard, |cache| {
-            cache.is_backing_off(key)
-                && !cache.has_lease(key)
-                && cache.get_last_known_entry(directory, name).is_none()
-        });
+        let is_unknown =
+            metadata.access_cache(metadata.locate_name(directory, name).shard, |cache| {
+                cache.is_backing_off(key)
+                    && !cache.has_lease(key)
+                    && cache.get_last_known_entry(directory, name).is_none()
+            });
         is_unknown.then(|| metadata.find_inode(directory))?
     }
 

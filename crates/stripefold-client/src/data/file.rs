@@ -121,11 +121,7 @@ impl File {
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let data = batch.seal();
-        if self.context.space.try_reserve_inline(
-            &state.inode,
-            data.len(),
-            &mut batch.reservation,
-        ) {
+        if self.context.space.try_reserve_inline(&state.inode, data.len(), &mut batch.reservation) {
             return self.batch_ready.notify_one();
         }
         let (file, fence, length) = (self.clone(), batch.fence.clone(), data.len());

@@ -115,7 +115,8 @@ impl Space {
         }
         let now = self.metadata.get_runtime().now();
         if length <= settings.inline_limit.as_u64()
-            && (inode.size > 0 || !self.metadata.contended_directories.is_contended(inode.parent, now))
+            && (inode.size > 0
+                || !self.metadata.contended_directories.is_contended(inode.parent, now))
             && let Some(session) = self.metadata.find_shard_session(inode.id.get_shard())
             && staging::try_take_credit(&self.metadata, &session, length)
         {

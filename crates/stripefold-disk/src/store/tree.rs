@@ -33,7 +33,8 @@ const CACHE_BYTES: u64 = 256 << 20;
 const OPEN_TABLE_LIMIT: usize = 256;
 
 /// Shared by all stores of the process.
-static BLOCK_CACHE: LazyLock<Arc<Cache>> = LazyLock::new(|| Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)));
+static BLOCK_CACHE: LazyLock<Arc<Cache>> =
+    LazyLock::new(|| Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)));
 
 pub type Change = (Bytes, Option<Bytes>);
 

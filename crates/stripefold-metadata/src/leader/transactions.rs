@@ -10,8 +10,8 @@ use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
-use super::{Leader, RETRY_BACKOFF, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use super::split_conflicts::find_routing_name;
+use super::{Leader, RETRY_BACKOFF, RETRY_DELAY, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,

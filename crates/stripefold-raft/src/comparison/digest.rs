@@ -93,8 +93,9 @@ pub(super) fn choose_range_end(
     start: &[u8],
 ) -> Result<Option<Bytes>> {
     let (store, key_space) = (&node.store, group.applied.read().checkpoint.key_space);
-    let scan =
-        |visitor: ScanVisitor<'_>| store.scan_to_end(&*store.create_snapshot(key_space), key_space, start, visitor);
+    let scan = |visitor: ScanVisitor<'_>| {
+        store.scan_to_end(&*store.create_snapshot(key_space), key_space, start, visitor)
+    };
     scan_up_to(TARGET_RANGE_SIZE, scan, |_, _| {})
 }
 

@@ -339,3 +339,36 @@ fn deleting_most_small_files_of_a_full_cluster_makes_room_at_once() {
         fixture.assert_contents(&remaining_files).await;
     });
 }
+
+#[test]
+fn files_are_not_staged_while_several_mounts_fill_their_directory() {
+    run_staging_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let write_files = async |mount_name: &str| {
+                let (mount, mut last_inode) =
+                    (fixture.cluster.add_mount(mount_name).await, InodeId::ROOT);
+                for index in 0..60 {
+                    let location = create_location(InodeId::ROOT, format!("{mount_name}-{index}"));
+                    last_inode = mount
+                        .write_file(&location, &fixture.generate_data(FILE_LENGTH))
+                        .await
+                        .unwrap();
+                }
+                (mount, last_inode)
+            };
+            let is_staged = async |inode| {
+                fixture.get_stripes(inode).await.iter().all(|stripe| stripe.id.is_pack())
+            };
+            let results =
+                futures::future::join_all(["w", "x", "y", "z"].map(write_files)).await;
+            for (_, last_inode) in &results {
+                assert!(!is_staged(*last_inode).await);
+            }
+            fixture.sleep_milliseconds(3000).await;
+            let files = fixture.write_small_files(&results[0].0, 1).await;
+            assert!(is_staged(files[0].0).await);
+        },
+    );
+}

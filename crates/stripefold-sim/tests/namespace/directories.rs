@@ -108,3 +108,29 @@ fn loser_of_a_create_race_finds_the_file_at_once() {
         }
     });
 }
+
+#[test]
+fn creates_wait_for_a_slow_split_without_further_log_entries() {
+    const CREATE_COUNT: usize = 64;
+    let configure = |settings: &mut Settings| {
+        (settings.directory_split_entries, settings.exclusive_leases) = (50, false);
+    };
+    run_scenario(1, configure, async |scenario| {
+        let locations = create_files(&scenario.a, ROOT, "early", 49).await;
+        scenario.warm_name(&scenario.b.client, &locations[0]).await;
+        let shard = ROOT.get_shard();
+        let request = stripefold_protocol::history::FindLeader { shard, seen_index: 0 };
+        let read_index =
+            async || scenario.cluster.call_leader(shard, &request).await.unwrap().index;
+        let first_index = read_index().await;
+        // The split waits for the revocation of this mount's lease.
+        scenario.b.machine.pause();
+        let resume_holder = async {
+            scenario.sleep(Duration::from_millis(800)).await;
+            scenario.b.machine.resume();
+        };
+        futures::join!(create_files(&scenario.a, ROOT, "late", CREATE_COUNT), resume_holder);
+        let entry_count = (read_index().await - first_index) as usize;
+        assert!((CREATE_COUNT..2 * CREATE_COUNT).contains(&entry_count), "{entry_count}");
+    });
+}

@@ -152,7 +152,7 @@ fn point_reads_match_in_every_table_layout() {
     flush_store(&store);
     let version = store.engine.tree.current_version();
     let partitioned = version.iter_tables().map(|table| table.regions.index.is_some());
-    assert_eq!(Vec::from_iter(partitioned), [false, true, true]);
+    assert_eq!(Vec::from_iter(partitioned), [false, true, true, true]);
     for table in version.iter_tables() {
         let file = std::fs::File::open(&*table.path).unwrap();
         rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();

@@ -260,6 +260,7 @@ async fn recover_node(
         peers: Default::default(),
         timer_wakeup: Notify::new(),
         commit_advanced: Notify::new(),
+        request_token: Arc::default(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
         counters: Counters::register(),
         runtime,

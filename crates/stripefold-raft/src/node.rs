@@ -54,6 +54,8 @@ pub(crate) struct Node {
     pub timer_wakeup: Notify,
     /// Signals a new commit index in a group that this node leads.
     pub commit_advanced: Notify,
+    /// Each request with Raft messages holds a clone while it is in flight.
+    pub request_token: Arc<()>,
     pub snapshot_permits: Semaphore,
     pub counters: Counters,
 }

@@ -25,7 +25,8 @@ use crate::{comparison, snapshot};
 const MIN_REQUESTS_IN_FLIGHT: usize = 2;
 /// A long link gets one more request for each such time, so that no entry waits for a round trip.
 const ROUND_TRIP_PER_REQUEST: Duration = Duration::from_micros(500);
-const MAX_REQUESTS_IN_FLIGHT: usize = 16;
+/// With this many to all peers, a node is limited by throughput and sends fewer, longer requests.
+const MAX_NODE_REQUESTS_IN_FLIGHT: usize = 16;
 /// A request ends with the message that exceeds this length.
 const TARGET_REQUEST_LENGTH: usize = 2 << 20;
 const MAX_OUTBOX_LENGTH: usize = 64 << 20;
@@ -124,7 +125,8 @@ impl Peer {
         let mut requests = FuturesUnordered::new();
         loop {
             let may_send = requests.len() < MIN_REQUESTS_IN_FLIGHT
-                || requests.len() < self.get_request_limit(&node);
+                || Arc::strong_count(&node.request_token) <= MAX_NODE_REQUESTS_IN_FLIGHT
+                    && requests.len() < self.get_request_limit(&node);
             tokio::select! {
                 biased;
                 Some(()) = requests.next() => {}
@@ -141,7 +143,7 @@ impl Peer {
     fn get_request_limit(&self, node: &Node) -> usize {
         let round_trip = node.rpc.get_min_round_trip(&self.address).unwrap_or_default();
         let added_count = round_trip.div_duration_f64(ROUND_TRIP_PER_REQUEST) as usize;
-        (MIN_REQUESTS_IN_FLIGHT + added_count).min(MAX_REQUESTS_IN_FLIGHT)
+        MIN_REQUESTS_IN_FLIGHT + added_count
     }
 
     fn take_messages(&self, node: &Arc<Node>) -> (Vec<Message>, BatchNumber) {
@@ -171,6 +173,7 @@ impl Peer {
         messages: Vec<Message>,
         required_batch: BatchNumber,
     ) {
+        let _token = node.request_token.clone();
         node.log_queue.wait_until_durable(required_batch).await;
         match self.exchange(node, messages, WRITE_TIMEOUT).await {
             Ok(answers) => {

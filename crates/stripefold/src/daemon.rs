@@ -66,9 +66,10 @@ impl DaemonOptions {
         task: impl AsyncFnOnce(Runtime) -> Result<()>,
     ) -> Result<()> {
         self.install_logger();
-        // With huge pages every thread's heap grows in steps of 2 MiB (journal/allocator.md).
-        rustix::thread::disable_transparent_huge_pages(true)
-            .context("cannot disable huge pages")?;
+        // With huge pages every thread's heap grows in steps of 2 MiB. Only a metadata node
+        // gains CPU time from them (journal/allocator.md).
+        rustix::thread::disable_transparent_huge_pages(role != "metadata")
+            .context("cannot configure huge pages")?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
             .context("cannot raise the limit of open files")?;

@@ -130,7 +130,10 @@ impl ShardCache {
             if self.recent_splits.len() >= MAX_RECENT_SPLIT_COUNT {
                 self.recent_splits.clear();
             }
-            self.recent_splits.insert(directory, partitions);
+            if self.recent_splits.insert(directory, partitions).is_none() {
+                // The shard refuses this lease only until the split has ended.
+                self.context.refusals.remove_refusal(LeaseKey::Attributes(directory));
+            }
         }
     }
 

@@ -36,6 +36,10 @@ impl Refusals {
         refusals.insert(key, Refusal { retry_time: now + backoff.record_failure(), backoff });
     }
 
+    pub fn remove_refusal(&self, key: LeaseKey) {
+        self.0.write().remove(&key);
+    }
+
     pub fn remove_expired(&self, now: Instant) {
         self.0.write().retain(|_, refusal| now < refusal.retry_time + MAX_DELAY);
     }

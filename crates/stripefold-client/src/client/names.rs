@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::metadata::{Effects, LeaseKey, NewInode, Operation};
+use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;

@@ -37,7 +37,8 @@ impl Metadata {
         self.cache_effects(effects);
         effects.entries.iter().for_each(|change| self.refresh_directory_times(change.directory));
         if let Some(change) = effects.entries.first().filter(|_| effects.is_directory_contended) {
-            self.contended_directories.record_contention(change.directory, self.get_runtime().now());
+            self.contended_directories
+                .record_contention(change.directory, self.get_runtime().now());
         }
         // The kernel puts an append at its cached file size, which can be stale.
         if let Operation::Commit { inode, changes, .. } = operation

@@ -147,7 +147,7 @@ impl Applier<'_> {
             self.cache = CacheId::default();
             self.lease_keys.clear();
             self.revoke_lease(LeaseKey::Contents(directory));
-            self.revoke_lease(LeaseKey::Attributes(directory));
+            self.revoke_partition_list(directory);
             let shard_count = self.state.header.configuration.shard_count;
             let is_counted = !self.is_format_1;
             self.start_transaction(None, Workflow::Split { directory, shard_count, is_counted })?;
@@ -176,6 +176,14 @@ impl Applier<'_> {
         self.revoke_lease(LeaseKey::Contents(directory));
     }
 
+    /// Unlike another change, a split is no reason to refuse the lease afterwards. Without it, each
+    /// create in the directory would ask the home shard for its mode.
+    fn revoke_partition_list(&mut self, directory: InodeId) {
+        if self.revoke_lease(LeaseKey::Attributes(directory)) {
+            self.events.contention.pop();
+        }
+    }
+
     /// Switches the home shard to the new partitions, which makes them reachable.
     pub(super) fn finish_split(
         &mut self,
@@ -201,7 +209,7 @@ impl Applier<'_> {
         }
         record.inode.partitions = shards;
         self.events.has_unlocked_entry = true;
-        self.revoke_lease(LeaseKey::Attributes(directory));
+        self.revoke_partition_list(directory);
         self.write_inode(record);
         Ok(())
     }

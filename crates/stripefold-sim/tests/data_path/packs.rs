@@ -361,8 +361,7 @@ fn files_are_not_staged_while_several_mounts_fill_their_directory() {
             let is_staged = async |inode| {
                 fixture.get_stripes(inode).await.iter().all(|stripe| stripe.id.is_pack())
             };
-            let results =
-                futures::future::join_all(["w", "x", "y", "z"].map(write_files)).await;
+            let results = futures::future::join_all(["w", "x", "y", "z"].map(write_files)).await;
             for (_, last_inode) in &results {
                 assert!(!is_staged(*last_inode).await);
             }

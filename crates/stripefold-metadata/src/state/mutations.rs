@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use stripefold_protocol::image::ImageChange;
-use stripefold_protocol::metadata::{FileChange, Operation};
+use stripefold_protocol::metadata::{FileChange, Operation, is_snapshot_directory};
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
 use super::workflows::Workflow;
@@ -80,6 +80,12 @@ impl Applier<'_> {
             }
             Operation::RemoveTree { directory, name, root, user } => {
                 return Ok(Some(Workflow::RemoveTree { directory, name, root, user }));
+            }
+            Operation::Rename(rename)
+                if is_snapshot_directory(rename.source_directory, &rename.source_name)
+                    || is_snapshot_directory(rename.target_directory, &rename.target_name) =>
+            {
+                return Err(Errno::NotPermitted.into());
             }
             Operation::Rename(rename) => {
                 self.validate_shard(rename.target_shard)?;

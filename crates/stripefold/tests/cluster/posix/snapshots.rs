@@ -41,6 +41,7 @@ fn snapshot_undoes_a_recursive_removal_and_returns_its_space() {
     assert!(output.contains("exists"), "{output}");
     assert_errno(save_file(other_path.join("large"), "x"), libc::EROFS);
     assert_errno(std::fs::remove_file(other_path.join("large")), libc::EROFS);
+    assert_errno(std::fs::rename(b.join(".snapshots"), b.join("moved")), libc::EPERM);
     // The whole file system, without the first snapshot.
     assert_eq!(run_cli_script(&a, "ls -A $(stripefold snapshot create . first)"), "live\nparent");
 

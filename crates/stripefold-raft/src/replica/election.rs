@@ -92,8 +92,7 @@ impl Replica {
     }
 
     /// Campaigns as soon as the lease allows.
-    fn advance_campaign(&mut self, node: &Node) {
-        let now = node.runtime.now();
+    fn advance_campaign(&mut self, node: &Node, now: Instant) {
         let first_turn = now.max(self.election.lease_end);
         let time = first_turn + self.get_campaign_delay(node);
         self.election.contact_end = now;
@@ -178,7 +177,7 @@ impl Replica {
     /// A failed connection usually means a dead process, so the election timeout is skipped.
     pub fn suspect_leader(&mut self, node: &Node, peer: NodeId) {
         if self.get_leader() == Some(peer) {
-            self.advance_campaign(node);
+            self.advance_campaign(node, node.runtime.now());
         }
     }
 
@@ -194,7 +193,8 @@ impl Replica {
         if request.term > self.raft.term && self.get_leader() == Some(candidate) {
             // The leader has stepped down or restarted, and its lease has ended with that.
             self.election.lease_end = now;
-            self.advance_campaign(node);
+            // With a later time the replica would count as bound, and defer this request forever.
+            self.advance_campaign(node, now);
         }
         let is_bound = now < self.election.lease_end.max(self.election.contact_end);
         // The voters' bounds end at slightly different times, and a lost request costs a whole turn.

@@ -14,6 +14,8 @@ use crate::{
 /// A builder takes about 500 bytes per entry.
 pub const MAX_IMAGE_ENTRY_COUNT: usize = 10_000_000;
 const MAX_ACCESS_RULE_COUNT: usize = 32;
+/// Long ACLs must not fill the record of each ancestor.
+const MAX_ACCESS_RULE_BYTES: usize = 16 << 10;
 /// A record's extents end once they exceed this many bytes.
 const MAX_RECORD_EXTENT_BYTES: usize = 16 << 10;
 const ENCODED_EXTENT_BYTES: usize = 64;
@@ -190,8 +192,11 @@ impl ImageDirectory {
     fn add_access_rules(&mut self, rules: &AccessRules) {
         if let Some(list) = self.access_rules.as_mut().filter(|list| !list.contains(rules)) {
             list.push(rules.clone());
+            self.access_rules.take_if(|list| {
+                list.len() > MAX_ACCESS_RULE_COUNT
+                    || crate::encode(list).len() > MAX_ACCESS_RULE_BYTES
+            });
         }
-        self.access_rules.take_if(|list| list.len() > MAX_ACCESS_RULE_COUNT);
     }
 }
 

@@ -5,6 +5,7 @@ mod client;
 mod clock;
 mod continuation;
 mod data;
+mod inspector;
 mod kernel;
 mod locks;
 mod metadata;
@@ -21,6 +22,7 @@ pub use client::{
     UsageReport, get_permissions,
 };
 pub use data::{ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore, StoredPack};
+pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;

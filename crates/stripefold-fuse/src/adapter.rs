@@ -26,6 +26,7 @@ use crate::invalidation::Invalidator;
 use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
+use crate::slow_operations::OperationMonitor;
 
 const MAX_CREATE_ATTEMPTS: usize = 8;
 
@@ -47,6 +48,7 @@ pub struct Adapter {
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
     pub request_count: Counter,
     pub io_error_count: Counter,
+    pub operations: OperationMonitor,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
     /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
     setid_filter: InodeFilter,
@@ -86,6 +88,7 @@ impl Adapter {
             opening_files: Mutex::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
+            operations: OperationMonitor::new(options.slow_operation_threshold),
             setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
             overlay_directories: InodeFilter::default(),

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::adapter::Adapter;
 use crate::procfs;
 use crate::response::{ErrorReply, Response};
+use crate::slow_operations::Opcode;
 
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,6 +55,7 @@ impl Interrupts {
 pub struct Call {
     pub adapter: Arc<Adapter>,
     pub caller: Caller,
+    pub opcode: Opcode,
     /// The inode that the request addresses: the directory, if it carries a name.
     pub inode: InodeId,
     /// The kernel's id of `inode`.
@@ -66,11 +68,16 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(adapter: &Arc<Adapter>, request: &Request, kernel_id: KernelId) -> Self {
+    pub fn new(
+        adapter: &Arc<Adapter>,
+        opcode: Opcode,
+        request: &Request,
+        kernel_id: KernelId,
+    ) -> Self {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
         let inode = adapter.coherence.get_inode_id(kernel_id);
         let (tracking, name, change) = Default::default();
-        Self { adapter: adapter.clone(), caller, inode, kernel_id, tracking, name, change }
+        Self { adapter: adapter.clone(), caller, opcode, inode, kernel_id, tracking, name, change }
     }
 
     /// Required before a reply with a timeout.
@@ -88,6 +95,8 @@ impl Call {
     {
         let adapter = self.adapter.clone();
         adapter.request_count.increment(1);
+        let runtime = adapter.client.get_runtime();
+        let start = runtime.now();
         if let Some((request, change)) = self.tracking.as_ref().zip(self.change.as_ref()) {
             adapter.coherence.begin_change(request, change);
         }
@@ -97,7 +106,8 @@ impl Call {
             let result = {
                 let termination = pin!(async {
                     is_registered = true;
-                    self.wait_for_fatal_signal().await
+                    select(pin!(self.wait_for_fatal_signal()), pin!(self.report_if_slow(start)))
+                        .await;
                 });
                 match select(operation.as_mut(), termination).await {
                     Either::Left((result, _)) => Some(result),
@@ -121,11 +131,12 @@ impl Call {
                     }
                 }
             }
+            let duration = self.adapter.client.get_runtime().now() - start;
+            self.adapter.operations.record_duration(self.opcode, duration);
             if is_registered {
                 self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
             }
         };
-        let runtime = adapter.client.get_runtime();
         let mut is_answered = false;
         runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
         adapter.readers.leave_handler(is_answered);

@@ -23,6 +23,7 @@ use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::root_binding::BOUND_ROOT_NODE;
+use crate::slow_operations::Opcode;
 use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 
 /// The kernel's default limit for one READ or WRITE.
@@ -87,22 +88,29 @@ fn is_xattr_supported(name: &OsStr) -> bool {
 }
 
 impl RequestHandler {
-    fn begin(&self, request: &Request, inode: INodeNo) -> Call {
-        self.begin_copy(request, inode, 0)
+    fn begin(&self, opcode: Opcode, request: &Request, inode: INodeNo) -> Call {
+        self.begin_copy(opcode, request, inode, 0)
     }
 
-    fn begin_copy(&self, request: &Request, inode: INodeNo, length: usize) -> Call {
+    fn begin_copy(&self, opcode: Opcode, request: &Request, inode: INodeNo, length: usize) -> Call {
         self.0.readers.enter_handler(length);
-        Call::new(&self.0, request, self.0.invalidator.to_kernel_id(inode))
+        Call::new(&self.0, opcode, request, self.0.invalidator.to_kernel_id(inode))
     }
 
     /// Returns the call and its directory.
-    fn begin_change(&self, request: &Request, directory: INodeNo, name: &Name) -> (Call, InodeId) {
+    fn begin_change(
+        &self,
+        opcode: Opcode,
+        request: &Request,
+        directory: INodeNo,
+        name: &Name,
+    ) -> (Call, InodeId) {
         let change = Some(Change {
             location: (self.0.invalidator.to_kernel_id(directory), name.clone()),
             rename_target: None,
         });
-        let mut call = Call { change, name: Some(name.clone()), ..self.begin(request, directory) };
+        let mut call =
+            Call { change, name: Some(name.clone()), ..self.begin(opcode, request, directory) };
         call.track_request();
         let directory = call.inode;
         (call, directory)
@@ -114,6 +122,7 @@ impl RequestHandler {
 
     fn make_node(
         &self,
+        opcode: Opcode,
         request: &Request,
         parent: INodeNo,
         name: &OsStr,
@@ -121,7 +130,7 @@ impl RequestHandler {
         reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        let (call, parent) = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(opcode, request, parent, &name);
         respond!(call, reply, |adapter| {
             let entry = adapter.client.make_node(parent, &name, inode).await;
             entry.inspect(|entry| adapter.acls.record_inode(&entry.attributes.inode, true))
@@ -185,7 +194,7 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.entry(&Duration::ZERO, &attributes, Generation(0)));
         }
         let name = validate!(reply, parse_name(name));
-        let mut call = Call { name: Some(name.clone()), ..self.begin(request, parent) };
+        let mut call = Call { name: Some(name.clone()), ..self.begin(Opcode::Lookup, request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));
         if self.0.can_skip_lookup(request, call.inode, &location.1) {
             return call.run(reply, async { Ok(client::LookupReply::Absent(Default::default())) });
@@ -198,7 +207,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let mut call = self.begin(request, inode);
+        let mut call = self.begin(Opcode::Getattr, request, inode);
         let tracking = call.track_request();
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
@@ -220,14 +229,14 @@ impl Filesystem for RequestHandler {
     ) {
         let changes = to_attribute_changes(&fields);
         let id = self.get_inode_id(inode);
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Setattr, request, inode), reply, |adapter| {
             let update = adapter.set_attributes(id, fields.size, changes, should_clear_setid);
             update.await.map(ChangedAttributes)
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Readlink, request, inode), reply, |adapter| {
             adapter.client.read_link(to_id(inode)).await
         });
     }
@@ -237,7 +246,7 @@ impl Filesystem for RequestHandler {
         umask: Mode, device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let inode = NewInode { device, ..to_new_inode(kind, mode, umask, owner) };
-        self.make_node(request, parent, name, inode, reply);
+        self.make_node(Opcode::Mknod, request, parent, name, inode, reply);
     }
 
     fn mkdir(
@@ -245,7 +254,7 @@ impl Filesystem for RequestHandler {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let inode = to_new_inode(FileType::Directory, mode, umask, owner);
-        self.make_node(request, parent, name, inode, reply);
+        self.make_node(Opcode::Mkdir, request, parent, name, inode, reply);
     }
 
     fn symlink(
@@ -255,26 +264,26 @@ impl Filesystem for RequestHandler {
         let mode = Mode::from_bits_retain(0o777);
         let mut inode = to_new_inode(FileType::Symlink, mode, Mode::empty(), owner);
         inode.symlink_target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        self.make_node(request, parent, name, inode, reply);
+        self.make_node(Opcode::Symlink, request, parent, name, inode, reply);
     }
 
     fn link(
         &self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let name = validate!(reply, parse_name(name));
-        let (call, parent) = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(Opcode::Link, request, parent, &name);
         respond!(call, reply, |adapter| adapter.client.link(to_id(inode), parent, &name).await);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        let (call, parent) = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(Opcode::Unlink, request, parent, &name);
         respond!(call, reply, |adapter| adapter.client.unlink(parent, &name).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
-        let (call, parent) = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(Opcode::Rmdir, request, parent, &name);
         respond!(call, reply, |adapter| adapter.client.remove_directory(parent, &name).await);
     }
 
@@ -285,7 +294,7 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let new_name = validate!(reply, parse_name(new_name));
         let mode = validate!(reply, to_rename_mode(flags, owner));
-        let (mut call, parent) = self.begin_change(request, parent, &name);
+        let (mut call, parent) = self.begin_change(Opcode::Rename, request, parent, &name);
         let rename_target = Some(((self.0.invalidator.to_kernel_id(new_parent), new_name.clone()), mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
@@ -300,7 +309,7 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
-        let (call, parent) = self.begin_change(request, parent, &name);
+        let (call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
         let caller = call.caller;
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
     }
@@ -311,7 +320,7 @@ impl Filesystem for RequestHandler {
     ) {
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
         let directory = self.get_inode_id(parent);
-        respond!(self.begin(request, parent), reply, |adapter| {
+        respond!(self.begin(Opcode::Tmpfile, request, parent), reply, |adapter| {
             let (inode, file) = adapter.client.create_unlinked(directory, inode).await?;
             Ok((inode, adapter.describe_open_file(file, flags)?))
         });
@@ -319,14 +328,14 @@ impl Filesystem for RequestHandler {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
-        respond!(self.begin(request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
+        respond!(self.begin(Opcode::Open, request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
     fn read(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        respond!(self.begin_copy(request, inode, length as usize), reply, |adapter| {
+        respond!(self.begin_copy(Opcode::Read, request, inode, length as usize), reply, |adapter| {
             // Only a direct read has an owner.
             match owner {
                 Some(_) => adapter.client.read(to_handle(handle), offset, length as usize).await,
@@ -339,7 +348,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (call, length) = (self.begin_copy(request, inode, data.len()), data.len());
+        let (call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         let request = WriteRequest { inode, handle, offset, write_flags, open_flags };
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
@@ -358,7 +367,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Flush, request, inode), reply, |adapter| {
             adapter.client.flush(to_handle(handle), owner.0).await
         });
     }
@@ -366,7 +375,7 @@ impl Filesystem for RequestHandler {
     fn fsync(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
     ) {
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Fsync, request, inode), reply, |adapter| {
             adapter.client.fsync(to_handle(handle)).await
         });
     }
@@ -376,7 +385,7 @@ impl Filesystem for RequestHandler {
         _: Option<LockOwner>, _: bool, reply: ReplyEmpty,
     ) {
         self.0.opening_files.lock().remove(&to_id(inode));
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Release, request, inode), reply, |adapter| {
             adapter.client.release(to_handle(handle)).await
         });
     }
@@ -386,7 +395,7 @@ impl Filesystem for RequestHandler {
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
         let mode = validate!(reply, to_allocate_mode(flags));
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Fallocate, request, inode), reply, |adapter| {
             let range = offset..offset.saturating_add(length);
             adapter.allocate(to_id(inode), to_handle(handle), range, mode).await
         });
@@ -397,7 +406,7 @@ impl Filesystem for RequestHandler {
         reply: ReplyLseek,
     ) {
         let target = if whence == Whence::Data { SeekTarget::Data } else { SeekTarget::Hole };
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Lseek, request, inode), reply, |adapter| {
             adapter.seek(to_id(inode), to_handle(handle), offset, target).await
         });
     }
@@ -414,7 +423,7 @@ impl Filesystem for RequestHandler {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIR_ENTRY_BYTES);
         let id = self.get_inode_id(inode);
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Readdir, request, inode), reply, |adapter| {
             adapter.list_entries(id, handle, cookie, max_count).await
         });
     }
@@ -425,7 +434,7 @@ impl Filesystem for RequestHandler {
     ) {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIRPLUS_ENTRY_BYTES);
-        let (mut call, id) = (self.begin(request, inode), self.get_inode_id(inode));
+        let (mut call, id) = (self.begin(Opcode::Readdirplus, request, inode), self.get_inode_id(inode));
         call.track_request();
         respond!(call, reply, |adapter| {
             adapter.list_entries_with_attributes(id, handle, cookie, max_count).await
@@ -442,15 +451,15 @@ impl Filesystem for RequestHandler {
 
     fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let id = self.get_inode_id(inode);
-        respond!(self.begin(request, inode), reply, |adapter| adapter.client.sync_directory(id).await);
+        respond!(self.begin(Opcode::Fsyncdir, request, inode), reply, |adapter| adapter.client.sync_directory(id).await);
     }
 
     fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
-        respond!(self.begin(request, inode), reply, |adapter| adapter.client.sync_all().await);
+        respond!(self.begin(Opcode::Syncfs, request, inode), reply, |adapter| adapter.client.sync_all().await);
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
-        let (call, inode) = (self.begin(request, inode), self.get_inode_id(inode));
+        let (call, inode) = (self.begin(Opcode::Statfs, request, inode), self.get_inode_id(inode));
         respond!(call, reply, |adapter| adapter.client.get_quota_statistics(inode).await);
     }
 
@@ -463,12 +472,12 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.ok());
         }
         let condition = validate!(reply, to_xattr_condition(flags));
-        let call = self.begin(request, inode);
+        let call = self.begin(Opcode::Setxattr, request, inode);
         Self::change_xattr(call, name, Some(value.into()), condition, should_clear_setgid, reply);
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let call = self.begin(request, inode);
+        let call = self.begin(Opcode::Removexattr, request, inode);
         Self::change_xattr(call, name, None, XattrCondition::MustExist, false, reply);
     }
 
@@ -477,7 +486,7 @@ impl Filesystem for RequestHandler {
         reply: ReplyXattr,
     ) {
         if name == SUSPEND_XATTR_NAME && request.uid() == Some(0) {
-            return respond!(self.begin(request, inode), reply, |adapter| {
+            return respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
                 if buffer_length > 0 {
                     adapter.client.suspend_leases(MAX_SUSPEND_DELAY);
                 }
@@ -488,7 +497,7 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
         let (id, name) = (self.get_inode_id(inode), name.to_owned());
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
             let bytes = adapter.get_xattr(id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });
@@ -496,7 +505,7 @@ impl Filesystem for RequestHandler {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_length: u32, reply: ReplyXattr) {
         let (id, is_root) = (self.get_inode_id(inode), request.uid() == Some(0));
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Listxattr, request, inode), reply, |adapter| {
             let names = adapter.client.list_xattrs(id).await?;
             let visible = names.iter().filter(|name| is_root || !name.starts_with(b"trusted."));
             let bytes = visible.flat_map(|name| name.iter().copied().chain([0])).collect();
@@ -510,7 +519,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid: 0, start, end };
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Getlk, request, inode), reply, |adapter| {
             adapter.client.find_lock_conflict(to_handle(handle), lock).await
         });
     }
@@ -521,7 +530,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (class, mode) = (LockClass::Range, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid, start, end };
-        Self::change_lock(self.begin(request, inode), handle, lock, should_wait, reply);
+        Self::change_lock(self.begin(Opcode::Setlk, request, inode), handle, lock, should_wait, reply);
     }
 
     fn flock(
@@ -530,7 +539,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (class, mode) = (LockClass::Flock, to_lock_mode(lock_type));
         let lock = FileLock { class, mode, owner: owner.0, pid, start: 0, end: i64::MAX as u64 };
-        Self::change_lock(self.begin(request, inode), handle, lock, should_wait, reply);
+        Self::change_lock(self.begin(Opcode::Flock, request, inode), handle, lock, should_wait, reply);
     }
 
     /// The kernel then uses GETATTR, which lacks only the birth time. fuser's default would log.
@@ -549,7 +558,7 @@ impl Filesystem for RequestHandler {
             // The kernel then copies with READ and WRITE.
             return self.0.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));
         }
-        let (call, source) = (self.begin(request, inode), (to_handle(source), source_offset));
+        let (call, source) = (self.begin(Opcode::CopyFileRange, request, inode), (to_handle(source), source_offset));
         let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::empty());
         let target = WriteRequest { inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
         respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
@@ -563,7 +572,7 @@ impl Filesystem for RequestHandler {
             return reply.error(Errno::ENOTTY);
         }
         let (ids, thread_id, frame) = (request.uid().zip(request.gid()), request.pid(), frame.to_vec());
-        respond!(self.begin(request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Ioctl, request, inode), reply, |adapter| {
             let (uid, gid) = ids.ok_or(stripefold_protocol::Errno::AccessDenied)?;
             let read_credentials = || adapter.processes.read_credentials(thread_id, uid, gid);
             adapter.handle_command_frame(adapter.invalidator.to_kernel_id(inode), handle.0, &frame, read_credentials).await

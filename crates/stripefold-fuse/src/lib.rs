@@ -20,6 +20,7 @@ mod readers;
 mod request_barrier;
 mod response;
 mod root_binding;
+mod slow_operations;
 mod suspend;
 
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

@@ -43,6 +43,8 @@ pub struct MountOptions {
     pub thread_count: usize,
     /// How long a thread polls for the next request after a reply, while such polls succeed.
     pub poll_duration: Duration,
+    /// A request that waits for longer is logged. Zero disables that.
+    pub slow_operation_threshold: Duration,
 }
 
 impl Default for MountOptions {
@@ -60,6 +62,7 @@ impl Default for MountOptions {
             skip_read_only_flush: false,
             thread_count: core_count.clamp(2, 16),
             poll_duration: Duration::from_micros(100),
+            slow_operation_threshold: Duration::from_secs(1),
         }
     }
 }

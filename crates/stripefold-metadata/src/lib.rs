@@ -3,6 +3,7 @@
 //! `state` is the deterministic state machine that every replica of a shard runs. `leader` is the
 //! part that needs clocks and the network, and runs only on the shard's leader.
 
+mod client_routes;
 mod clock;
 mod guard;
 mod leader;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
+use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::image::{FindImageTree, GetImageExtents, ScanReferences};
 use stripefold_protocol::metadata::*;
@@ -18,14 +19,14 @@ use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 use crate::stripe_states::{read_image_states, read_stripe_states};
 
-struct Routes<'a> {
+pub struct Routes<'a> {
     shards: &'a Arc<Shards>,
     router: &'a mut Router,
 }
 
 impl Routes<'_> {
     /// Routes a request that only the leader of `get_shard(request)` answers.
-    fn add<R: Request, F>(
+    pub fn add<R: Request, F>(
         &mut self,
         get_shard: fn(&R) -> ShardId,
         handle: impl Fn(Arc<Leader>, Peer, R) -> F + Send + Sync + 'static,
@@ -46,6 +47,7 @@ impl Routes<'_> {
 pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     let mut routes = Routes { shards, router };
     add_session_routes(&mut routes);
+    crate::client_routes::add_client_routes(&mut routes);
     add_query_routes(&mut routes);
     add_snapshot_routes(&mut routes);
     add_mutation_routes(&mut routes);
@@ -141,7 +143,9 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
 fn add_session_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &OpenSession| request.shard,
-        |leader, peer, _| async move { leader.open_session(peer.certificate_id).await },
+        |leader, peer, request| async move {
+            leader.open_session(peer.certificate_id, request.client).await
+        },
     );
     routes.add(
         |request: &CloseSession| request.session.shard,
@@ -210,7 +214,7 @@ async fn renew_sessions(
     check_length("sessions", request.sessions.len(), MAX_BATCH_LENGTH)?;
     let renew_session = async |(session, pin_request): (SessionHandle, u64)| {
         let leader = shards.get_leader(session.shard)?;
-        leader.renew_session(session.id, peer.certificate_id, pin_request).await
+        leader.renew_session(session.id, peer.certificate_id, pin_request, request.traffic).await
     };
     let mut renewals = Vec::new();
     for session in request.sessions {
@@ -284,6 +288,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
         |leader, _, Lookup { directory, name, cache, .. }| async move {
+            leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
             let query_leader = leader.clone();
             let entry = leader.query(move |reader| {
                 query_leader.check_no_logged_changes(reader, directory, cache)?;
@@ -344,6 +349,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &ReadDirectory| request.shard,
         |leader, _, request| async move {
             let (directory, pool_leader) = (request.directory, leader.clone());
+            leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
             let page = leader.query_in_pool(move |reader| {
                 pool_leader.check_no_logged_changes(reader, directory, request.cache)?;
                 reader.read_directory(&request)

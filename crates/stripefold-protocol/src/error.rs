@@ -53,6 +53,8 @@ pub enum Error {
     /// The leader has to materialize the directory first. No client receives this error.
     #[error("directory {0} is not materialized")]
     LazyDirectory(InodeId),
+    #[error("an operator has evicted this client; mount the file system again")]
+    Evicted,
 }
 
 /// File system errors. The discriminants are Linux errno values. Stored results encode a variant

@@ -52,6 +52,10 @@ define_id!(
     /// Random identity of a client cache. A mutation does not revoke the leases of its own cache.
     CacheId(u64), "{:016x}"
 );
+define_id!(
+    /// Random identity of a client process, shared by its sessions in all shards.
+    ClientId(u64), "{:016x}"
+);
 
 impl RaftGroupId {
     pub const CONTROLLER: Self = Self(0);

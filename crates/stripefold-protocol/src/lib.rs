@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod acknowledgement;
+pub mod clients;
 pub mod controller;
 pub mod history;
 pub mod image;

@@ -11,6 +11,7 @@ use stripefold_platform::{Instant, Network, Runtime};
 use stripefold_protocol::{Address, ClusterId, Error, Request, Result, Scope, decode};
 
 use crate::CapabilityTable;
+use crate::call_statistics::{CallStatistics, CallTimer};
 use crate::client_connection::{ClientConnection, PING_DELAY, PendingCall};
 use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
@@ -27,6 +28,7 @@ struct ClientState {
     dialer: Arc<Dialer>,
     connections: RwLock<FxHashMap<Address, Arc<ClientConnection>>>,
     metrics: RwLock<FxHashMap<u16, Arc<MethodMetrics>>>,
+    statistics: CallStatistics,
 }
 
 impl Drop for ClientState {
@@ -62,6 +64,7 @@ impl RpcClient {
             dialer,
             connections: RwLock::default(),
             metrics: RwLock::default(),
+            statistics: CallStatistics::default(),
         }))
     }
 
@@ -84,19 +87,30 @@ impl RpcClient {
         let runtime = &self.0.dialer.runtime;
         let (metrics, start) = (self.get_metrics::<R>(), runtime.now());
         metrics.record_start();
+        let statistics = &self.0.statistics;
+        let mut timer =
+            CallTimer { statistics, runtime, method: R::NAME, address, start, is_finished: false };
         let call = async {
             let frame = self.encode_request(request, payload)?;
+            statistics.record_request(frame.get_length());
             let mut call = self.start_call(address, R::METHOD, frame)?;
             let (message, payload) = runtime.run_until(start + timeout, call.receive()).await??;
+            statistics.record_response(message.len() + payload.len());
             Ok((self.decode_response::<R>(&message)?, payload))
         };
         let result = call.await;
-        metrics.record_end(&result, runtime.now() - start);
+        let end = runtime.now();
+        metrics.record_end(&result, end - start);
+        timer.record_end(end, result.as_ref().err());
         result
     }
 
     pub(crate) fn get_network(&self) -> &dyn Network {
         &*self.0.dialer.network
+    }
+
+    pub fn get_statistics(&self) -> &CallStatistics {
+        &self.0.statistics
     }
 
     pub fn get_scope(&self) -> Scope {

@@ -4,6 +4,7 @@ pub mod pki;
 
 mod authorizer;
 mod buffered_socket;
+mod call_statistics;
 mod capabilities;
 mod client;
 mod client_connection;
@@ -29,6 +30,7 @@ mod settings_history;
 mod tls;
 
 pub use authorizer::{Authorizer, NamespaceGuard};
+pub use call_statistics::{CallStatistics, SlowCall};
 pub use capabilities::{Capability, CapabilityTable};
 pub use client::RpcClient;
 pub use clock::ClusterClock;

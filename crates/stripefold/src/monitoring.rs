@@ -62,6 +62,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_fuse_delayed_walks_total",
             "stripefold_fuse_directory_aliases_total",
             "stripefold_fuse_repeated_changes_total",
+            "stripefold_fuse_slow_operations_total",
         ],
         _ => &[],
     }

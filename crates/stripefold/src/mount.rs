@@ -65,6 +65,9 @@ pub struct MountArguments {
     #[arg(long = "fuse-poll", value_name = "DURATION", env = "STRIPEFOLD_FUSE_POLL")]
     #[arg(value_parser = parse_busy_poll_duration)]
     fuse_poll_duration: Option<Duration>,
+    /// Log the path and cause of each request that waits for this long; 0s disables it [default: 1s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    slow_operation_threshold: Option<Duration>,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -99,11 +102,21 @@ impl MountArguments {
             skip_read_only_flush: self.skip_read_only_flush,
             thread_count: self.fuse_thread_count.map_or(defaults.thread_count, NonZeroUsize::get),
             poll_duration: self.fuse_poll_duration.unwrap_or(defaults.poll_duration),
+            slow_operation_threshold: self
+                .slow_operation_threshold
+                .unwrap_or(defaults.slow_operation_threshold),
         };
         self.daemon.run_daemon("mount", async |runtime| {
             let client = Client::connect(runtime, network, config)
                 .await
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
+            let (system, mountpoint) =
+                (rustix::system::uname(), std::path::absolute(&self.mountpoint)?);
+            client.set_identity(
+                system.nodename().to_bytes(),
+                std::process::id(),
+                mountpoint.as_os_str().as_bytes(),
+            );
             options.root =
                 find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
                     format!(

@@ -20,7 +20,7 @@ const IGNORED_OPTIONS: &str = "defaults auto noauto nofail _netdev user users no
 /// Options that are passed to `stripefold mount` as flags of the same name.
 const FORWARDED_OPTIONS: &str = "credentials subdirectory allow_other skip_read_only_flush \
     fuse_threads fuse_poll threads metrics_listen log_level log_format \
-    disk_cache_directory disk_cache_size";
+    disk_cache_directory disk_cache_size slow_operation_threshold";
 /// The option that sets a flag of `stripefold mount`, and the option that clears it. mount(8) does
 /// not pass `suid` and `dev` on, so those cannot turn a flag on.
 const SWITCHES: [(&str, &str, &str); 5] = [
@@ -43,7 +43,7 @@ pub struct MountHelper {
     /// log_level=LEVEL, log_format=FORMAT, metrics_listen=IP:PORT, threads=COUNT,
     /// disk_cache_directory=DIRECTORY, disk_cache_size=SIZE, subdirectory=PATH,
     /// fuse_threads=COUNT, fuse_poll=DURATION, skip_read_only_flush,
-    /// and the generic options of fstab(5)
+    /// slow_operation_threshold=DURATION, and the generic options of fstab(5)
     #[arg(short = 'o', value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options

@@ -27,7 +27,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Network, Runtime};
-use stripefold_protocol::{ClusterConfig, Errno, Result};
+use stripefold_protocol::clients::MAX_IDENTITY_TEXT_LENGTH;
+use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result};
 use stripefold_rpc::ClusterClient;
 
 use self::directories::DirectoryStream;
@@ -102,6 +103,20 @@ impl Client {
     /// Caches file data on `disk` from now on, up to `disk_cache_size`.
     pub async fn open_disk_cache(&self, disk: Arc<dyn Disk>) -> Result<()> {
         self.0.files.open_disk_cache(disk, self.get_cluster().get_config().cluster_id).await
+    }
+
+    pub fn get_id(&self) -> ClientId {
+        self.0.metadata.identity.lock().id
+    }
+
+    /// Describes this process to operators. Call it before the first operation.
+    pub fn set_identity(&self, host: &[u8], process_id: u32, mountpoint: &[u8]) {
+        let [host, mountpoint] = [host, mountpoint].map(|bytes| {
+            let text = crate::escape_text(bytes);
+            text[..text.floor_char_boundary(MAX_IDENTITY_TEXT_LENGTH)].to_owned()
+        });
+        let identity = &mut *self.0.metadata.identity.lock();
+        (identity.host, identity.process_id, identity.mountpoint) = (host, process_id, mountpoint);
     }
 
     pub fn get_cluster(&self) -> &ClusterClient {

@@ -21,8 +21,18 @@ impl Metadata {
         self.get_shard(shard).seen_index.fetch_max(index, Ordering::Relaxed);
     }
 
-    pub(super) fn check_no_rollback(&self) -> Result<()> {
-        self.rollback.get().cloned().map_or(Ok(()), Err)
+    pub(super) fn check_no_fatal_error(&self) -> Result<()> {
+        self.fatal_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Ends all sessions, and makes every later request fail with `error`.
+    pub(super) fn set_fatal_error(self: &Arc<Self>, error: Error) {
+        if self.fatal_error.set(error.clone()).is_ok() {
+            tracing::error!("{error}");
+            for shard in self.iterate_shards() {
+                self.end_session(shard.id, |_, _| true);
+            }
+        }
     }
 
     /// Checks the `index` of a linearizable reply against the `seen_index` before its request.
@@ -38,14 +48,9 @@ impl Metadata {
                 "shard {shard} was rolled back after this mount had seen its log index \
                  {seen_index}; mount the file system again"
             );
-            if self.rollback.set(Error::Unavailable(reason.clone())).is_ok() {
-                tracing::error!("{reason}");
-                for shard in self.iterate_shards() {
-                    self.end_session(shard.id, |_, _| true);
-                }
-            }
+            self.set_fatal_error(Error::Unavailable(reason));
         }
-        self.check_no_rollback()?;
+        self.check_no_fatal_error()?;
         self.observe_index(shard, index);
         Ok(())
     }

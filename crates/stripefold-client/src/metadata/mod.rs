@@ -28,7 +28,8 @@ use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::{CacheId, Error, ShardId};
+use stripefold_protocol::clients::ClientIdentity;
+use stripefold_protocol::{CacheId, ClientId, Error, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
@@ -52,6 +53,7 @@ pub(crate) struct Metadata {
     shards: LazyTable<LazyTable<Shard>>,
     cache_context: Arc<CacheContext>,
     cache_id: AtomicU64,
+    pub identity: Mutex<ClientIdentity>,
     pub clock: ChangeClock,
     renewals: Renewals,
     /// A renewal that was sent before this time gives the cache no term.
@@ -63,8 +65,8 @@ pub(crate) struct Metadata {
     pub contended_directories: ContendedDirectories,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
-    /// Set once a shard has lost changes that this client has seen.
-    rollback: OnceLock<Error>,
+    /// Set once a shard has lost changes that this client has seen, or has evicted it.
+    fatal_error: OnceLock<Error>,
     pub pins_outdated: Notify,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
     stopped: Shared<oneshot::Receiver<()>>,
@@ -104,11 +106,13 @@ impl Metadata {
         cluster.enable_outage_detection();
         let runtime = cluster.get_runtime().clone();
         let (stop_sender, stopped) = oneshot::channel();
+        let id = runtime.generate_u64();
         let metadata = Arc::new(Self {
             clock: ChangeClock::new(ClusterClock::new(cluster.clone())),
             cluster,
             shards: LazyTable::new(),
-            cache_id: AtomicU64::new(runtime.generate_u64()),
+            cache_id: AtomicU64::new(id),
+            identity: Mutex::new(ClientIdentity { id: ClientId(id), ..Default::default() }),
             cache_context: Arc::new(CacheContext::new(runtime)),
             renewals: Renewals::default(),
             min_renewal_time: Mutex::default(),
@@ -119,7 +123,7 @@ impl Metadata {
             contended_directories: ContendedDirectories::default(),
             walks: Walks::default(),
             quotas: Default::default(),
-            rollback: OnceLock::new(),
+            fatal_error: OnceLock::new(),
             pins_outdated: Notify::new(),
             stop_sender: Mutex::new(Some(stop_sender)),
             stopped: stopped.shared(),

@@ -28,7 +28,7 @@ impl Metadata {
     where
         R: Request<Response = Versioned<T>>,
     {
-        self.check_no_rollback()?;
+        self.check_no_fatal_error()?;
         let (deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
         let result = self.cluster.call_leader(shard, request, deadline).await;
         // A refusal has no index that would show a rollback.

@@ -206,7 +206,7 @@ impl Metadata {
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
             let (request, request_time) = (
-                KeepAlive { sessions: vec![session.describe_renewal()] },
+                self.create_keep_alive(vec![session.describe_renewal()]),
                 self.get_runtime().now(),
             );
             let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;
@@ -221,6 +221,11 @@ impl Metadata {
             }
         }
         if session.is_expired() { Err(Error::SessionExpired) } else { Ok(()) }
+    }
+
+    fn create_keep_alive(&self, sessions: Vec<(SessionHandle, u64)>) -> KeepAlive {
+        let statistics = self.cluster.get_rpc().get_statistics();
+        KeepAlive { sessions, traffic: statistics.measure_traffic(self.get_runtime().now()) }
     }
 
     fn apply_renewal(
@@ -246,12 +251,12 @@ impl Metadata {
     async fn renew_sessions(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         loop {
             let mut schedule = None;
-            let mut request = KeepAlive { sessions: Vec::new() };
+            let mut renewals = Vec::new();
             sessions.cursors.lock().retain(|handle, _| {
                 let Some(session) = self.find_session(*handle) else { return false };
                 let next = (session.get_next_renewal_time(), session.get_renewal_interval());
                 schedule = Some(next.min(schedule.unwrap_or(next)));
-                request.sessions.push(session.describe_renewal());
+                renewals.push(session.describe_renewal());
                 true
             });
             let Some((due_time, interval)) = schedule else {
@@ -264,6 +269,7 @@ impl Metadata {
                 drop(self.get_runtime().run_until(due_time, changed).await);
                 continue;
             }
+            let request = self.create_keep_alive(renewals);
             let session_count = request.sessions.len();
             let results = tokio::select! {
                 biased;

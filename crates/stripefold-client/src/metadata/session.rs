@@ -232,9 +232,14 @@ impl Metadata {
         if self.is_stopped() {
             return Err(Error::Unavailable("the client is shut down".into()));
         }
-        self.check_no_rollback()?;
+        self.check_no_fatal_error()?;
         let (request_time, seen_index) = (self.get_runtime().now(), self.get_seen_index(shard));
-        let terms = self.cluster.call_leader(shard, &OpenSession { shard }, deadline).await?;
+        let request = OpenSession { shard, client: self.identity.lock().clone() };
+        let result = self.cluster.call_leader(shard, &request, deadline).await;
+        if let Err(Error::Evicted) = result {
+            self.set_fatal_error(Error::Evicted);
+        }
+        let terms = result?;
         self.check_index(shard, seen_index, terms.session.id.0)?;
         // After a suspend this precedes the next synchronization of the clock.
         self.clock.observe_time(terms.time);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::metadata::{
     FileLock, LONG_POLL_DURATION, LockGrant, LockMode, LockRecallId, LockReply, LockRequestKind,
     MAX_LOCK_DEFERRAL, RequestLock,
@@ -77,6 +78,11 @@ struct Pass<'a> {
 }
 
 impl LockQueues {
+    pub fn list_waiters(&self, inode: InodeId) -> Vec<(SessionId, BlockerKind)> {
+        let waiters = self.queues.get(&inode).into_iter().flat_map(|queue| &queue.waiters);
+        waiters.map(|waiter| (waiter.session, BlockerKind::LockWaiter(waiter.lock))).collect()
+    }
+
     pub fn notify_queue(&self, inode: InodeId) {
         self.queues.get(&inode).into_iter().for_each(|queue| queue.changed.notify_one());
     }

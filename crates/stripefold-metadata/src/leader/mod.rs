@@ -2,6 +2,7 @@
 
 mod access_times;
 mod captures;
+mod clients;
 mod cold_reads;
 mod contention;
 mod directory_writers;
@@ -35,6 +36,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_client::ImageReader;
 use stripefold_platform::{Backoff, Runtime};
+use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
@@ -100,6 +102,8 @@ pub struct Leader {
     /// Also signals the end of a recall.
     entry_unlocked: Notify,
     lock_queues: Mutex<LockQueues>,
+    pub load_samples: clients::LoadSamples,
+    name_search_lock: tokio::sync::Mutex<()>,
 }
 
 impl Leader {
@@ -137,6 +141,8 @@ impl Leader {
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
             lock_queues: Mutex::default(),
+            load_samples: Default::default(),
+            name_search_lock: Default::default(),
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
@@ -317,6 +323,9 @@ impl Leader {
         }
         if !events.entry_changes.is_empty() {
             self.directory_writers.lock().record_changes(self.runtime.now(), &events.entry_changes);
+        }
+        for (directory, _) in events.entry_changes {
+            self.load_samples.record_load(directory, DirectoryLoad::ONE_CHANGE);
         }
         if events.has_unlocked_entry {
             self.entry_unlocked.notify_waiters();

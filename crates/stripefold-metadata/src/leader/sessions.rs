@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::{ClientIdentity, SessionState, SessionStatus, Traffic};
 use stripefold_protocol::metadata::{
     AcquireLeases, Grant, LeaseKey, Renewal, Revocation, SessionHandle, SessionTerms, Versioned,
 };
@@ -40,6 +41,7 @@ struct SessionTimer {
     is_expired: bool,
     /// See [`Renewal::access_index`].
     access_index: u64,
+    traffic: Traffic,
     /// When each revocation stops delaying mutations. `None` once it is acknowledged.
     deadlines: BTreeMap<Revocation, Option<Instant>>,
     /// Signals a new revocation, an acknowledgement or the end of the session.
@@ -70,7 +72,8 @@ impl SessionTimers {
         id: SessionId,
         now: Instant,
     ) -> Result<&mut SessionTimer> {
-        let session = state.get_session(id)?;
+        // Includes an evicted session, whose revocations still delay mutations (I7).
+        let session = state.sessions.get(&id).ok_or(Error::SessionExpired)?;
         let (is_lapsed, timeouts) = (session.is_lapsed, session.timeouts);
         Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
             lease_term: timeouts.lease_term.mul_f64(CLOCK_DRIFT_FACTOR),
@@ -81,9 +84,40 @@ impl SessionTimers {
             lapse_count: 0,
             is_expired: false,
             access_index: state.get_access_index(),
+            traffic: Traffic::default(),
             deadlines: BTreeMap::new(),
             changed: Arc::default(),
         }))
+    }
+
+    pub fn describe_session(
+        &mut self,
+        state: &ShardState,
+        id: SessionId,
+        now: Instant,
+    ) -> Option<SessionStatus> {
+        let (session, timer) = (state.sessions.get(&id)?, self.get_timer(state, id, now).ok()?);
+        Some(SessionStatus {
+            client: state.session_clients.get(&id).cloned().unwrap_or_default(),
+            certificate_id: session.owner,
+            state: match (session.is_evicted, session.is_lapsed) {
+                (true, _) => SessionState::Evicted,
+                (false, true) => SessionState::Lapsed,
+                (false, false) => SessionState::Active,
+            },
+            renewal_age: now - timer.renewed_at,
+            traffic: timer.traffic,
+        })
+    }
+
+    pub fn is_revocation_incomplete(
+        &mut self,
+        state: &ShardState,
+        id: SessionId,
+        revocation: Revocation,
+        now: Instant,
+    ) -> bool {
+        self.get_timer(state, id, now).is_ok_and(|timer| timer.get_deadline(revocation) > Some(now))
     }
 
     pub fn announce_access_times(&mut self, sessions: &BTreeSet<SessionId>, index: u64) {
@@ -145,13 +179,19 @@ impl Leader {
         authorize()
     }
 
-    pub async fn open_session(self: &Arc<Self>, owner: u64) -> Result<SessionTerms> {
+    pub async fn open_session(
+        self: &Arc<Self>,
+        owner: u64,
+        client: ClientIdentity,
+    ) -> Result<SessionTerms> {
+        client.check_lengths()?;
         self.check_configured()?;
         if self.read(|reader| reader.state.sessions.len()) >= MAX_SESSION_COUNT {
             return Err(Error::Busy);
         }
         let timeouts = self.cluster.get_settings().get_shared().session;
-        let id = SessionId(self.propose(Command::OpenSession { owner, timeouts }).await?.index);
+        let id =
+            SessionId(self.propose(Command::OpenSession { owner, timeouts, client }).await?.index);
         let rank = self.get_session_rank(id);
         Ok(SessionTerms {
             session: SessionHandle { shard: self.shard, id },
@@ -174,6 +214,7 @@ impl Leader {
         id: SessionId,
         certificate_id: u64,
         fulfilled_pin_request: u64,
+        traffic: Traffic,
     ) -> Result<Renewal> {
         self.confirm_leadership().await?;
         let (revocations, access_index, lapse) = self.update_timer(id, |timer, state| {
@@ -184,6 +225,7 @@ impl Leader {
             let revocations = self.list_unacknowledged(timer, state, id);
             timer.renewed_at = self.runtime.now();
             timer.can_have_term = true;
+            timer.traffic = traffic;
             Ok((revocations, timer.access_index, timer.is_lapsed.then_some(timer.lapse_count)))
         })?;
         if let Some(lapse_count) = lapse {
@@ -207,6 +249,7 @@ impl Leader {
             return Err(self.create_not_leader_error());
         }
         self.update_timer(id, |timer, state| {
+            state.get_session(id)?;
             Ok((self.list_unacknowledged(timer, state, id), timer.changed.clone().notified_owned()))
         })
     }
@@ -379,7 +422,7 @@ impl Leader {
         let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));
         timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
-        for &session in state.sessions.keys() {
+        for (&session, record) in state.sessions.iter() {
             let Ok(timer) = timers.get_timer(state, session, now) else { continue };
             timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));
             let acknowledgements =
@@ -389,7 +432,8 @@ impl Leader {
                 timer.renewed_at = (timer.renewed_at + stall).min(now);
             }
             let silence = now - timer.renewed_at;
-            if timer.is_expired || silence > timer.session_timeout {
+            let timeout = if record.is_evicted { timer.lease_term } else { timer.session_timeout };
+            if timer.is_expired || silence > timeout {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
                 commands.push(Command::CloseSession { session });

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{
     DIRECTORY_WEIGHT, LeaseKey, MAX_TREE_WEIGHT, ReadTree, TreeDirectory, TreeItem, Versioned,
 };
@@ -26,6 +27,7 @@ impl Leader {
         while remaining_weight > 0 && !queue.is_empty() {
             self.materialize_ahead(queue.iter().copied(), remaining_weight).await;
             let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
+            batch.iter().for_each(|id| self.load_samples.record_load(*id, DirectoryLoad::ONE_READ));
             let queries =
                 batch.iter().map(|directory| self.read_tree_item(scope, *directory, cache));
             for item in try_join_all(queries).await? {

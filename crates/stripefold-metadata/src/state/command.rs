@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{
     ApplyLog, Effects, FileAccess, Grant, LeaseKey, LockGrant, Mutate, Revocation,
 };
@@ -27,6 +28,8 @@ pub enum Command {
         owner: u64,
         #[serde(default)]
         timeouts: SessionTimeouts,
+        #[serde(default)]
+        client: ClientIdentity,
     },
     CloseSession {
         session: SessionId,
@@ -93,6 +96,7 @@ pub enum Command {
     PropagateUsage(Vec<(stripefold_protocol::ShardId, u64)>),
     ReceiveUsage(stripefold_protocol::ShardId, super::UsageBatch),
     ApplyUsageChanges,
+    EvictClient(stripefold_protocol::ClientId),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

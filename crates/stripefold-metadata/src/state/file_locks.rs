@@ -1,6 +1,9 @@
 //! The lock grants of sessions, and their claims on mapped ranges.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::metadata::{
     FileLock, LockClass, LockGrant, LockMode, MAX_GRANTED_LOCK_COUNT,
 };
@@ -43,6 +46,25 @@ impl ShardState {
     fn list_lock_rows(&self, inode: InodeId) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
         let rows = self.lock_grants.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX)));
         rows.map(|((_, session), row)| (*session, row))
+    }
+
+    pub(super) fn list_lock_blockers(
+        &self,
+        inode: InodeId,
+    ) -> impl Iterator<Item = (SessionId, BlockerKind)> {
+        self.list_lock_rows(inode).flat_map(|(session, row)| {
+            let locks = row.grant.locks.iter().copied().map(BlockerKind::Lock);
+            let claims = row.claims.iter().copied().map(BlockerKind::MappedRange);
+            locks.chain(claims).map(move |kind| (session, kind))
+        })
+    }
+
+    pub fn count_locked_files(&self) -> BTreeMap<SessionId, u64> {
+        let mut counts = BTreeMap::new();
+        for ((_, session), row) in self.lock_grants.iter() {
+            *counts.entry(*session).or_default() += u64::from(!row.grant.locks.is_empty());
+        }
+        counts
     }
 
     pub fn has_lock_grant(&self, session: SessionId, inode: InodeId) -> bool {

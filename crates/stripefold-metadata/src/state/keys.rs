@@ -58,6 +58,8 @@ pub enum Prefix {
     UsageBackfillPosition = 134,
     AccessBatches = 170,
     Copies = 135,
+    SessionClients = 190,
+    EvictedClients = 191,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -93,6 +93,13 @@ impl Leases {
         self.holders.len()
     }
 
+    /// Returns the numbers of read leases and of write leases.
+    pub fn count_session_leases(&self, session: SessionId) -> (u64, u64) {
+        let Some(keys) = self.keys_by_session.get(&session) else { return (0, 0) };
+        let write_count = keys.range(LeaseKey::Exclusive(InodeId(0))..).count();
+        ((keys.len() - write_count) as u64, write_count as u64)
+    }
+
     pub fn is_pending(&self, session: SessionId, revocation: Revocation) -> bool {
         self.revocations.contains_key(&(session, revocation))
     }

@@ -4,6 +4,7 @@ mod access_times;
 mod attachments;
 mod capability_key;
 mod captures;
+mod clients;
 mod command;
 mod commits;
 mod directories;
@@ -58,11 +59,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::image::ImageId;
 use stripefold_protocol::metadata::{Effects, LeaseKey, Snapshot, SnapshotSchedule};
 use stripefold_protocol::{
-    CacheId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode, encode,
+    CacheId, ClientId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode,
+    encode,
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
@@ -113,6 +116,10 @@ pub struct ShardState {
     timeline_start: u64,
     header: Header,
     pub sessions: Table<SessionId, Session>,
+    /// Separate from `sessions`, whose rows each mutation rewrites.
+    pub session_clients: Table<SessionId, ClientIdentity>,
+    /// The log index of each eviction.
+    evicted_clients: Table<ClientId, u64>,
     /// The committed stripe sequences at or above their session's watermark. Refusing a second
     /// commit with this table saves a store lookup per stripe.
     recent_stripes: Table<(SessionId, u64), ()>,
@@ -175,6 +182,8 @@ impl ShardState {
             timeline_start: _,
             header,
             sessions,
+            session_clients,
+            evicted_clients,
             recent_stripes,
             miscounted_stripe_count,
             leases,
@@ -200,6 +209,8 @@ impl ShardState {
             *header = decode(value.unwrap_or_default())?;
         }
         sessions.observe_change(key, value)?;
+        session_clients.observe_change(key, value)?;
+        evicted_clients.observe_change(key, value)?;
         recent_stripes.observe_change(key, value)?;
         miscounted_stripe_count.observe_change(key, value)?;
         leases.observe_change(key, value)?;
@@ -261,6 +272,8 @@ impl StateMachine for ShardState {
                 .get_record(&[Prefix::Header as u8])?
                 .unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
+            session_clients: Table::load(Prefix::SessionClients, store)?,
+            evicted_clients: Table::load(Prefix::EvictedClients, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
             leases: Leases::load(store, applied_index)?,
@@ -338,7 +351,10 @@ impl<'a> Applier<'a> {
     fn apply(&mut self, command: Command) -> Result<Reply> {
         match command {
             Command::Configure(configuration) => self.configure(configuration)?,
-            Command::OpenSession { owner, timeouts } => self.open_session(owner, timeouts),
+            Command::OpenSession { owner, timeouts, client } => {
+                self.open_session(owner, timeouts, client)?
+            }
+            Command::EvictClient(client) => self.evict_client(client),
             Command::CloseSession { session } => self.close_session(session)?,
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
             Command::GrantLeases { session, cache, keys } => {

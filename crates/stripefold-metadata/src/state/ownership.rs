@@ -13,7 +13,7 @@ const MAX_OWNED_TREE_COUNT: usize = 65_536;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Owner {
-    session: SessionId,
+    pub(super) session: SessionId,
     cache: CacheId,
 }
 
@@ -43,10 +43,15 @@ impl Reader<'_> {
         Ok(tree.filter(|(_, owner)| owner.session == session).map(|(root, _)| root))
     }
 
+    /// The owner of the tree that `directory` is the root of, or is leased in.
+    pub(super) fn find_tree_owner(&self, directory: InodeId) -> Option<&Owner> {
+        let root = self.state.owned_leases.get(&directory).unwrap_or(&directory);
+        self.state.owned_trees.get(root)
+    }
+
     /// Fails with `Busy` if `directory` is the root of a silent owner's tree, or leased to it.
     pub fn check_no_silent_owner(&self, directory: InodeId, cache: CacheId) -> Result<()> {
-        let root = self.state.owned_leases.get(&directory).unwrap_or(&directory);
-        let Some(owner) = self.state.owned_trees.get(root) else { return Ok(()) };
+        let Some(owner) = self.find_tree_owner(directory) else { return Ok(()) };
         match self.state.sessions.get(&owner.session) {
             Some(session) if !session.is_lapsed || owner.cache == cache => Ok(()),
             _ => Err(Errno::Busy.into()),

@@ -1,6 +1,7 @@
 //! Sessions and the results that make retries exactly-once (I6).
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
 use stripefold_protocol::{Errno, Error, Result, SessionId, SessionTimeouts, encode};
 
@@ -10,7 +11,7 @@ use super::{Applier, Outcome, Progress, Reader, ShardState};
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Session {
     /// The certificate that opened the session.
-    owner: u64,
+    pub owner: u64,
     /// Set while the client is known to have no valid lease term, so a new leader does not wait.
     pub is_lapsed: bool,
     completed_below: u64,
@@ -22,11 +23,18 @@ pub struct Session {
     pub timeouts: SessionTimeouts,
     #[serde(default)]
     pub(super) log: super::log::LogState,
+    /// The session accepts no request, and remains only until its lease term has ended.
+    #[serde(default)]
+    pub is_evicted: bool,
 }
 
 impl ShardState {
     pub fn get_session(&self, id: SessionId) -> Result<Session> {
-        self.sessions.get(&id).copied().ok_or(Error::SessionExpired)
+        self.sessions
+            .get(&id)
+            .copied()
+            .filter(|session| !session.is_evicted)
+            .ok_or(Error::SessionExpired)
     }
 
     pub fn authorize_session(&self, id: SessionId, certificate_id: u64) -> Result<Session> {
@@ -51,13 +59,24 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    pub(super) fn open_session(&mut self, owner: u64, timeouts: SessionTimeouts) {
+    pub(super) fn open_session(
+        &mut self,
+        owner: u64,
+        timeouts: SessionTimeouts,
+        client: ClientIdentity,
+    ) -> Result<()> {
+        if self.state.evicted_clients.contains_key(&client.id) {
+            return Err(Error::Evicted);
+        }
         let session = Session { owner, timeouts, ..Session::default() };
         self.state.sessions.insert(self.store, SessionId(self.index), session);
+        self.state.session_clients.insert(self.store, SessionId(self.index), client);
+        Ok(())
     }
 
     pub(super) fn close_session(&mut self, id: SessionId) -> Result<()> {
         let Some(session) = self.state.sessions.remove(self.store, id) else { return Ok(()) };
+        self.state.session_clients.remove(self.store, id);
         self.delete_results(id, session, u64::MAX);
         self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
         self.state.leases.remove_session(self.store, id);

@@ -35,10 +35,22 @@ impl TestCluster {
                 shard,
                 Command::Configure(Configuration { shard_count, directory_split_entries }),
             );
-            cluster
-                .apply(shard, Command::OpenSession { owner: OWNER, timeouts: Default::default() });
-            cluster
-                .apply(shard, Command::OpenSession { owner: OWNER, timeouts: Default::default() });
+            cluster.apply(
+                shard,
+                Command::OpenSession {
+                    owner: OWNER,
+                    timeouts: Default::default(),
+                    client: Default::default(),
+                },
+            );
+            cluster.apply(
+                shard,
+                Command::OpenSession {
+                    owner: OWNER,
+                    timeouts: Default::default(),
+                    client: Default::default(),
+                },
+            );
         }
         cluster
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clients::{ClientIdentity, Traffic};
 use crate::{
     CacheId, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, Timestamp, define_request,
 };
@@ -32,6 +33,7 @@ pub struct SessionHandle {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {
     pub shard: ShardId,
+    pub client: ClientIdentity,
 }
 define_request!(100, OpenSession => SessionTerms, Role::ANY);
 
@@ -65,6 +67,7 @@ define_request!(101, CloseSession => (), Role::ANY);
 pub struct KeepAlive {
     /// Each session is paired with the last `pin_request` that its client has fulfilled.
     pub sessions: Vec<(SessionHandle, u64)>,
+    pub traffic: Traffic,
 }
 define_request!(102, KeepAlive => Vec<Result<Renewal>>, Role::ANY);
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stripefold_client::Inspector;
 use stripefold_protocol::NodeKind;
 use stripefold_sim_platform::{CrashKind, Machine};
 
@@ -20,8 +21,25 @@ impl FaultInjector {
                 client.machine.crash_with(*self.world.choose_item(&CRASH_KINDS))
             }
             FaultKind::ClientPause => self.pause_machine(&client.machine).await,
+            FaultKind::ClientEviction => self.evict_client(client).await,
             _ => self.partition_machine(&client.machine, self.list_machines()).await,
         }
+    }
+
+    async fn evict_client(&self, client: &ClientMachine) {
+        let Some(id) = client.mount.lock().as_ref().map(|mount| mount.client.get_id()) else {
+            return;
+        };
+        let inspector =
+            Inspector::new(self.cluster.get_admin(), self.cluster.get_settings().request_timeout);
+        let delay = async {
+            match self.world.generate_bool(0.5) {
+                true => self.partition_machine(&client.machine, self.list_machines()).await,
+                false => self.wait_during_fault().await,
+            }
+        };
+        futures::future::join(delay, inspector.evict_client(id)).await;
+        client.machine.crash_with(*self.world.choose_item(&CRASH_KINDS));
     }
 
     pub(super) async fn damage_client_disk(&self, client: &ClientMachine) {

@@ -37,7 +37,11 @@ impl FaultInjector {
     /// Lets the load run, and makes sure that each shard has commits that a rollback would lose.
     async fn wait_for_commits(&self) {
         let shards = (0..self.cluster.get_admin().get_map().shard_count).map(ShardId);
-        let commit = async |shard| self.cluster.call_leader(shard, &OpenSession { shard }).await;
+        let commit = async |shard| {
+            self.cluster
+                .call_leader(shard, &OpenSession { shard, client: Default::default() })
+                .await
+        };
         for result in join_all(shards.map(commit)).await {
             result.expect("[availability] a shard commits nothing before a rollback");
         }

@@ -51,6 +51,8 @@ pub enum FaultKind {
     ClientCrash,
     ClientPause,
     ClientPartition,
+    /// An operator evicts a client, which can be partitioned and unaware of it. It then remounts.
+    ClientEviction,
     /// The disk of a mount's cache is damaged, failing or full, which permits no error.
     ClientDisk,
     /// Adds shards, and adds, drains and removes nodes.
@@ -218,7 +220,10 @@ impl FaultInjector {
             FaultKind::ClockJump => {
                 machine.shift_wall_clock(world.generate_in_range(-3_600_000..=3_600_000));
             }
-            FaultKind::ClientCrash | FaultKind::ClientPause | FaultKind::ClientPartition => {
+            FaultKind::ClientCrash
+            | FaultKind::ClientPause
+            | FaultKind::ClientPartition
+            | FaultKind::ClientEviction => {
                 let client = world.choose_item(&self.clients);
                 let fault = self.inject_client_fault(kind, client);
                 return self.run_exclusively(kind, &client.machine, fault).await;

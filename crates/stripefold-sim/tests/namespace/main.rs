@@ -3,6 +3,7 @@
 mod access_times;
 mod directories;
 mod early_replies;
+mod evictions;
 mod exclusive;
 mod failover;
 mod images;

@@ -2,6 +2,7 @@
 
 pub mod certificate_index;
 pub mod certificates;
+mod clients;
 mod fsck;
 mod inspect;
 mod link_check;
@@ -60,6 +61,8 @@ enum AdminCommand {
 /// The commands that need a running cluster.
 #[derive(clap::Subcommand)]
 enum OnlineCommand {
+    #[command(flatten)]
+    Client(clients::ClientCommand),
     /// Check the namespace and every stripe, and name the files that cannot be read
     Fsck {
         /// Read only the first block of each fragment
@@ -167,6 +170,7 @@ impl OnlineCommand {
         let administer =
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
+            Self::Client(command) => command.run(cluster, options).await?,
             Self::Fsck { quick } => {
                 fsck::check_cluster(&ClusterReader::new(cluster, quick)).await?
             }

@@ -5,6 +5,7 @@ mod bench;
 mod build;
 mod caching;
 mod certificates;
+mod clients;
 mod commands;
 mod disk_cache;
 mod disk_damage;

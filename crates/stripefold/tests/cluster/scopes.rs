@@ -69,7 +69,7 @@ impl Caller {
     }
 
     fn open_session(&self, shard: ShardId) -> SessionHandle {
-        self.call_shard(shard, OpenSession { shard }).unwrap().session
+        self.call_shard(shard, OpenSession { shard, client: Default::default() }).unwrap().session
     }
 
     /// Sends `operation` to the shard of `inode`.

@@ -1,0 +1,45 @@
+//! The request handlers that list and evict clients.
+
+use futures::TryFutureExt;
+use stripefold_protocol::clients::*;
+
+use crate::routes::Routes;
+use crate::state::Command;
+
+pub fn add_client_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &ListSessions| request.shard,
+        |leader, _, request| async move { leader.list_sessions(request.after).await },
+    );
+    routes.add(
+        |request: &EvictClient| request.shard,
+        |leader, peer, EvictClient { shard, client }| {
+            tracing::info!(%shard, %client, ?peer, "evicting a client");
+            leader.propose(Command::EvictClient(client)).map_ok(drop)
+        },
+    );
+    routes.add(
+        |request: &ListBlockers| request.shard,
+        |leader, _, request| async move { leader.list_blockers(request.inode).await },
+    );
+    routes.add(
+        |request: &PeekInode| request.inode.get_shard(),
+        |leader, _, PeekInode { inode }| async move {
+            Ok(leader.query(move |reader| reader.read_inode(inode)).await?.value)
+        },
+    );
+    routes.add(
+        |request: &PeekEntry| request.shard,
+        |leader, _, PeekEntry { directory, name, .. }| async move {
+            Ok(leader.query(move |reader| reader.peek_entry(directory, name.clone())).await?.value)
+        },
+    );
+    routes.add(
+        |request: &FindEntryName| request.shard,
+        |leader, _, request| leader.find_entry_name(request),
+    );
+    routes.add(
+        |request: &SampleDirectoryLoad| request.shard,
+        |leader, _, request| leader.sample_directory_load(request.duration),
+    );
+}

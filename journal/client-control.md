@@ -1,0 +1,30 @@
+# Seeing and evicting clients
+
+A session had only a certificate id, which a whole build farm can share. A stuck lock holder could not be found, and
+it kept its lock for as long as it renewed its session.
+
+## Eviction
+
+The first three options were rejected by argument, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Close the sessions at once | Breaks promise 2: the leases vanish while a partitioned mount still answers from them. It is the mutant `eviction-drops-leases` |
+| Refuse renewals, and close after the term | Correct, but locks and writes continue for up to 5 s |
+| Revoke the certificate | Disconnects every machine that shares it, and frees locks only after `session_timeout` |
+| Mark the sessions, release the locks, keep the leases until the term ends | Chosen |
+
+A client replaces an expired session without an error, so the mark alone would stop a faulty job for one round trip.
+Hence the table of evicted ids. A refused client also stops its reads, which would otherwise all be uncached.
+
+## Load
+
+Metadata nodes see no file data, and `Peer` does not identify a mount. So the client counts its own traffic and puts it
+into `KeepAlive`, which adds no packet. Directories are counted by the leaders, and only while `top` runs.
+
+## Paths and causes
+
+The mount keeps no map from inodes to names, and ordinary lookups wait for the very client that is being searched. The
+`Peek` requests read committed state instead. A cause is searched only after the threshold, because tracing each
+operation through background tasks and batches would cost every request. The price: a reported request is one that
+overlapped the operation, which is no proof that it delayed it.

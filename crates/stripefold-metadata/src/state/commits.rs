@@ -8,6 +8,7 @@ use stripefold_protocol::{
     Result, SecurityXattr, SessionId,
 };
 
+use super::extent_generations::MAX_DELETED_EXTENT_COUNT;
 use super::extents::{VersionedExtent, count_inline_bytes};
 use super::inodes::InodeRecord;
 use super::stripes::ReferenceChanges;
@@ -193,6 +194,7 @@ impl Applier<'_> {
         mut references: ReferenceChanges,
         version: u64,
     ) -> Result<()> {
+        self.hide_overwritten_extents(record, &changes, &mut references)?;
         for change in changes {
             let size = record.inode.size;
             let new_size = compute_new_size(size, &change);
@@ -211,7 +213,7 @@ impl Applier<'_> {
                 }
             };
             if data.is_none() {
-                self.hide_extents(record, offset, end, &mut references)?;
+                self.hide_extents(record, offset..end, MAX_DELETED_EXTENT_COUNT, &mut references)?;
             }
             self.remove_range(record, offset, end, &mut references)?;
             if let Some(data) = data {

@@ -3,7 +3,10 @@
 //! An extent's key contains the generation of the file range in which its last byte lies. Giving a
 //! range a new generation hides all its extents, and no later key can collide with theirs.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::FileChange;
 use stripefold_protocol::{InodeId, Result, encode};
 
 use super::extents::VersionedExtent;
@@ -14,6 +17,8 @@ use super::{Applier, GarbageItem, GarbageQueue, Reader};
 
 /// Limits the time for which one entry occupies the state machine.
 pub const MAX_DELETED_EXTENT_COUNT: usize = 1024;
+/// Limits the write set of a commit. Higher, because each hidden range lengthens the inode record.
+const MAX_OVERWRITTEN_EXTENT_COUNT: usize = 32_768;
 /// Limits the size of an inode record.
 const MAX_RANGE_COUNT: usize = 1024;
 
@@ -99,21 +104,44 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    /// Makes `start..end` a hole if that is cheaper than deleting its extents. The inode counts the
+    /// Keeps a commit that overwrites a very fragmented file within the size of a log entry.
+    pub(super) fn hide_overwritten_extents(
+        &mut self,
+        record: &mut InodeRecord,
+        changes: &[FileChange],
+        references: &mut ReferenceChanges,
+    ) -> Result<()> {
+        if record.inode.extent_count <= MAX_OVERWRITTEN_EXTENT_COUNT as u64 {
+            return Ok(());
+        }
+        let mut ranges = Vec::<Range<u64>>::new();
+        for change in changes {
+            let FileChange::Write { offset, data } = change else { continue };
+            let end = offset + data.get_length();
+            match ranges.last_mut() {
+                Some(last) if last.end == *offset => last.end = end,
+                _ => ranges.push(*offset..end),
+            }
+        }
+        let max_count = MAX_OVERWRITTEN_EXTENT_COUNT / ranges.len().max(1);
+        ranges.into_iter().try_for_each(|range| self.hide_extents(record, range, max_count, references))
+    }
+
+    /// Makes `start..end` a hole if it has more than `max_count` extents. The inode counts the
     /// hidden extents until they are purged.
     pub(super) fn hide_extents(
         &mut self,
         record: &mut InodeRecord,
-        start: u64,
-        end: u64,
+        Range { start, end }: Range<u64>,
+        max_count: usize,
         references: &mut ReferenceChanges,
     ) -> Result<()> {
         let mut extent_count = 0;
         self.get_reader().scan_extents(record, start, end, |_| {
             extent_count += 1;
-            extent_count <= MAX_DELETED_EXTENT_COUNT
+            extent_count <= max_count
         })?;
-        if extent_count <= MAX_DELETED_EXTENT_COUNT {
+        if extent_count <= max_count {
             return Ok(());
         }
         // Afterwards no extent crosses an end of the range.

@@ -288,3 +288,21 @@ fn long_ranges_vanish_in_one_entry_and_are_purged_in_bounded_steps() {
     }
     assert!(deferred_removal_count > 20, "{deferred_removal_count}");
 }
+
+#[test]
+fn one_commit_overwrites_more_extents_than_a_log_entry_can_delete() {
+    let (mut cluster, inode) = create_file();
+    let offsets = Vec::from_iter((0..1_600_000).step_by(3));
+    for offsets in offsets.chunks(MAX_BATCH_LENGTH) {
+        write_extents(&mut cluster, inode, offsets, 1);
+    }
+    let create_extent = |index| Extent { offset: 1 + index * 2000, data: build_data(index, 2000) };
+    let expected: Vec<_> = (0..800).map(create_extent).collect();
+    let changes = expected.iter().cloned().map(|Extent { offset, data }| FileChange::Write { offset, data });
+    let (changes, attributes) = (changes.collect(), AttributeChanges::default());
+    cluster.mutate(SHARD, 0, Operation::Commit { inode, changes, attributes }).unwrap();
+
+    let extents = cluster.get_reader(SHARD).read_extents(inode, 0, u64::MAX).unwrap().extents;
+    let create_remainder = |offset| Extent { offset, data: ExtentData::Inline(vec![1].into()) };
+    assert!(extents == [vec![create_remainder(0)], expected, vec![create_remainder(1_600_001)]].concat());
+}

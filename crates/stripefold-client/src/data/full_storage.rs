@@ -2,6 +2,7 @@
 //! it, and otherwise before that call returns.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
@@ -17,6 +18,9 @@ use crate::space::{compute_reclamation_deadline, list_sample_nodes, query_nodes}
 
 /// The groups whose nodes a waiting write asks to reclaim space. Garbage is deleted on all nodes.
 const RECLAIMING_GROUP_COUNT: usize = 4;
+/// How long a write that fits into a narrow stripe waits for the room for a wide one.
+const MAX_WIDTH_WAIT: Duration = Duration::from_secs(5);
+const NARROW_STRIPE_PERIOD: Duration = Duration::from_secs(30);
 
 impl Context {
     /// Like `store_data`, but waits while garbage collection can still make room.
@@ -56,7 +60,11 @@ impl Context {
         let cluster = &self.nodes.cluster;
         // With k = 1 a node stores all bytes, and their checksums.
         let required_bytes = (length + length / 64 + 1024) as u64;
+        let can_place = || choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok();
+        let start = self.runtime.now();
         while self.runtime.now() < deadline {
+            // The nodes can sweep the fragments of refused stripes only once those are fenced.
+            self.metadata.advance_watermarks(self.runtime.now());
             let (nodes, _) = list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
             let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
             let mut has_garbage = false;
@@ -65,7 +73,10 @@ impl Context {
                 // Other mounts can have taken the space that was reclaimed.
                 has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
             }
-            if choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok() {
+            if !can_place() && (!has_garbage || self.runtime.now() >= start + MAX_WIDTH_WAIT) {
+                *self.nodes.narrow_stripes_end.lock() = self.runtime.now() + NARROW_STRIPE_PERIOD;
+            }
+            if can_place() {
                 return true;
             }
             if !has_garbage {

@@ -105,6 +105,8 @@ pub(super) struct StorageNodes {
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
     pub outage: StorageOutage,
+    /// Until then, full nodes count as having no garbage, and stripes may leave them out.
+    pub narrow_stripes_end: Mutex<Instant>,
     state: Mutex<State>,
     suspicion_raised: Notify,
     repair_permits: Arc<Semaphore>,
@@ -123,6 +125,7 @@ impl StorageNodes {
             runtime: cluster.get_runtime().clone(),
             cluster,
             affinity: Mutex::default(),
+            narrow_stripes_end: Mutex::default(),
             outage: StorageOutage::default(),
             state: Mutex::default(),
             suspicion_raised: Notify::new(),

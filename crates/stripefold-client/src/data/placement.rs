@@ -102,7 +102,7 @@ struct Search<'a> {
     choice_count: usize,
 }
 
-/// Fails with `NoSpace` if only full nodes prevent a placement, and otherwise with `Unavailable`.
+/// Fails with `NoSpace` if only full nodes prevent a placement or halve its k, and otherwise with `Unavailable`.
 pub(super) fn choose_placement(
     nodes: &Arc<StorageNodes>,
     length: usize,
@@ -126,7 +126,10 @@ pub(super) fn choose_placement(
         _ => search.find(Health::Healthy, false),
     };
     if let Some(placement) = placement.or_else(|| search.find(Health::Impaired, false)) {
-        return Ok(placement);
+        return match search.is_narrowed_by_full_nodes(&placement) {
+            true => Err(Errno::NoSpace.into()),
+            false => Ok(placement),
+        };
     }
     // A node that only this client cannot reach can have space, and can answer soon.
     if search.find(Health::Down, false).is_none() && search.find(Health::Impaired, true).is_some() {
@@ -159,6 +162,16 @@ impl Search<'_> {
             SpaceClass::Unreserved => self.nodes.is_full(node, self.now),
             SpaceClass::Reserved { full_nodes } => full_nodes.contains(&node),
         }
+    }
+
+    /// A narrow stripe wastes space for good, so the full nodes first reclaim their garbage.
+    fn is_narrowed_by_full_nodes(&self, placement: &Placement) -> bool {
+        matches!(self.class, SpaceClass::Unreserved)
+            && !self.has_full_width(placement)
+            && self.now >= *self.nodes.narrow_stripes_end.lock()
+            && (self.choose_slots(placement.group.id.0 as usize, Health::Impaired, false))
+                .zip(self.choose_slots(placement.group.id.0 as usize, Health::Impaired, true))
+                .is_some_and(|(narrow, wide)| 2 * narrow.get_data_count() <= wide.get_data_count())
     }
 
     fn get_data_count(&self, group: &PlacementGroup) -> usize {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Operation;
 
 use super::Metadata;
@@ -35,6 +36,19 @@ impl Metadata {
         }
     }
 
+    /// Fences abandoned mutations and stripes in the sessions that are idle since `idle_since`.
+    pub fn advance_watermarks(self: &Arc<Self>, idle_since: Instant) {
+        let sessions = self.iterate_shards().filter_map(|shard| shard.session.get_session());
+        for session in sessions.filter(|session| session.should_advance_watermarks(idle_since)) {
+            let metadata = self.clone();
+            self.spawn_background(async move {
+                let operation = Operation::AdvanceWatermarks;
+                // A later round repeats it after a failure.
+                drop(metadata.mutate_in_session(&session, operation, Vec::new()).await);
+            });
+        }
+    }
+
     pub(super) async fn run_maintenance(self: Arc<Self>) {
         let cache_bytes = metrics::gauge!("stripefold_client_metadata_cache_bytes");
         loop {
@@ -45,18 +59,8 @@ impl Metadata {
                 self.access_cache(shard.id, ShardCache::sweep);
                 self.close_idle_session(shard.id);
                 self.reclaim_trees(shard.id);
-                let session = shard.session.get_session();
-                if let Some(session) =
-                    session.filter(|session| session.should_advance_watermarks(previous_time))
-                {
-                    let metadata = self.clone();
-                    self.spawn_background(async move {
-                        let operation = Operation::AdvanceWatermarks;
-                        // A later round repeats it after a failure.
-                        drop(metadata.mutate_in_session(&session, operation, Vec::new()).await);
-                    });
-                }
             }
+            self.advance_watermarks(previous_time);
             self.enforce_cache_size();
             cache_bytes.set(self.get_cache_bytes() as f64);
         }

@@ -21,6 +21,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LIVE_SHARE: f64 = 0.5;
 /// The segment that receives appends is sealed early only for this much garbage.
 const MIN_ACTIVE_GARBAGE_BYTES: u64 = 256 << 10;
+/// Fragments of refused stripes become garbage when the sweep finds them, within about this time.
+const MAX_SWEEP_WAIT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -30,12 +32,14 @@ pub struct Compactor {
     /// Segments with a damaged record, which has to be repaired first.
     retry_times: BTreeMap<u64, Instant>,
     checkpoint_position: LogPosition,
+    /// When `checkpoint_position` last advanced.
+    checkpoint_time: Instant,
 }
 
 #[derive(Clone, Copy)]
 pub struct RoundResult {
     pub reclaimed_bytes: u64,
-    /// False if the round ended before the last segment that is worth compacting.
+    /// False if the round ended before the last segment that is worth compacting, or before the sweep.
     pub is_complete: bool,
 }
 
@@ -63,8 +67,10 @@ impl Compactor {
             store.index.flush()?;
         } else {
             store.index.write_checkpoint().await?;
-            self.checkpoint_position = applied;
+            (self.checkpoint_position, self.checkpoint_time) = (applied, node.runtime.now());
         }
+        result.is_complete &= store.index.lock_summary().cursors.confirmed >= applied
+            || node.runtime.now() >= self.checkpoint_time + MAX_SWEEP_WAIT;
         Ok(result)
     }
 

@@ -48,10 +48,11 @@ impl SpaceTrend {
 
 impl Node {
     /// Returns after `garbage_retention`, or earlier if space is short.
-    pub(super) async fn wait_for_sweep(&self) {
+    /// Returns true if a lack of space has ended the wait.
+    pub(super) async fn wait_for_sweep(&self) -> bool {
         let request = self.reclamation.sweep_requested.notified();
         let retention = self.cluster.get_settings().garbage_retention;
-        drop(self.runtime.run_with_timeout(retention, request).await);
+        self.runtime.run_with_timeout(retention, request).await.is_ok()
     }
 
     fn measure_space(&self) -> Result<StorageSpace> {

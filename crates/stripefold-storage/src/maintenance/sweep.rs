@@ -29,8 +29,10 @@ pub async fn sweep_orphans(node: Arc<Node>) {
     let mut sweep = Sweep { next_position, undecided: Vec::new() };
     loop {
         // After this delay most stripes are committed, and short-lived ones are already deleted.
-        let end = node.store.index.lock_summary().cursors.applied;
-        node.wait_for_sweep().await;
+        let mut end = node.store.index.lock_summary().cursors.applied;
+        if node.wait_for_sweep().await {
+            end = node.store.index.lock_summary().cursors.applied;
+        }
         if let Err(error) = sweep.advance(&node, end).await {
             tracing::warn!(%error, "orphan sweep failed");
         }

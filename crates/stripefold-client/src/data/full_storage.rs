@@ -60,7 +60,8 @@ impl Context {
         let cluster = &self.nodes.cluster;
         // With k = 1 a node stores all bytes, and their checksums.
         let required_bytes = (length + length / 64 + 1024) as u64;
-        let can_place = || choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok();
+        let can_place =
+            || choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok();
         let start = self.runtime.now();
         while self.runtime.now() < deadline {
             // The nodes can sweep the fragments of refused stripes only once those are fenced.

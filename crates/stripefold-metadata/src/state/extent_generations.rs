@@ -124,7 +124,9 @@ impl Applier<'_> {
             }
         }
         let max_count = MAX_OVERWRITTEN_EXTENT_COUNT / ranges.len().max(1);
-        ranges.into_iter().try_for_each(|range| self.hide_extents(record, range, max_count, references))
+        ranges
+            .into_iter()
+            .try_for_each(|range| self.hide_extents(record, range, max_count, references))
     }
 
     /// Makes `start..end` a hole if it has more than `max_count` extents. The inode counts the

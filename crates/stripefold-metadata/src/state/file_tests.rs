@@ -298,11 +298,15 @@ fn one_commit_overwrites_more_extents_than_a_log_entry_can_delete() {
     }
     let create_extent = |index| Extent { offset: 1 + index * 2000, data: build_data(index, 2000) };
     let expected: Vec<_> = (0..800).map(create_extent).collect();
-    let changes = expected.iter().cloned().map(|Extent { offset, data }| FileChange::Write { offset, data });
+    let changes =
+        expected.iter().cloned().map(|Extent { offset, data }| FileChange::Write { offset, data });
     let (changes, attributes) = (changes.collect(), AttributeChanges::default());
     cluster.mutate(SHARD, 0, Operation::Commit { inode, changes, attributes }).unwrap();
 
     let extents = cluster.get_reader(SHARD).read_extents(inode, 0, u64::MAX).unwrap().extents;
     let create_remainder = |offset| Extent { offset, data: ExtentData::Inline(vec![1].into()) };
-    assert!(extents == [vec![create_remainder(0)], expected, vec![create_remainder(1_600_001)]].concat());
+    assert!(
+        extents
+            == [vec![create_remainder(0)], expected, vec![create_remainder(1_600_001)]].concat()
+    );
 }

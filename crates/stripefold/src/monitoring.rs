@@ -20,10 +20,12 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
     match role {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
+            "stripefold_metadata_materialized_records_total",
             "stripefold_metadata_pack_failures_total",
             "stripefold_metadata_packed_bytes_total",
             "stripefold_metadata_repacked_bytes_total",
             "stripefold_metadata_revocation_timeouts_total",
+            "stripefold_metadata_snapshot_failures_total",
             "stripefold_metadata_unconfirmed_deletions_total",
             "stripefold_raft_campaigns_total",
             "stripefold_raft_divergent_replicas_total",
@@ -56,6 +58,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_prefetched_files_total",
             "stripefold_client_reserve_writes_total",
             "stripefold_client_revoked_leases_total",
+            "stripefold_client_shared_bytes_total",
             "stripefold_client_staging_refusals_total",
             "stripefold_client_unbuffered_writes_total",
             "stripefold_client_write_failures_total",

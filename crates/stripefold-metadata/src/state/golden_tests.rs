@@ -19,6 +19,7 @@ stripefold_golden::define_golden_tests!(
     garbage_stripe: Stripe,
     hidden_extents: ExtentRange,
     session: (SessionId, Session),
+    session_client: (SessionId, ClientIdentity),
     lease: ((LeaseKey, SessionId), leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),
     lock_grant: ((InodeId, SessionId), file_locks::SessionLocks),

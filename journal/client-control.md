@@ -28,3 +28,12 @@ The mount keeps no map from inodes to names, and ordinary lookups wait for the v
 `Peek` requests read committed state instead. A cause is searched only after the threshold, because tracing each
 operation through background tasks and batches would cost every request. The price: a reported request is one that
 overlapped the operation, which is no proof that it delayed it.
+
+## Findings
+
+The fault `client-eviction` failed 1 of its first 60 seeds: a directory's `fsync` returned 0 after a logged create in it
+had been discarded, since only the file reported that loss. An expired session has the same effect, but takes far longer
+than the workload waits before its `fsync`.
+
+In a profile of a mount with a metrics endpoint at 10,000 warm opens and closes per second (development build, load
+about 70 on 32 cores), the histograms took 0.8% of its CPU time. All clock reads took 3%, of which two per request are new.

@@ -273,6 +273,8 @@ impl ShardCache {
                 }
             }
             self.context.losses.record_loss(affected_ids);
+        } else {
+            self.context.losses.record_lost_creates(ids);
         }
         // The kernel has cached the changes.
         self.abandon_all_leases();

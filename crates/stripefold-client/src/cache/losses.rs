@@ -1,4 +1,4 @@
-//! Removals and attribute changes that were lost after their calls had returned.
+//! Changes that were lost after their calls had returned.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,6 +14,8 @@ const MAX_RECORD_COUNT: usize = 65_536;
 pub(crate) struct Losses {
     has_records: AtomicBool,
     records: Mutex<Records>,
+    /// The files and directories of lost creates. Otherwise only those files report the loss.
+    create_ids: Mutex<FxHashSet<InodeId>>,
 }
 
 #[derive(Default)]
@@ -31,6 +33,19 @@ impl Losses {
         records.is_unreported = true;
         records.ids.extend(ids);
         self.has_records.store(true, Ordering::SeqCst);
+    }
+
+    pub(super) fn record_lost_creates(&self, ids: impl IntoIterator<Item = InodeId>) {
+        let mut create_ids = self.create_ids.lock();
+        if create_ids.len() >= MAX_RECORD_COUNT {
+            create_ids.clear();
+        }
+        create_ids.extend(ids);
+    }
+
+    /// Fails once after the loss of a create that concerns `id`.
+    pub fn report_lost_create(&self, id: InodeId) -> Result<()> {
+        if self.create_ids.lock().remove(&id) { Err(create_loss_error()) } else { Ok(()) }
     }
 
     /// True if [`Self::report_loss`] would fail for `id`.

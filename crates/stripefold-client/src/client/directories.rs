@@ -104,7 +104,7 @@ impl Client {
 
     /// `fsync`. Saves all changes that this client has made under write leases.
     pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
-        self.0.metadata.sync_logs(&self.0.metadata.list_end_marks(), &[directory]).await
+        self.0.metadata.sync_directory(directory).await
     }
 
     /// In a tree that this client owns, the calls that exclude others return before their commit too.

@@ -184,6 +184,11 @@ impl Metadata {
         result.and(self.cache_context.losses.report_loss(ids))
     }
 
+    pub async fn sync_directory(self: &Arc<Self>, directory: InodeId) -> Result<()> {
+        let result = self.sync_logs(&self.list_end_marks(), &[directory]).await;
+        result.and(self.cache_context.losses.report_lost_create(directory))
+    }
+
     pub async fn flush_create(self: &Arc<Self>, create: &DeferredCreate) -> Result<()> {
         if !create.outcome.initialized() {
             self.wait_for_outcome(create.mark).await?;

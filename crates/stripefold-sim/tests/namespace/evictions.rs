@@ -1,8 +1,8 @@
 //! Listing and evicting clients.
 
-use stripefold_client::Inspector;
+use stripefold_client::{Inspector, create_loss_error};
 use stripefold_protocol::clients::ClientIdentity;
-use stripefold_protocol::metadata::{LockClass, LockMode, OpenSession};
+use stripefold_protocol::metadata::{LockClass, LockMode, OpenSession, OwnershipChange};
 use stripefold_protocol::{ClientId, Errno, Error, NodeKind};
 
 use crate::locks::{open_on_both, set_lock};
@@ -54,6 +54,21 @@ fn evicted_reader_hides_no_change_even_after_a_failover() {
             assert_eq!(Vec::from_iter(clients.into_keys()), [b.client.get_id()]);
         });
     }
+}
+
+#[test]
+fn directory_sync_reports_a_create_that_was_lost_earlier() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, .. } = scenario;
+        let tree = a.make_directory(ROOT, "tree").await.unwrap();
+        a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+        let location = create_location(tree, "file");
+        a.lookup(&location).await.unwrap();
+        let _file = a.create_exclusively(&location).await.unwrap();
+        assert_eq!(create_inspector(cluster).evict_client(a.client.get_id()).await, []);
+        scenario.sleep(PROPAGATION_DELAY).await;
+        assert_eq!(a.client.sync_directory(tree).await, Err(create_loss_error()));
+    });
 }
 
 #[test]

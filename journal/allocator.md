@@ -17,3 +17,5 @@ Three alternating runs of a release build, on a 32-core VM at load average 75 to
 The CPU difference is within the noise and the memory difference is not, so nodes and mounts disable huge
 pages with `prctl`. Unlike mimalloc's `no_thp` feature, that also works where the kernel's setting is
 `always`. The table's right column used `MIMALLOC_ALLOW_THP=0`, which makes the same call.
+
+Metadata nodes have since [enabled them again](commit-cpu.md#second-attempt): on an idle machine they save 5 to 11% of the CPU time of a storm.

@@ -43,3 +43,29 @@ decoding is under 1%; and renewal by mutations, which matters only with thousand
 
 We expected write sets to remove most of the time, because a create no longer executes ten times. But followers still insert each key
 into an overlay that is not in the CPU's cache, and half of the time was never execution.
+
+## Second attempt
+
+The same workload with 512 bytes, three alternating runs on an idle VM, in us per create.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Huge pages on metadata nodes | 336, 330, 335 | 320, 299, 297 | Yes. The median RSS rose from 304 to 351 MiB |
+| mimalloc purges after 10 s | 336, 330, 335 | 314, 319, 306 | No. It doubles the RSS |
+| The executor waits 1 ms between batches while 32 entries are in flight | 334, 352, 339 | 336, 330, 335 | No. Saturation already forms batches |
+| Write sets are applied without a copy | | | Yes. 2.3% of the profile; not timed |
+| At most 16 Raft requests in flight per node, beyond 2 per peer | | | Yes. On links of 2 ms there was one request per mutation; not timed |
+
+Together with usage accounting and the other features that followed, a create takes 393, 366 and 368 us at 27,000 to 31,000 per second. The first
+release took 419, 427 and 435 us at 34,000 to 38,000 in the same session.
+
+## The start of a storm
+
+500 clients in one process start 20,000 creates per second, open loop. The longest create takes 1.2 s with and without each change below,
+so its cause is not found. The generator's own CPU time is one candidate.
+
+| Change | Result |
+|---|---|
+| The leader holds a `Conflict` until the split has ended | One log entry per waiting create instead of one per retry. No measurable gain in time |
+| The `Attributes` lease is granted right after a split | Until then each create reads the directory from its home shard. Not timed apart |
+| Different shards for different directories | Not built. Four directories of a quarter of the shards each need as many sessions as before |

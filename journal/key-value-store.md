@@ -57,9 +57,6 @@ second node before the first had noticed a failed flush, and the cluster rightly
 
 **Open.**
 
-- Ingestion misses the target of 100 MB/s. Writing tables is not the limit, as fjall's rate shows; it probably lets level 0 grow, which stalls the other writes. We wait for compactions.
-  From the source: level 0 is scored by its table count and spans all keys, so every few batches rewrite all of level 1, and no table moves down unchanged, because a neighbor spans the gap
-  of the new key range. One tree per key space would avoid both, and make a range deletion the removal of a directory. More compaction threads were not tried.
 - A sender has four permits for snapshots, and one slow receiver can hold all of them.
 - At 230 GB, filters and indexes take about 6 GB by calculation, so with 8 GB of memory a lookup may need more reads than below. The limit of 256 open tables is then exceeded too.
 - Scans still cause read-ahead, and one request for 1,024 inodes puts all its reads into the disk's queue.
@@ -181,3 +178,16 @@ key spaces now wait, for at most 2 s per batch, while level 0 has more than 8 ru
 |---|---|---|---|---|
 | Without the wait | 4,406 MiB | 20 MiB/s | 663 | 23 s |
 | With it | 2,709 MiB | 7 MiB/s | 1,611 | 0.46 s |
+
+## A store per large snapshot
+
+Level 0 spans all keys, so every few batches of a snapshot rewrote all of level 1. No table moved down unchanged, because a neighbor spans the gap of the new key range.
+
+| Option | Result |
+|---|---|
+| Divide that neighbor and move each table to the last level | Impossible without a patched `lsm-tree`, whose strategies cannot be implemented outside it |
+| Larger batches and more compaction threads | Not built. Each level would still rewrite each byte |
+| **An empty store for the snapshot**, whose first and last key are in separate tables | Its tables only move. It costs two threads, a memtable and a sync per checkpoint |
+
+A node replaced a killed one of three, on one idle VM, and received 700 MB in 7 snapshots. With separate stores that took 6.3 and 6.1 s and it wrote 709 MB.
+With the shared store it took 9.9 s and wrote 1,782 MB (one run). Reading the next chunk during a send is in both figures. Larger stores were not measured.

@@ -59,3 +59,17 @@ On loopback with 32 workers (two alternating runs, load average 65 on 32 cores),
   the test's own write of 11 MB on nodes of 8 MiB. Compaction still halves its batch after `ENOSPC`, since a pack can exceed a small reserve.
 - A write into a staged extent logs the rest of that extent again. One commit of 256 single bytes into 256 staged extents of 64 KiB had a write set
   of 16.8 MB, which the log refused, so the `close` failed. The simulator's files are too small for that. Such a commit now waits for the packs.
+
+## No staging in contended directories
+
+Creates wait for the log under the kernel's directory lock, and staged bytes lengthen its writes. A stripe delays only its own `close`.
+The utilization of the log is no usable signal, since group commit keeps it busy on any farm. So the partition's rate of client switches decides.
+Three alternating runs on an idle 32-core VM, with files of 16 KiB:
+
+| | Always staged | Not in contended directories |
+|---|---|---|
+| 4 mounts, 64 threads: creates per s | 3,381, 3,305, 3,702 | 4,431, 4,621, 4,352 |
+| 32 library clients, 5 replicas: thousand per s | 12.1, 11.6, 10.3 | 16.2, 17.7, 17.1 |
+| Their metadata CPU time, us per create | 660, 692, 709 | 404, 371, 375 |
+
+Such files get a stripe each, so they take three times their size, as in the first release.

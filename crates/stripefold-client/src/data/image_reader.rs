@@ -16,7 +16,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::OnceCell;
 
 use super::PackStore;
-use super::read::concatenate;
+use super::read::{REFUSAL_TIMEOUT, concatenate};
 
 const CHUNK_LENGTH: u64 = 256 << 10;
 /// 64 MiB, or about 400,000 entries of a source tree.
@@ -57,7 +57,7 @@ impl ImageReader {
         Self { cluster, store, extents: SharedLoads::new(), chunks: SharedLoads::new() }
     }
 
-    /// The image must be sealed and pinned. Retries for `request_timeout`.
+    /// The image must be sealed and pinned. Retries like the read of a file.
     pub async fn read_range(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
         let (mut parts, mut position) = (Vec::new(), range.start);
         while position < range.end {
@@ -85,10 +85,17 @@ impl ImageReader {
         let end = start.saturating_add(CHUNK_LENGTH);
         let extents: Vec<_> =
             extents.iter().filter_map(|item| item.intersect(start, end)).collect();
+        let mut refusal_deadline = None;
+        let mut should_retry = |error: &Error| {
+            let now = cluster.get_runtime().now();
+            now < deadline
+                && (error.is_transient()
+                    || now < *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT))
+        };
         loop {
             let reads: Vec<_> = extents.iter().map(|item| self.read_data(&item.data)).collect();
             match try_join_all(reads).await {
-                Err(_) if cluster.get_runtime().now() < deadline => {
+                Err(error) if should_retry(&error) => {
                     // The map can lack the stripe's group or holders.
                     cluster.require_map_version(cluster.get_map().version + 1);
                     backoff.wait(cluster.get_runtime()).await;

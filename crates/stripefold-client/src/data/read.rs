@@ -17,7 +17,7 @@ use super::stripe_reader::{Piece, read_piece};
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Duration = Duration::from_secs(1);
 /// How long a read retries when every source has answered or refused the connection.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_PIECES: usize = 64;
 
 impl File {

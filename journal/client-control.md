@@ -37,3 +37,6 @@ than the workload waits before its `fsync`.
 
 In a profile of a mount with a metrics endpoint at 10,000 warm opens and closes per second (development build, load
 about 70 on 32 cores), the histograms took 0.8% of its CPU time. All clock reads took 3%, of which two per request are new.
+
+With 2,000 library clients (10,234 sessions, 800 creates/s) on a local cluster at load 60, `list-clients` took 0.14 to
+0.19 s, `evict-client` 0.10 s, and `top` 0.2 s beyond its sample.

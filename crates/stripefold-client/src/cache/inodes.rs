@@ -78,6 +78,13 @@ impl ShardCache {
         Some(self.inodes.get(&id)?.inode.clone())
     }
 
+    /// The last known state of `id`, even without a valid lease. The call postpones its eviction.
+    pub fn find_stale_inode(&mut self, id: InodeId) -> Option<Arc<Inode>> {
+        let inode = self.inodes.get(&id)?.inode.clone();
+        self.ensure_scope(get_scope_key(&inode)).last_used = self.now;
+        Some(inode)
+    }
+
     /// The kind of `id`, if any state of it is cached.
     pub fn find_kind(&self, id: InodeId) -> Option<FileKind> {
         Some(self.inodes.get(&id)?.inode.kind)

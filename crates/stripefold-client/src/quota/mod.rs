@@ -5,14 +5,14 @@
 
 mod credit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::usage::{GetNameCounts, Usage};
-use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result, ShardId};
 
 use self::credit::{Credit, CreditShare};
 use crate::metadata::Metadata;
@@ -21,11 +21,15 @@ use crate::metadata::Metadata;
 const REMOVAL_DELAY: Duration = Duration::from_secs(2);
 /// Parents that were read at different times can form a cycle.
 const MAX_ANCESTOR_COUNT: usize = 65_536;
+/// After this time the read of an ancestor gives way to its last known state.
+const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
     credits: Mutex<BTreeMap<InodeId, Arc<Credit>>>,
     min_refusal_time: Mutex<Instant>,
+    /// The shards that have exceeded [`ANCESTOR_TIMEOUT`], until a background read ends.
+    unresponsive_shards: Mutex<BTreeSet<ShardId>>,
 }
 
 /// For each directory with a quota, its limit and the number of names through which a change counts.
@@ -58,7 +62,7 @@ impl Metadata {
     ) -> Result<QuotaList> {
         let mut quotas = QuotaList::new();
         for _ in 0..MAX_ANCESTOR_COUNT {
-            let inode = match self.get_parent_inode(directory).await {
+            let inode = match self.get_ancestor(directory).await {
                 // A hard link can be outside the scope of the certificate.
                 Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
                 result => result?,
@@ -70,6 +74,35 @@ impl Metadata {
             directory = inode.parent;
         }
         Ok(quotas)
+    }
+
+    /// Returns the last known state while the shard of `directory` is unavailable, so that its
+    /// outage does not stop the changes in other shards below it.
+    async fn get_ancestor(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
+        if let Some(inode) = self.find_inode(directory) {
+            return Ok(inode);
+        }
+        let (shard, read) = (directory.get_shard(), Box::pin(self.get_parent_inode(directory)));
+        let Some(stale_inode) = self.access_cache(shard, |cache| cache.find_stale_inode(directory))
+        else {
+            return read.await;
+        };
+        if self.quotas.unresponsive_shards.lock().contains(&shard) {
+            return Ok(stale_inode);
+        }
+        match self.get_runtime().run_with_timeout(ANCESTOR_TIMEOUT, read).await {
+            Ok(Err(error)) if error.to_errno() == Errno::Io => {}
+            Ok(result) => return result,
+            Err(_) if self.quotas.unresponsive_shards.lock().insert(shard) => {
+                let metadata = self.clone();
+                self.spawn_background(async move {
+                    drop(metadata.fetch_inode(directory).await);
+                    metadata.quotas.unresponsive_shards.lock().remove(&shard);
+                });
+            }
+            Err(_) => {}
+        }
+        Ok(stale_inode)
     }
 
     /// The quotas above all names of `inode`.

@@ -166,3 +166,39 @@ fn quota_follows_renames_and_links() {
         }
     });
 }
+
+#[test]
+fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
+    let configure = |settings: &mut Settings| settings.metadata_replica_count = Some(1);
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let map = cluster.get_admin().get_map();
+        let get_node = |inode: InodeId| map.get_replicas(inode.get_shard().into())[0];
+        let mut directory = ROOT;
+        for index in 0.. {
+            directory = b.make_directory(ROOT, format!("tree-{index}")).await.unwrap();
+            if get_node(directory) != get_node(ROOT) {
+                break;
+            }
+        }
+        let limit = Usage { inode_count: 21, ..Usage::UNLIMITED };
+        b.client.set_quota(directory, limit).await.unwrap();
+        create_files(a, directory, "before", 1).await;
+        scenario.get_shard_statistics().await;
+        cluster.find_leader(ROOT.get_shard()).unwrap().machine.pause();
+        scenario.sleep(LEASE_TERM).await;
+        let create = async |index: usize| {
+            a.make_node(&create_location(directory, index.to_string()), FileKind::Regular).await
+        };
+        let start = scenario.now();
+        for index in 0..10 {
+            create(index).await.unwrap();
+        }
+        assert!(scenario.now() - start < Duration::from_secs(2));
+        for index in 10..19 {
+            scenario.sleep(2 * LEASE_TERM).await;
+            create(index).await.unwrap();
+        }
+        assert_eq!(create(19).await, Err(EXCEEDED));
+    });
+}

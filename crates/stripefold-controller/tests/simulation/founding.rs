@@ -66,10 +66,14 @@ fn a_restart_of_everything_in_any_order_moves_nothing() {
         cluster.metadata.iter().for_each(|machine| machine.cut_power());
         cluster.storage.iter().for_each(|node| node.machine.cut_power());
         let mut indexes: Vec<usize> = (0..11).collect();
+        let mut metadata_start_times = Vec::new();
         while !indexes.is_empty() {
             cluster.world.sleep(cluster.world.generate_duration(Duration::ZERO..=SECOND)).await;
             match indexes.swap_remove(cluster.world.generate_in_range(0..indexes.len())) {
-                index @ 0..3 => cluster.start_metadata(&cluster.metadata[index]),
+                index @ 0..3 => {
+                    metadata_start_times.push(cluster.world.now());
+                    cluster.start_metadata(&cluster.metadata[index]);
+                }
                 index => cluster.start_storage(&cluster.storage[index - 3]),
             }
         }
@@ -80,7 +84,7 @@ fn a_restart_of_everything_in_any_order_moves_nothing() {
         let mut replica_lists = [map.raft_groups.clone(), old_map.raft_groups.clone()];
         // A node that starts over 3 s after the election is marked down and loses its rank as the
         // preferred leader, but keeps its replicas.
-        if map.raft_groups[0].iter().any(|id| map.nodes[id].version != old_map.nodes[id].version) {
+        if metadata_start_times[2] - metadata_start_times[1] > 3 * SECOND {
             replica_lists.iter_mut().flatten().for_each(|replicas| replicas.sort());
         }
         assert_eq!(replica_lists[0], replica_lists[1]);

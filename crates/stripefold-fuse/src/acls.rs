@@ -13,6 +13,7 @@ use stripefold_protocol::{
 
 use crate::adapter::Adapter;
 use crate::inode_filter::InodeFilter;
+use crate::procfs::GETXATTR_CALLS;
 
 const MAX_RECORD_COUNT: usize = 1 << 17;
 
@@ -99,12 +100,25 @@ fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
 }
 
 impl Adapter {
-    pub async fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Bytes> {
+    pub async fn get_xattr(&self, thread_id: u32, inode: InodeId, name: &[u8]) -> Result<Bytes> {
         self.detect_overlay_directory(inode, name);
-        match parse_acl_name(name).and_then(|xattr| self.acls.find_value(inode, xattr)) {
-            Some(result) => result,
-            None => self.client.get_xattr(inode, name).await,
+        let Some(xattr) = parse_acl_name(name) else {
+            return self.client.get_xattr(inode, name).await;
+        };
+        // Unlike a permission check, `getxattr` refreshes no attributes first.
+        let runtime = self.client.get_runtime();
+        if let Some(value) = self.acls.find_value(inode, xattr)
+            && (self.client.find_leased_acl(inode, xattr).as_ref() == Some(&value)
+                || !self.processes.is_in_system_call(runtime, thread_id, GETXATTR_CALLS).await)
+        {
+            return value;
         }
+        let value = self.client.get_xattr(inode, name).await;
+        if self.acls.find_value(inode, xattr).as_ref() != Some(&value) {
+            self.acls.filter.insert(inode);
+            self.acls.remove_record(inode);
+        }
+        value
     }
 
     pub async fn set_xattr(

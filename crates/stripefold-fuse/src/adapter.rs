@@ -13,7 +13,7 @@ use stripefold_client::{
 use stripefold_coherence::{Coherence, Location, Request};
 use stripefold_protocol::metadata::{AttributeChanges, NewInode};
 use stripefold_protocol::{
-    Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
+    Capability, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
 };
 
 use crate::MountOptions;
@@ -23,7 +23,7 @@ use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
-use crate::procfs::ProcessTable;
+use crate::procfs::{CHOWN_CALLS, ProcessTable};
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
@@ -134,15 +134,29 @@ impl Adapter {
 
     pub async fn set_attributes(
         &self,
+        (thread_id, ids): (u32, Option<(u32, u32)>),
         inode: InodeId,
         size: Option<u64>,
         mut changes: AttributeChanges,
         should_clear_setid: bool,
     ) -> Result<AttributeReply> {
-        // `chown(-1, -1)`, and `fallocate` of a setuid file, arrive as a SETATTR without fields.
         let is_empty = size.is_none() && changes == AttributeChanges::default();
         if (should_clear_setid || is_empty) && changes.mode.is_none() {
             changes.mode = self.fetch_unprivileged_mode(inode).await?;
+        }
+        // `chown(-1, -1)` sends no fields, and the kernel checks no permission for it. The same
+        // request precedes a change of data that removes setid bits or only a file capability.
+        if let Some((uid, gid)) = ids.filter(|_| is_empty && changes.mode.is_some()) {
+            let user = self.processes.read_credentials(thread_id, uid, gid);
+            if !self
+                .processes
+                .is_in_system_call(self.client.get_runtime(), thread_id, CHOWN_CALLS)
+                .await
+            {
+                changes.mode.take_if(|_| user.has_capability(Capability::Fsetid));
+            } else if !user.is_owner(self.client.get_attributes(inode).await?.inode.uid) {
+                return Err(Errno::NotPermitted.into());
+            }
         }
         if size.is_none() && changes.mtime.is_some() {
             // A later write-back would replace the mtime.

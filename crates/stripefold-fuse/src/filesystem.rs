@@ -227,10 +227,10 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, fields: SetAttr, _: Option<FileHandle>,
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
-        let changes = to_attribute_changes(&fields);
+        let (changes, caller) = (to_attribute_changes(&fields), (request.pid(), request.uid().zip(request.gid())));
         let id = self.get_inode_id(inode);
         respond!(self.begin(Opcode::Setattr, request, inode), reply, |adapter| {
-            let update = adapter.set_attributes(id, fields.size, changes, should_clear_setid);
+            let update = adapter.set_attributes(caller, id, fields.size, changes, should_clear_setid);
             update.await.map(ChangedAttributes)
         });
     }
@@ -496,9 +496,9 @@ impl Filesystem for RequestHandler {
         if !is_xattr_supported(name) {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
-        let (id, name) = (self.get_inode_id(inode), name.to_owned());
+        let (thread_id, id, name) = (request.pid(), self.get_inode_id(inode), name.to_owned());
         respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
-            let bytes = adapter.get_xattr(id, name.as_bytes()).await?;
+            let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });
     }

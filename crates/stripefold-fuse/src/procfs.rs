@@ -5,7 +5,10 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use stripefold_coherence::{SystemCall, ThreadId, Threads};
+use stripefold_platform::Runtime;
 use stripefold_protocol::UserCredentials;
+
+const SYSTEM_CALL_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
 
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
@@ -30,6 +33,17 @@ const CHANGING_CALLS: &[c_long] = &[
 ];
 const CREATING_CALLS: &[c_long] =
     &[libc::SYS_mkdirat, libc::SYS_mknodat, libc::SYS_linkat, libc::SYS_symlinkat];
+
+pub const CHOWN_CALLS: &[c_long] = &[
+    libc::SYS_fchown,
+    libc::SYS_fchownat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_chown,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lchown,
+];
+pub const GETXATTR_CALLS: &[c_long] =
+    &[libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr];
 
 /// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
 pub struct ProcessTable {
@@ -90,6 +104,23 @@ impl ProcessTable {
             && self.read_file(thread_id, "stack").is_some_and(|stack| {
                 stack.contains(" fuse_atomic_open+") && !stack.contains(" link_path_walk")
             })
+    }
+
+    /// False if the call is unknown. The thread must be waiting for a reply.
+    pub async fn is_in_system_call(
+        &self,
+        runtime: &Runtime,
+        thread_id: ThreadId,
+        numbers: &[c_long],
+    ) -> bool {
+        loop {
+            let line = self.read_file(thread_id, "syscall").unwrap_or_default();
+            if !line.starts_with("running") {
+                return Registers::parse(&line).is_some_and(|call| numbers.contains(&call.number));
+            }
+            // The thread has sent its request, but is not blocked yet.
+            runtime.sleep(SYSTEM_CALL_POLL_INTERVAL).await;
+        }
     }
 
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {

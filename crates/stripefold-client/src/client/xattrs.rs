@@ -29,6 +29,11 @@ impl Client {
         inode.security.get_value(xattr, inode.mode)
     }
 
+    /// The committed value, if a lease covers it. Sends no message.
+    pub fn find_leased_acl(&self, id: InodeId, xattr: SecurityXattr) -> Option<Result<Bytes>> {
+        self.0.metadata.find_inode(id).map(|inode| inode.security.get_value(xattr, inode.mode))
+    }
+
     pub async fn list_xattrs(&self, id: InodeId) -> Result<Vec<Bytes>> {
         let inode = self.get_overlaid_inode(id).await?;
         let xattrs = self.0.metadata.get_xattrs(&inode).await?;

@@ -73,6 +73,46 @@ fn capabilities_are_removed_by_writes_and_changes_of_owner() {
 }
 
 #[test]
+fn setuid_survives_root_writes_and_a_chown_by_another_user() {
+    let changes = [
+        "echo a 1<> f",
+        "echo a >> f",
+        "truncate -s 1 f",
+        "fallocate -l 99 f",
+        "chown : f",
+        "setcap -r f; ! run_as 1001 1001 chown : f",
+        "run_as 1001 1001 sh -c 'echo a 1<> f'",
+        "run_as 1001 1001 fallocate -l 999 f",
+    ];
+    let (mut steps, reset) = (vec!["echo content > f"], "chmod 4777 f; setcap cap_net_raw+ep f");
+    steps.extend(changes.into_iter().flat_map(|change| [reset, change]));
+    compare_steps(&steps, "getcap f; stat -c %a f");
+}
+
+#[test]
+fn getxattr_without_a_stat_shows_the_acl_of_another_mount() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir -p {1..3} 4/inode; touch {1..3}/inode; setfacl -m u:1001:r {2,3}/inode");
+    let count_requests = || cluster.read_metric("mount-1", "stripefold_fuse_requests_total");
+    for (index, options) in (1..).zip(["-m u:1001:r", "-m u:1002:w", "-b", "-m u:1003:x"]) {
+        let path = format!("{index}/inode");
+        let read_acl = |mount: &std::path::Path| {
+            let mut buffer = [0; 256];
+            rustix::fs::getxattr(mount.join(&path), "system.posix_acl_access", &mut buffer)
+                .map(|length| buffer[..length].to_vec())
+        };
+        wait_until("the kernel has cached the attributes and the ACL", || {
+            let previous_count = count_requests();
+            drop((b.join(&path).metadata(), read_acl(&b)));
+            count_requests() == previous_count
+        });
+        run_script(&a, &format!("setfacl {options} {path}"));
+        assert_eq!(read_acl(&b), read_acl(&a), "setfacl {options} {path}");
+    }
+}
+
+#[test]
 fn warm_path_walks_of_another_user_send_no_request() {
     if !check_root() {
         return;

@@ -50,6 +50,7 @@ fn apply_own_create(cache: &mut ShardCache, name: &Name, index: u64) {
         directory: DIRECTORY,
         name,
         entry: Some(ENTRY),
+        was_directory: false,
     });
 }
 

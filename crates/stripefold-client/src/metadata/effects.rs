@@ -130,6 +130,7 @@ pub(super) fn find_changed_inode(operation: &Operation) -> Option<InodeId> {
 fn has_subdirectory_changes(effects: &Effects) -> bool {
     let mut entries = effects.entries.iter().filter_map(|change| change.entry);
     entries.any(|entry| entry.kind == FileKind::Directory)
+        || effects.entries.iter().any(|change| change.was_directory)
         || (effects.inodes.iter())
             .any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0)
 }

@@ -248,7 +248,9 @@ impl Applier<'_> {
             self.update_directory_attributes(directory, &mut partition)?;
             self.events.entry_changes.push((directory, self.cache));
             let (shard, time) = (self.state.id, self.entry_time);
-            self.effects.entries.push(EntryChange { shard, index, time, directory, name, entry });
+            let was_directory = is_directory(previous.entry);
+            let change = EntryChange { shard, index, time, directory, name, entry, was_directory };
+            self.effects.entries.push(change);
         }
         // The snapshot directory has to stay in the shard of the registry.
         if !partition.is_read_only {

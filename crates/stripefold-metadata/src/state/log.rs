@@ -193,7 +193,15 @@ impl Reader<'_> {
                     Err(_) => (None, self.index),
                 };
             let (shard, name) = (self.state.id, name.clone());
-            report.entries.push(EntryChange { shard, index, time, directory, name, entry });
+            report.entries.push(EntryChange {
+                shard,
+                index,
+                time,
+                directory,
+                name,
+                entry,
+                was_directory: false,
+            });
         }
         let inodes = collect_reads(ids.into_iter().map(|id| self.read_inode(id)))?;
         report.inodes = inodes.into_iter().flatten().collect();

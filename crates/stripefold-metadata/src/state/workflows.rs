@@ -264,7 +264,15 @@ impl Execution<'_, '_> {
             let Location { shard, directory, name } = source.clone();
             let time = Default::default();
             self.predict_effects(|index| Effects {
-                entries: vec![EntryChange { shard, index, time, directory, name, entry: None }],
+                entries: vec![EntryChange {
+                    shard,
+                    index,
+                    time,
+                    directory,
+                    name,
+                    entry: None,
+                    was_directory: entry.kind == FileKind::Directory,
+                }],
                 ..Effects::default()
             });
         }

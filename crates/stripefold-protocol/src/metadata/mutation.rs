@@ -346,4 +346,7 @@ pub struct EntryChange {
     pub directory: InodeId,
     pub name: Name,
     pub entry: Option<Entry>,
+    /// Of the previous entry. False for a logged `rmdir`, which reports the removed inode instead.
+    #[serde(default)]
+    pub was_directory: bool,
 }

@@ -125,3 +125,16 @@ fn lazy_directories_are_materialized_only_if_their_summary_leaves_doubt() {
     assert!(count_materialized_records() > 0.0);
     assert_eq!(import_and_remove("chmod 555 source/a/b/c"), "tree/a/b/c/file");
 }
+
+#[test]
+fn removal_lowers_the_link_count_of_a_split_parent() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=16").start();
+    let mounts = cluster.get_mounts();
+    run_script(&mounts[0], "mkdir -p split/{1..40}");
+    let read_link_counts = || mounts.each_ref().map(|mount| run_script(mount, "stat -c %h split"));
+    for index in 1..=4 {
+        warm_caches(|| drop(read_link_counts()));
+        run_cli_script(&mounts[0], &format!("stripefold tree remove split/{index}"));
+        assert_eq!(read_link_counts(), [42 - index; 2].map(|count| count.to_string()));
+    }
+}

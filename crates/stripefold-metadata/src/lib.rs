@@ -17,3 +17,5 @@ mod state;
 mod stripe_states;
 
 pub use node::{MetadataNode, start_metadata_node};
+pub use requests::PushUsage;
+pub use state::UsageBatch;

@@ -101,12 +101,7 @@ impl Client {
                     }
                     converter.builder.insert_entry(parent_key, name, key)?;
                     if key == new_key {
-                        trees[index]
-                            .1
-                            .options
-                            .new_owner
-                            .iter()
-                            .for_each(|user| inode.restrict_to(user));
+                        trees[index].1.options.restrict_inode(&mut inode);
                         converter.add_inode(key, inode)?;
                     }
                 }

@@ -83,6 +83,7 @@ impl Client {
         if let LookupReply::Found(_) = self.lookup(directory, &name).await? {
             return Err(Errno::Exists.into());
         }
+        parent.check_writable()?;
         let shard_count = self.get_cluster().get_map().count_writable_shards();
         let shard = ShardId(self.get_runtime().generate_index(shard_count.into()) as u16);
         let inode = NewInode::new(FileKind::Directory, PERMISSION_BITS, user.uid, user.gid);
@@ -255,7 +256,7 @@ impl TreeImport {
         if !inode.security.has_acl() {
             inode.security = inode.to_new_inode().inherit_from(&self.parent).security;
         }
-        inode.restrict_to(user);
+        inode.restrict_to(user, None);
         if !user.has_capability(Capability::Chown) {
             let ImageInode { gid, mode, .. } = self.default_directory;
             match inode.kind {

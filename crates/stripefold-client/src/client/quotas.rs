@@ -1,6 +1,6 @@
 //! Quotas of directories.
 
-use stripefold_protocol::metadata::{Operation, RenameMode};
+use stripefold_protocol::metadata::{Operation, RenameMode, check_name_not_reserved};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
 
@@ -20,13 +20,15 @@ impl Client {
         self.charge_quotas(&self.0.metadata.list_directory_quotas(directory).await?, amount).await
     }
 
-    /// Like [`Self::reserve_quota`], but `Exists` takes precedence, as `mkdir -p` needs.
+    /// Like [`Self::reserve_quota`], but `Exists` takes precedence, as `mkdir -p` needs. Every new
+    /// name passes through here, so this also refuses the reserved one.
     pub(super) async fn reserve_name_quota(
         &self,
         directory: InodeId,
         name: &Name,
         amount: Usage,
     ) -> Result<QuotaCharge> {
+        check_name_not_reserved(directory, name)?;
         let result = self.reserve_quota(directory, amount).await;
         if let Err(Error::Posix(Errno::QuotaExceeded)) = result
             && let LookupReply::Found(_) = self.lookup(directory, name).await?
@@ -40,7 +42,7 @@ impl Client {
         self.0.metadata.charge_quotas(quotas, amount, || self.0.files.start_commits()).await
     }
 
-    /// Charges what a rename moves into a quota. `names` are the source and the target.
+    /// Charges what a rename moves into a quota, and its whiteout. `names` are the source and the target.
     pub(super) async fn reserve_rename_quota(
         &self,
         names: [(InodeId, &Name); 2],
@@ -48,22 +50,27 @@ impl Client {
     ) -> Result<QuotaCharge> {
         let source_quotas = self.0.metadata.list_directory_quotas(names[0].0).await?;
         let mut target_quotas = self.0.metadata.list_directory_quotas(names[1].0).await?;
-        let source_quotas: QuotaList = source_quotas
-            .into_iter()
-            .filter(|(id, _)| target_quotas.remove(id).is_none())
-            .collect();
-        if target_quotas.is_empty() && (source_quotas.is_empty() || mode != RenameMode::Exchange) {
+        let (source_quotas, common_quotas): (QuotaList, QuotaList) =
+            source_quotas.into_iter().partition(|(id, _)| target_quotas.remove(id).is_none());
+        let (further_quotas, can_replace) = match mode {
+            RenameMode::Exchange => (source_quotas, true),
+            RenameMode::Whiteout { can_replace, .. } => (common_quotas, can_replace),
+            _ => (QuotaList::default(), mode == RenameMode::Replace),
+        };
+        if target_quotas.is_empty() && further_quotas.is_empty() {
             return Ok(QuotaCharge::default());
         }
         let (source, target) =
             (self.get_name_usage(names[0]).await?, self.get_name_usage(names[1]).await?);
-        if mode == RenameMode::NoReplace && target != Usage::ZERO {
+        if !can_replace && target != Usage::ZERO {
             return Err(Errno::Exists.into());
         }
         let mut charge = self.charge_quotas(&target_quotas, source - target).await?;
-        if mode == RenameMode::Exchange {
-            charge.merge_charge(self.charge_quotas(&source_quotas, target - source).await?);
-        }
+        let further_usage = match mode {
+            RenameMode::Exchange => target - source,
+            _ => Usage::ONE_INODE - target,
+        };
+        charge.merge_charge(self.charge_quotas(&further_quotas, further_usage).await?);
         Ok(charge)
     }
 

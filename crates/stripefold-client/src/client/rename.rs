@@ -31,8 +31,10 @@ impl Client {
             .await
             .transpose()?;
         let names = [(source_directory, source_name), (target_directory, target_name)];
-        let is_move = source_directory != target_directory;
-        let reservation = is_move.then(|| Box::pin(self.reserve_rename_quota(names, mode)));
+        self.check_renamed_names(names).await?;
+        let can_raise_usage =
+            source_directory != target_directory || matches!(mode, RenameMode::Whiteout { .. });
+        let reservation = can_raise_usage.then(|| Box::pin(self.reserve_rename_quota(names, mode)));
         let _quota_charge = OptionFuture::from(reservation).await.transpose()?;
         metadata.record_usage_release();
         if metadata.log_rename(names, mode).is_some() {

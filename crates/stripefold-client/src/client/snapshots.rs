@@ -2,8 +2,9 @@
 
 use stripefold_protocol::image::{ImageInode, ImageTree};
 use stripefold_protocol::metadata::{
-    ListSnapshotSchedules, ListSnapshots, NewInode, Operation, SNAPSHOT_DIRECTORY_NAME,
-    SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotSchedule, Versioned,
+    ListSnapshotSchedules, ListSnapshots, NewInode, Operation, SNAPSHOT_DIRECTORY_MODE,
+    SNAPSHOT_DIRECTORY_NAME, SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey,
+    SnapshotSchedule, Versioned, check_name_not_reserved, is_snapshot_directory,
 };
 use stripefold_protocol::{
     Errno, Error, FileKind, InodeId, Name, Request, Result, UserCredentials,
@@ -85,7 +86,7 @@ impl Client {
             return Ok(Some(entry.attributes.inode.id));
         }
         let create_operation = || {
-            let inode = NewInode::new(FileKind::Directory, 0o555, 0, 0);
+            let inode = NewInode::new(FileKind::Directory, SNAPSHOT_DIRECTORY_MODE, 0, 0);
             Operation::Create { directory, name: name.clone(), inode }
         };
         let effects = match self.mutate_name(directory, &name, create_operation).await {
@@ -94,6 +95,20 @@ impl Client {
         };
         self.0.metadata.invalidate_unreported_effects(&effects);
         Ok(effects.entries.iter().find_map(|change| change.entry).map(|entry| entry.inode))
+    }
+
+    /// Fails with `EPERM` for a rename from or to the snapshot directory.
+    pub(super) async fn check_renamed_names(
+        &self,
+        [source, target]: [(InodeId, &Name); 2],
+    ) -> Result<()> {
+        if is_snapshot_directory(source.0, source.1)
+            && let LookupReply::Found(entry) = Box::pin(self.lookup(source.0, source.1)).await?
+            && entry.attributes.inode.can_be_snapshot_directory()
+        {
+            return Err(Errno::NotPermitted.into());
+        }
+        check_name_not_reserved(target.0, target.1)
     }
 
     /// Fails with `EPERM` unless `user` has created the snapshot or is root.

@@ -4,7 +4,9 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_client::ImageWriter;
 use stripefold_protocol::image::{AttachOptions, ImageTree};
-use stripefold_protocol::{Capability, EXECUTE_ACCESS, Error, InodeId, Name, WRITE_ACCESS};
+use stripefold_protocol::{
+    Capability, EXECUTE_ACCESS, Error, InodeId, Name, SETGID_BIT, WRITE_ACCESS,
+};
 
 use super::snapshots::describe_capture_error;
 use super::{CommandContext, DirectoryToken, MountCommand};
@@ -37,7 +39,7 @@ impl MountCommand for CloneTree {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let CommandContext { client, credentials, directory, .. } = context;
         let source = context.resolve_token(self.source)?;
-        context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
+        let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
         let tree = client.find_image_tree(source).await?;
         let tree = tree.filter(|tree| tree.is_readable_by(credentials));
         let (tree, _writer) = match tree {
@@ -52,7 +54,11 @@ impl MountCommand for CloneTree {
             !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
             "the source contains a device file, which only root can create"
         );
-        let options = AttachOptions { is_read_only: false, new_owner: Some(credentials.clone()) };
+        let options = AttachOptions {
+            is_read_only: false,
+            new_owner: Some(credentials.clone()),
+            inherited_gid: (parent.mode & SETGID_BIT != 0).then_some(parent.gid),
+        };
         client.attach_image(*directory, &self.name, tree, options).await?;
         Ok(())
     }

@@ -18,6 +18,7 @@ impl MountCommand for ChangeOwnership {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         ensure!(!matches!(self.0, OwnershipChange::Reclaim(_)), "only the mount reclaims a tree");
         let directory = context.check_access(context.directory, WRITE_ACCESS).await?;
+        directory.check_writable()?;
         ensure!(
             directory.mode & STICKY_BIT == 0 || context.credentials.is_owner(directory.uid),
             "the directory is sticky and belongs to uid {}",

@@ -39,9 +39,8 @@ impl Reader<'_> {
     pub fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
         let inode = self.get_inode(directory)?.inode;
         let Some(source) = self.find_image_source(directory)? else { return Ok(None) };
-        let exact_options = AttachOptions { is_read_only: true, new_owner: None };
         let attachment = self.find_attachment(source.attachment)?;
-        if attachment.is_none_or(|attachment| attachment.options != exact_options)
+        if attachment.is_none_or(|attachment| attachment.options != AttachOptions::SNAPSHOT)
             || source.directory.has_external_links
         {
             return Ok(None);

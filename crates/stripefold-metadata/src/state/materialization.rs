@@ -232,7 +232,10 @@ impl<'a, 'b> Materializer<'a, 'b> {
         mut directory: ImageDirectory,
     ) -> Entry {
         let Attachment { image, options } = &self.attachment;
-        options.new_owner.iter().for_each(|user| directory.restrict_to(user));
+        options
+            .new_owner
+            .iter()
+            .for_each(|user| directory.restrict_to(user, options.inherited_gid));
         let partition = Partition {
             entry_count: directory.entry_count.min(MAX_IMAGE_ENTRY_COUNT as u64),
             subdirectory_count: directory.subdirectory_count.min(MAX_IMAGE_ENTRY_COUNT as u32),
@@ -268,7 +271,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         contents: TreeUsage,
     ) -> Entry {
         let options = &self.attachment.options;
-        options.new_owner.iter().for_each(|user| source.restrict_to(user));
+        options.restrict_inode(&mut source);
         let (id, kind) = (self.applier.allocate_inode_id(), source.kind);
         let mut inode =
             source.to_new_inode().into_inode(id, parent, self.batch.index, source.ctime);

@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use stripefold_protocol::image::ImageChange;
-use stripefold_protocol::metadata::{FileChange, Operation, is_snapshot_directory};
+use stripefold_protocol::metadata::{FileChange, Operation, check_name_not_reserved};
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
 use super::workflows::Workflow;
@@ -81,13 +81,8 @@ impl Applier<'_> {
             Operation::RemoveTree { directory, name, root, user } => {
                 return Ok(Some(Workflow::RemoveTree { directory, name, root, user }));
             }
-            Operation::Rename(rename)
-                if is_snapshot_directory(rename.source_directory, &rename.source_name)
-                    || is_snapshot_directory(rename.target_directory, &rename.target_name) =>
-            {
-                return Err(Errno::NotPermitted.into());
-            }
             Operation::Rename(rename) => {
+                check_name_not_reserved(rename.target_directory, &rename.target_name)?;
                 self.validate_shard(rename.target_shard)?;
                 let is_within_split_directory = rename.source_directory == rename.target_directory
                     && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();

@@ -1,7 +1,9 @@
 //! Chooses the shard of a new directory.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{LeaseKey, NewInode, is_snapshot_directory};
+use stripefold_protocol::metadata::{
+    LeaseKey, NewInode, SNAPSHOT_DIRECTORY_MODE, is_snapshot_directory,
+};
 use stripefold_protocol::{CacheId, InodeId, Name, Result, SessionId, ShardId};
 
 use super::Applier;
@@ -28,7 +30,10 @@ impl Applier<'_> {
     ) -> Result<Workflow> {
         inode.validate()?;
         let (inode, home_shard) = match is_snapshot_directory(directory, &name) {
-            true => (NewInode::new(inode.kind, 0o555, 0, 0), InodeId::ROOT.get_shard()),
+            true => (
+                NewInode::new(inode.kind, SNAPSHOT_DIRECTORY_MODE, 0, 0),
+                InodeId::ROOT.get_shard(),
+            ),
             false => (inode, self.choose_home_shard(directory, &name)),
         };
         Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })

@@ -128,7 +128,7 @@ impl Applier<'_> {
             snapshot.creator_uid,
             &snapshot,
         )?;
-        let options = AttachOptions { is_read_only: true, new_owner: None };
+        let options = AttachOptions::SNAPSHOT;
         let attachment = self.prepare_attachment(directory, tree, options)?;
         self.claim_snapshot_directory(directory)?;
         let state = self.get_reader().read_name(directory, name.clone())?;
@@ -146,7 +146,7 @@ impl Applier<'_> {
     fn claim_snapshot_directory(&mut self, directory: InodeId) -> Result<()> {
         let create_error = || {
             Error::Invalid(
-                ".snapshots in the file system's root is not the snapshot directory; remove it"
+                ".snapshots in the file system's root is not the snapshot directory; rename it"
                     .into(),
             )
         };
@@ -167,7 +167,10 @@ impl Applier<'_> {
         }
         self.check_no_exclusive_lease(directory, None)?;
         let name_count = partition.entry_count + u64::from(partition.locked_entry_count);
-        if record.inode.uid != 0 || name_count > 0 || !partition.shards.is_empty() {
+        if !record.inode.can_be_snapshot_directory()
+            || name_count > 0
+            || !partition.shards.is_empty()
+        {
             return Err(create_error());
         }
         (partition.is_read_only, record.inode.is_read_only) = (true, true);

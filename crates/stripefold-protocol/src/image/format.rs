@@ -131,9 +131,11 @@ impl ImageInode {
     }
 
     /// Removes what `cp -a` could not preserve for `user`: other owners, the setuid and setgid bits
-    /// that refer to them, and privileged extended attributes.
-    pub fn restrict_to(&mut self, user: &UserCredentials) {
-        let owners = user.choose_owners(self.uid, self.gid);
+    /// that refer to them, and privileged extended attributes. An inode that loses its group gets
+    /// `inherited_gid`, that of a setgid parent.
+    pub fn restrict_to(&mut self, user: &UserCredentials, inherited_gid: Option<u32>) {
+        let owners = user.choose_owners(self.uid, self.gid, inherited_gid);
+        let is_gid_inherited = inherited_gid.is_some() && !user.can_assign_group(self.gid);
         let has_same_owners = owners == (self.uid, self.gid);
         (self.uid, self.gid) = owners;
         if self.kind != FileKind::Directory && !(has_same_owners && user.is_owner(self.uid)) {
@@ -141,6 +143,9 @@ impl ImageInode {
         }
         if user.is_in_group(self.gid) != Some(true) && !user.has_capability(Capability::Fsetid) {
             self.mode &= !SETGID_BIT;
+        }
+        if is_gid_inherited && self.kind == FileKind::Directory {
+            self.mode |= SETGID_BIT;
         }
         if !user.has_capability(Capability::Setfcap) {
             self.security.remove_value(SecurityXattr::Capability);
@@ -153,20 +158,24 @@ impl ImageInode {
 
 impl ImageDirectory {
     /// Makes the summary describe descendants after [`ImageInode::restrict_to`].
-    pub fn restrict_to(&mut self, user: &UserCredentials) {
+    pub fn restrict_to(&mut self, user: &UserCredentials, inherited_gid: Option<u32>) {
         for rules in self.access_rules.iter_mut().flatten() {
-            (rules.uid, rules.gid) = user.choose_owners(rules.uid, rules.gid);
+            (rules.uid, rules.gid) = user.choose_owners(rules.uid, rules.gid, inherited_gid);
         }
     }
 }
 
 impl UserCredentials {
     /// The uid and gid of this user's copy of an inode.
-    fn choose_owners(&self, uid: u32, gid: u32) -> (u32, u32) {
-        if self.has_capability(Capability::Chown) {
-            return (uid, gid);
-        }
-        (self.uid, if self.is_in_group(gid) == Some(true) { gid } else { self.gid })
+    fn choose_owners(&self, uid: u32, gid: u32, inherited_gid: Option<u32>) -> (u32, u32) {
+        (
+            if self.has_capability(Capability::Chown) { uid } else { self.uid },
+            if self.can_assign_group(gid) { gid } else { inherited_gid.unwrap_or(self.gid) },
+        )
+    }
+
+    fn can_assign_group(&self, gid: u32) -> bool {
+        self.has_capability(Capability::Chown) || self.is_in_group(gid) == Some(true)
     }
 }
 

@@ -68,6 +68,16 @@ pub struct AttachOptions {
     pub is_read_only: bool,
     /// Applies [`ImageInode::restrict_to`] to every inode.
     pub new_owner: Option<UserCredentials>,
+    /// The group of the parent, if that has the setgid bit.
+    pub inherited_gid: Option<u32>,
+}
+
+impl AttachOptions {
+    pub const SNAPSHOT: Self = Self { is_read_only: true, new_owner: None, inherited_gid: None };
+
+    pub fn restrict_inode(&self, inode: &mut ImageInode) {
+        self.new_owner.iter().for_each(|user| inode.restrict_to(user, self.inherited_gid));
+    }
 }
 
 /// What an image's own session can do with it.

@@ -82,7 +82,7 @@ fn copy_keeps_setuid_bits_only_with_both_owners() {
     ] {
         let mut inode = create_inode(FileKind::Regular, 0o6755);
         inode.xattrs = ["user.a", "trusted.a"].map(|name| (name.into(), Bytes::new())).into();
-        inode.restrict_to(&user);
+        inode.restrict_to(&user, None);
         assert_eq!((inode.mode, inode.uid, inode.gid, inode.xattrs.len()), expected);
     }
 }

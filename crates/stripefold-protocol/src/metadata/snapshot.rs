@@ -7,18 +7,31 @@ use serde::{Deserialize, Serialize};
 use super::Versioned;
 use crate::image::ImageTree;
 use crate::{
-    AccessRules, EXECUTE_ACCESS, Error, InodeId, Name, READ_ACCESS, Result, Role, Timestamp,
-    UserCredentials, define_request,
+    AccessRules, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result,
+    Role, Timestamp, UserCredentials, define_request,
 };
 
 /// In the root directory. Only a [`SnapshotChange`] changes its entries.
 pub const SNAPSHOT_DIRECTORY_NAME: &[u8] = b".snapshots";
+pub const SNAPSHOT_DIRECTORY_MODE: u16 = 0o555;
 /// Leaves room for a schedule's time and the snapshot's number.
 const MAX_SNAPSHOT_NAME_LENGTH: usize = 200;
 const MAX_SOURCE_PATH_LENGTH: usize = 2048;
 
 pub fn is_snapshot_directory(parent: InodeId, name: &Name) -> bool {
     parent == InodeId::ROOT && name.as_bytes() == SNAPSHOT_DIRECTORY_NAME
+}
+
+/// Only `snapshot create` may add the snapshot directory's name. Any other entry there would block it.
+pub fn check_name_not_reserved(parent: InodeId, name: &Name) -> Result<()> {
+    if is_snapshot_directory(parent, name) { Err(Errno::NotPermitted.into()) } else { Ok(()) }
+}
+
+impl Inode {
+    /// False for a user's entry that had the name before it was reserved.
+    pub fn can_be_snapshot_directory(&self) -> bool {
+        (self.kind, self.mode, self.uid) == (FileKind::Directory, SNAPSHOT_DIRECTORY_MODE, 0)
+    }
 }
 
 /// Identifies a snapshot or a schedule, whether or not its source still exists.

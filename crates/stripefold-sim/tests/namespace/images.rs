@@ -138,7 +138,7 @@ fn read_only_attachment_refuses_every_change() {
     run_image_scenario(async |Scenario { a, .. }| {
         let writer = a.client.begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&[("/d/f", 1)], 100).write_image(&writer, 1 << 20).await.unwrap();
-        let options = AttachOptions { is_read_only: true, new_owner: None };
+        let options = AttachOptions::SNAPSHOT;
         let root = a.attach_image(&create_location(ROOT, "snapshot"), tree, options).await.unwrap();
         let location = locate_path(a, root, "/d/f").await.unwrap();
         let file = a.lookup(&location).await.unwrap().unwrap();

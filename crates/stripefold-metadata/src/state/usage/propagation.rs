@@ -22,6 +22,11 @@ pub struct UsageBatch {
 }
 
 impl UsageBatch {
+    /// A change without a matching entry, with which a test gives `directory` a wrong total.
+    pub fn from_contents_change(index: u64, directory: InodeId, change: TreeUsage) -> Self {
+        Self { index, changes: vec![((directory, ChangeKind::Contents), change)] }
+    }
+
     pub fn list_inodes(&self) -> impl Iterator<Item = InodeId> {
         self.changes.iter().map(|((inode, _), _)| *inode)
     }

@@ -113,3 +113,29 @@ fn cluster_runs_a_schedule() {
     assert_eq!(list_registry()["schedules"], serde_json::json!([]));
     assert!(get_oldest_name().as_str().unwrap().starts_with("often-2"));
 }
+
+#[test]
+fn snapshot_directory_name_is_reserved() {
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    // In an owned tree, creates and renames are acknowledged before a node sees them.
+    run_cli_script(&a, "stripefold tree own .; mkdir -p tree/.snapshots; touch file{,{1..20}}");
+    for command in [
+        "touch",
+        "mv file",
+        "mkdir",
+        "mkfifo",
+        "ln file",
+        "ln -s tree",
+        "mv tree",
+        "stripefold tree clone tree",
+        "stripefold tree import tree",
+    ] {
+        let output = run_cli_script(&a, &format!("! {command} .snapshots 2>&1"));
+        assert!(output.contains("not permitted"), "{command}: {output}");
+    }
+    let path = run_cli_script(&a, "stripefold snapshot create tree name");
+    assert_eq!(list_names(&path), [".snapshots"]);
+    let output = run_cli_script(&a, &format!("! stripefold tree own {path} 2>&1"));
+    assert!(output.contains("Read-only"), "{output}");
+}

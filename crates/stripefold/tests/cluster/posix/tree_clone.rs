@@ -80,3 +80,23 @@ fn fsck_checks_lazy_directories_without_materializing_them() {
     (0..3).for_each(|index| cluster.kill_process(&format!("storage-{index}")));
     assert!(run_failing_command(&mut create_command()).contains("damaged"));
 }
+
+#[test]
+fn clone_in_a_setgid_directory_has_the_groups_of_a_copy() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_cli_script(
+        &a,
+        "mkdir -p source/{foreign,kept}; touch source/{foreign,kept}/file; chgrp -R 3001 source/kept
+        chmod 2755 source/{foreign/file,kept}; install -d -m 2770 -g 3000 team
+        setpriv --reuid 1000 --regid 1000 --groups 3000,3001 sh -ec '
+            cp -a source team/copy; stripefold tree clone source team/clone'
+        stripefold tree clone team/clone captured",
+    );
+    let describe = |path| run_script(&b.join(path), "find . -printf '%p %m %U %G\\n' | sort");
+    assert_eq!(describe("team/clone"), describe("team/copy"));
+    assert_eq!(describe("captured"), describe("team/copy"));
+}

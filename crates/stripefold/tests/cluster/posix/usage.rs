@@ -2,12 +2,20 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::fs::{RenameFlags, renameat_with};
 use serde_json::{Value, json};
+use stripefold::config::ClusterOptions;
+use stripefold_metadata::{PushUsage, UsageBatch};
+use stripefold_platform::Runtime;
+use stripefold_protocol::usage::TreeUsage;
+use stripefold_protocol::{InodeId, Role};
+use stripefold_rpc::ClusterClient;
 
 use super::support::*;
-use crate::harness::{TestCluster, run_command, wait_until};
+use crate::harness::{TestCluster, WAIT_TIMEOUT, run_command, wait_until};
 
 fn run_cli(directory: &Path, script: &str) -> String {
     let function =
@@ -129,4 +137,48 @@ fn clones_and_copies_count_in_full_and_removed_trees_not_at_all() {
     run_cli(&a, "stripefold tree remove jobs/clone; stripefold tree clone source jobs/next");
     wait_for_usage(&b, "stripefold tree usage jobs", 3_000_000, 9);
     run_command(&mut cluster.create_command(&["admin", "fsck"]));
+}
+
+#[test]
+fn whiteout_counts_towards_the_inode_quota() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    run_cli(&a, "mkdir -p job/sub; touch job/{first,second}; stripefold quota set job --inodes 5");
+    wait_for_usage(&a, "stripefold quota show job", 0, 4);
+    let job = File::open(a.join("job")).unwrap();
+    let rename = |source, target| renameat_with(&job, source, &job, target, RenameFlags::WHITEOUT);
+    rename("first", "third").unwrap();
+    assert_errno(rename("third", "refused"), libc::EDQUOT);
+    assert_errno(rename("third", "sub/refused"), libc::EDQUOT);
+    rename("third", "second").unwrap();
+    wait_for_usage(&a, "stripefold quota show job", 0, 5);
+}
+
+#[test]
+fn fsck_reports_a_wrong_total() {
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    run_script(&a, "mkdir -p tree/miscounted");
+    let directory = InodeId(fs::metadata(a.join("tree/miscounted")).unwrap().ino());
+    let batch = UsageBatch::from_contents_change(1, directory, TreeUsage::from_inode_count(7));
+    let request = PushUsage { shard: directory.get_shard(), sender: directory.get_shard(), batch };
+    let credentials = Some(cluster.get_state_directory().join("config/metadata-0.pem"));
+    let options = ClusterOptions { credentials, ..cluster.local.get_cluster_options() };
+    let tokio = tokio::runtime::Runtime::new().unwrap();
+    let runtime = Runtime::from_tokio(tokio.handle().clone());
+    let (deadline, network) =
+        (runtime.now() + WAIT_TIMEOUT, options.create_network(&[Role::Node]).unwrap());
+    let client = ClusterClient::new(runtime, network, options.load_config().unwrap());
+    tokio.block_on(client.wait_for_map_version(1));
+    tokio.block_on(client.call_leader(request.shard, &request, deadline)).unwrap();
+
+    let output = cluster.create_command(&["admin", "fsck"]).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success(), "{report}");
+    for expected in ["\"/tree/miscounted/\"", "inode_count: 8", "\n1 namespace errors"] {
+        assert!(report.contains(expected), "{report}");
+    }
 }

@@ -26,5 +26,5 @@ pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;
-pub use reference_audit::{ReferenceAudit, audit_references};
+pub use reference_audit::{ReferenceAudit, audit_references, visit_image_extents};
 pub use types::*;

@@ -179,21 +179,31 @@ impl ReferenceAudit {
             _ => Ok(()),
         };
         let extents = self.images.get(&image).ok_or(Error::Corrupt("it is deleted".into()))?;
-        extents.iter().try_for_each(check_extent)?;
-        let (mut position, length) = (0, extents.last().map_or(0, Extent::get_end));
-        while position < length {
-            let end = length.min(position + MAX_IMAGE_RECORD_LENGTH as u64);
-            let bytes = reader.read_range(image, position..end).await?;
-            let mut rest = &bytes[..];
-            while let Some(record) = ImageRecord::take_from(&mut rest)? {
-                record.validate()?;
-                record.get_extents().iter().try_for_each(check_extent)?;
-            }
-            if rest.len() == bytes.len() {
-                return Err(Error::Corrupt(format!("the record at {position} is incomplete")));
-            }
-            position = end - rest.len() as u64;
-        }
-        Ok(())
+        visit_image_extents(reader, image, extents, check_extent).await
     }
+}
+
+/// Visits `extents`, which are the content of `image`, and then the extents of its files.
+pub async fn visit_image_extents(
+    reader: &ImageReader,
+    image: ImageId,
+    extents: &[Extent],
+    mut visit_extent: impl FnMut(&Extent) -> Result<()>,
+) -> Result<()> {
+    extents.iter().try_for_each(&mut visit_extent)?;
+    let (mut position, length) = (0, extents.last().map_or(0, Extent::get_end));
+    while position < length {
+        let end = length.min(position + MAX_IMAGE_RECORD_LENGTH as u64);
+        let bytes = reader.read_range(image, position..end).await?;
+        let mut rest = &bytes[..];
+        while let Some(record) = ImageRecord::take_from(&mut rest)? {
+            record.validate()?;
+            record.get_extents().iter().try_for_each(&mut visit_extent)?;
+        }
+        if rest.len() == bytes.len() {
+            return Err(Error::Corrupt(format!("the record at {position} is incomplete")));
+        }
+        position = end - rest.len() as u64;
+    }
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! An operator's side of a rollback: finding out why groups have no leader, and accepting the loss.
 
+mod restore;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
@@ -10,6 +12,8 @@ use stripefold_protocol::history::{
 };
 use stripefold_protocol::{Address, Error, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
+
+pub use self::restore::{recover_all_groups, restart_group};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A group that elects a leader within this time needs no recovery.
@@ -117,19 +121,18 @@ impl Survey {
     }
 }
 
-/// Continues each group that cannot elect a leader from its best reachable replica. It changes
-/// nothing unless every such group has one, and can be repeated after a failure.
-pub async fn accept_rollback(
+/// Waits until all groups have a leader or have had the time to elect one.
+async fn survey_failures(
     cluster: &ClusterClient,
     should_ignore_unreachable: bool,
-) -> Result<Vec<Survivor>> {
+) -> Result<Survey> {
     let runtime = cluster.get_runtime();
     let deadline = runtime.now() + ELECTION_TIMEOUT;
     let survey = loop {
         runtime.sleep(POLL_INTERVAL).await;
         let survey = Survey::collect(cluster).await;
         if !survey.reports.is_empty() && survey.list_failed_groups().is_empty() {
-            return Ok(Vec::new());
+            return Ok(survey);
         } else if runtime.now() >= deadline {
             break survey;
         }
@@ -140,6 +143,16 @@ pub async fn accept_rollback(
     if !should_ignore_unreachable {
         survey.check_reachability()?;
     }
+    Ok(survey)
+}
+
+/// Continues each group that cannot elect a leader from its best reachable replica. It changes
+/// nothing unless every such group has one, and can be repeated after a failure.
+pub async fn accept_rollback(
+    cluster: &ClusterClient,
+    should_ignore_unreachable: bool,
+) -> Result<Vec<Survivor>> {
+    let survey = survey_failures(cluster, should_ignore_unreachable).await?;
     let groups = survey.list_failed_groups().into_iter();
     let survivors: Vec<_> = groups.map(|id| survey.choose_survivor(id)).collect::<Result<_>>()?;
     for Survivor { address, request, .. } in &survivors {

@@ -164,6 +164,36 @@ impl ClusterState {
         changes
     }
 
+    /// The store of a controller whose only replica is `founder`. Heartbeats restore the node
+    /// records. Cohorts are estimated, which affects only the balance.
+    pub(crate) fn encode_from_map(
+        map: ClusterMap,
+        founder: &crate::messages::NodeDescription,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let runs = map.placement_groups.chunk_by(|left, right| {
+            (left.code, left.is_writable) == (right.code, right.is_writable)
+        });
+        let cohorts = runs.zip(0..).flat_map(|(run, cohort)| vec![cohort; run.len()]).collect();
+        let mut draft = Self { map, cohorts, ..Self::default() };
+        crate::planning::nodes::admit_node(&mut draft, founder)?;
+        draft.map.raft_groups.iter_mut().take(1).for_each(|replicas| *replicas = vec![founder.id]);
+        draft
+            .map
+            .replica_plan
+            .leaving_replicas
+            .retain(|(group, _)| *group != RaftGroupId::CONTROLLER);
+        let (mut state, mut store, mut pairs) =
+            (Self::default(), GroupStore::new_in_memory(), Vec::new());
+        for change in state.compute_changes(&draft) {
+            state.apply_change(change, &mut store);
+        }
+        store.scan(&[], &[u8::MAX], &mut |key, value| {
+            pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            ControlFlow::Continue(())
+        })?;
+        Ok(pairs)
+    }
+
     fn copy_header(&self) -> Header {
         Header {
             raft_groups: self.map.raft_groups.clone(),

@@ -8,6 +8,7 @@ mod clock;
 mod guard;
 mod leader;
 mod node;
+pub mod recovery;
 mod requests;
 mod routes;
 mod scope_routes;

@@ -20,8 +20,8 @@ use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
 use crate::stripe_states::{read_image_states, read_stripe_states};
 
 pub struct Routes<'a> {
-    shards: &'a Arc<Shards>,
-    router: &'a mut Router,
+    pub shards: &'a Arc<Shards>,
+    pub router: &'a mut Router,
 }
 
 impl Routes<'_> {
@@ -55,6 +55,7 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     add_lock_routes(&mut routes);
     add_space_routes(&mut routes);
     add_image_routes(&mut routes);
+    crate::recovery::routes::add_recovery_routes(&mut routes);
 }
 
 fn add_image_routes(routes: &mut Routes<'_>) {

@@ -50,7 +50,7 @@ pub async fn read_image_states(
     read_states(&shards, shard, min_index, resources, |reader, item| reader.is_in_use(item)).await
 }
 
-async fn read_states<T: Send + 'static, S: Send + 'static>(
+pub async fn read_states<T: Send + 'static, S: Send + 'static>(
     shards: &Shards,
     shard: ShardId,
     min_index: u64,
@@ -100,7 +100,7 @@ pub async fn confirm_unused(
 }
 
 /// Returns for each item of `request` whether enough followers agree with the leader.
-async fn count_votes<S, R: Request<Response = Vec<S>>>(
+pub async fn count_votes<S, R: Request<Response = Vec<S>>>(
     cluster: &ClusterClient,
     group: &Group<ShardState>,
     request: &R,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::Versioned;
-use crate::{NodeId, RaftGroupId, Role, ShardId, define_request};
+use crate::{ClusterMap, NodeId, RaftGroupId, Role, ShardId, define_request};
 
 /// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
@@ -121,3 +121,22 @@ pub struct StartTimeline {
     pub timeline: u64,
 }
 define_request!(42, StartTimeline => (), Role::ADMIN);
+
+/// Like [`StartTimeline`], for a group of which no replica has survived. A shard starts empty, and
+/// the controller starts with `map`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecreateGroup {
+    pub start: StartTimeline,
+    pub map: ClusterMap,
+}
+define_request!(660, RecreateGroup => (), Role::ADMIN);
+
+/// Gives a metadata node the map of a backup, unless it has one. Fails for another founding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdoptMap(pub ClusterMap);
+define_request!(661, AdoptMap => (), Role::ADMIN);
+
+/// Returns the newest map and the commits that a storage node has seen, also before its restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetWitnessedMap;
+define_request!(662, GetWitnessedMap => (ClusterMap, Progress), Role::ADMIN);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::{Error, Result};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 
 use crate::group::{GroupCore, receive_result};
 use crate::node::Node;
@@ -60,6 +60,8 @@ type Request<M> = (<M as Executable>::Command, Option<TicketRequest<M>>, ReplySe
 /// Accepts commands for one term.
 pub struct Executor<M: Executable> {
     sender: mpsc::Sender<Request<M>>,
+    /// Held while a batch is executed, and during a pause.
+    batch_lock: Arc<Mutex<()>>,
 }
 
 impl<M: Executable> Executor<M> {
@@ -67,15 +69,24 @@ impl<M: Executable> Executor<M> {
     pub fn start(group: Group<M>, term: u64, stop: BoxFuture<'static, ()>) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
         let node = group.node.clone();
+        let batch_lock = Arc::<Mutex<()>>::default();
+        let task_lock = batch_lock.clone();
         let task = node.lifecycle.supervise(async move {
             tokio::select! {
                 biased;
                 () = stop => Ok(()),
-                result = run_executor(group, term, receiver) => result,
+                result = run_executor(group, term, receiver, &task_lock) => result,
             }
         });
         node.runtime.spawn_inline_or_on_thread("raft-execute", task);
-        Self { sender }
+        Self { sender, batch_lock }
+    }
+
+    /// Returns once `group` has applied all executed commands. Further ones wait for the guard.
+    pub async fn pause_execution(&self, group: &Group<M>) -> Result<OwnedMutexGuard<()>> {
+        let guard = self.batch_lock.clone().lock_owned().await;
+        let last_index = group.core.replica.lock().get_last_index();
+        group.wait_until_applied(last_index).await.map(|()| guard)
     }
 
     /// Enqueued at the call, in call order. Resolves after the local apply. `NotLeader` leaves the
@@ -103,6 +114,7 @@ async fn run_executor<M: Executable>(
     group: Group<M>,
     term: u64,
     mut receiver: mpsc::Receiver<Request<M>>,
+    batch_lock: &Mutex<()>,
 ) -> Result<()> {
     let _exclusive_guard = group.core.executor_lock.lock().await;
     let mut requests = Vec::new();
@@ -114,6 +126,7 @@ async fn run_executor<M: Executable>(
                 return Ok(());
             }
             group.node.log_window.wait_for_space().await;
+            let _batch_guard = batch_lock.lock().await;
             copy.prefetch(&group.node, &requests);
             if !copy.execute_batch(&group.node, &group.core, term, &mut requests)? {
                 break;

@@ -62,7 +62,7 @@ impl FrozenChanges {
 }
 
 /// A key range as it was between two entries.
-pub(crate) struct CapturedRange {
+pub struct CapturedRange {
     pub start: Bytes,
     /// `None` if the range includes the last key.
     pub end: Option<Bytes>,
@@ -75,7 +75,12 @@ pub(crate) struct CapturedRange {
 
 impl CapturedRange {
     pub fn scan(&self, visitor: ScanVisitor<'_>) -> Result<()> {
-        let (start, end) = (&self.start[..], self.end.as_deref());
+        self.scan_from(&self.start, visitor)
+    }
+
+    /// `start` must be in the range.
+    pub fn scan_from(&self, start: &[u8], visitor: ScanVisitor<'_>) -> Result<()> {
+        let end = self.end.as_deref();
         let scan_store = |visitor: ScanVisitor<'_>| {
             self.store.scan_to_end(&*self.reader, self.key_space, start, &mut |key, value| {
                 if end.is_none_or(|end| key < end) {
@@ -198,7 +203,7 @@ impl GroupStore {
     }
 
     /// Copies only the range's changes since the last checkpoint. `None` for an empty range.
-    pub(crate) fn capture_range(&self, start: Bytes, end: Option<Bytes>) -> Option<CapturedRange> {
+    pub fn capture_range(&self, start: Bytes, end: Option<Bytes>) -> Option<CapturedRange> {
         let Backing::Stored(store, key_space) = &self.backing else { return None };
         if end.as_ref().is_some_and(|end| *end <= start) {
             return None;

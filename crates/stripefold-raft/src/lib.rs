@@ -42,7 +42,7 @@ pub use cache_misses::CacheMisses;
 pub use comparison::PREFER_LEADER_KEY;
 pub use executor::{Executable, Executor, Preview, TicketRequest};
 pub use group::{FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH};
-pub use group_store::GroupStore;
+pub use group_store::{CapturedRange, GroupStore};
 pub use host::RaftHost;
 pub use lifecycle::is_damage;
 pub use members::{GroupMembers, MembershipChange};

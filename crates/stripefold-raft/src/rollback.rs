@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stripefold_protocol::history::{MAX_NUMBER, ReplicaSummary, TIMELINE_LENGTH, get_timeline};
 use stripefold_protocol::{Error, RaftGroupId, Result};
 
@@ -43,20 +44,33 @@ impl RaftHost {
     }
 
     /// Makes the local replica the only member of the group. Entries that only other replicas hold
-    /// are lost, and those replicas need a snapshot.
-    pub async fn start_timeline(&self, group: RaftGroupId, timeline: u64) -> Result<()> {
+    /// are lost, and those replicas need a snapshot. A replica without state needs `initial_pairs`,
+    /// in ascending order, and any other refuses them.
+    pub async fn start_timeline(
+        &self,
+        group: RaftGroupId,
+        timeline: u64,
+        initial_pairs: Option<Vec<(Bytes, Bytes)>>,
+    ) -> Result<()> {
         if timeline >= get_timeline(MAX_NUMBER) {
             return Err(Error::Invalid(format!("timeline {timeline} is too large")));
         }
-        self.change_group(group, move |node| restart_log(node, group, timeline)).await
+        self.change_group(group, move |node| restart_log(node, group, timeline, initial_pairs))
+            .await
     }
 }
 
 /// Installs the replica's own state as a snapshot at the start of `timeline`.
-async fn restart_log(node: Arc<Node>, id: RaftGroupId, timeline: u64) -> Result<()> {
+async fn restart_log(
+    node: Arc<Node>,
+    id: RaftGroupId,
+    timeline: u64,
+    initial_pairs: Option<Vec<(Bytes, Bytes)>>,
+) -> Result<()> {
     let group = node.find_group(id).ok_or(Error::WrongNode)?;
     let _incoming = group.incoming_snapshot.lock().await;
-    let last_index = group.update(&node, |replica| replica.end_timeline(timeline))?;
+    let last_index =
+        group.update(&node, |replica| replica.end_timeline(timeline, initial_pairs.is_none()))?;
     let mut applied_index = group.replica.lock().watch_applied_index();
     applied_index.wait_for(|index| *index >= last_index).await.map_err(|_| Error::WrongNode)?;
     let job_group = group.clone();
@@ -64,9 +78,19 @@ async fn restart_log(node: Arc<Node>, id: RaftGroupId, timeline: u64) -> Result<
 
     let start = timeline * TIMELINE_LENGTH;
     let members = GroupMembers { voters: [node.id].into(), ..GroupMembers::default() };
-    let key_space = group.applied.read().checkpoint.key_space;
-    install_snapshot(&node, &group, key_space, EntryId { term: start, index: start }, members)
-        .await?;
+    let mut key_space = group.applied.read().checkpoint.key_space;
+    if let Some(pairs) = initial_pairs {
+        let write_pairs = move |node: &Node| {
+            let key_space = node.store.allocate_key_space(id)?;
+            node.store.write_bulk(key_space, &pairs).map(|()| key_space)
+        };
+        key_space = node.run_disk_job(write_pairs).await?;
+    }
+    let applied = EntryId { term: start, index: start };
+    let replaced_key_space = install_snapshot(&node, &group, key_space, applied, members).await?;
+    if replaced_key_space != key_space {
+        node.store.delete_key_space(replaced_key_space);
+    }
     tracing::warn!(group = %id, timeline, last_index, "started a new timeline");
     Ok(())
 }

@@ -85,7 +85,7 @@ impl Launcher {
 
         let node = Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store));
         let mut router = service::create_router(&node);
-        witness.add_route(&mut router);
+        witness.add_routes(self.cluster.clone(), &mut router);
         let address = &self.config.listen_address;
         // Only a map says which certificates are revoked.
         let _server =
@@ -99,7 +99,11 @@ impl Launcher {
             spawn_scoped_thread(
                 &runtime,
                 "storage-witness",
-                witness.persist_progress(self.platform.clone()),
+                futures::future::join(
+                    witness.persist_progress(self.platform.clone()),
+                    Witness::persist_maps(node.clone(), self.platform.clone()),
+                )
+                .map(drop),
             ),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
             runtime.spawn_scoped(repair::repair_fragments(node.clone())),

@@ -2,6 +2,8 @@
 //!
 //! Each change overwrites one of two files without a sync, which outlasts the process. That file is
 //! synced when the other takes over, so a power loss always leaves one of them.
+//!
+//! It also keeps the cluster map, without which a restored metadata tier cannot find moved fragments.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,14 +11,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stripefold_disk::{overwrite_record_file, read_record_file};
+use stripefold_disk::{overwrite_record_file, read_record_file, write_record_file};
 use stripefold_platform::{Disk, NodePlatform};
-use stripefold_protocol::history::{ExchangeProgress, Progress};
-use stripefold_protocol::{NodeId, NodeKind, Result};
+use stripefold_protocol::history::{ExchangeProgress, GetWitnessedMap, Progress};
+use stripefold_protocol::{ClusterMap, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::Notify;
 
 const FILE_NAMES: [&str; 2] = ["metadata-progress-0", "metadata-progress-1"];
+const MAP_FILE_NAME: &str = "witnessed-map";
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -24,6 +27,8 @@ pub struct Witness {
     node_id: NodeId,
     progress: Mutex<Progress>,
     changed: Notify,
+    /// The map on the disk when the process started.
+    stored_map: Arc<ClusterMap>,
     /// The file that can be overwritten first without losing anything.
     first_file_index: usize,
 }
@@ -35,7 +40,8 @@ impl Witness {
         let [mut progress, second]: [Progress; 2] = FILE_NAMES.map(read_file);
         let first_file_index = usize::from(!progress.merge(&second));
         let (progress, changed) = (Mutex::new(progress), Notify::new());
-        Arc::new(Self { node_id, progress, changed, first_file_index })
+        let stored_map = read_record_file(disk, MAP_FILE_NAME).ok().flatten().unwrap_or_default();
+        Arc::new(Self { node_id, progress, changed, stored_map, first_file_index })
     }
 
     fn build_message(&self) -> ExchangeProgress {
@@ -46,7 +52,14 @@ impl Witness {
         self.progress.lock().0.keys().map(|(founding_id, _)| *founding_id).collect()
     }
 
-    pub fn add_route(self: &Arc<Self>, router: &mut Router) {
+    pub fn add_routes(self: &Arc<Self>, cluster: ClusterClient, router: &mut Router) {
+        let witness = self.clone();
+        router.route(move |_, _: GetWitnessedMap| {
+            let map = std::cmp::max_by_key(witness.stored_map.clone(), cluster.get_map(), |map| {
+                map.version
+            });
+            std::future::ready(Ok((ClusterMap::clone(&map), witness.build_message().progress)))
+        });
         let witness = self.clone();
         router.route(move |_, request: ExchangeProgress| {
             let response = witness.build_message();
@@ -82,6 +95,20 @@ impl Witness {
                     self.changed.notify_one();
                 }
             }
+        }
+    }
+
+    /// Blocks on the disk. Only a controller that has accepted the node can replace the stored map.
+    pub async fn persist_maps(node: Arc<crate::node::Node>, platform: NodePlatform) {
+        node.wait_until_joined().await;
+        let mut version = 0;
+        loop {
+            let map = node.cluster.wait_for_map(|map| map.version > version).await;
+            match write_record_file(&*platform.disk, MAP_FILE_NAME, &map).await {
+                Ok(()) => version = map.version,
+                Err(error) => tracing::warn!(%error, "cannot write the cluster map"),
+            }
+            platform.runtime.sleep(SYNC_INTERVAL).await;
         }
     }
 

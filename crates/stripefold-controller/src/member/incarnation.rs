@@ -9,7 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::{Disk, NodePlatform, Task};
 use stripefold_protocol::controller::HeartbeatVerdict;
-use stripefold_protocol::history::{DescribeReplicas, ExchangeProgress, StartTimeline};
+use stripefold_protocol::history::{
+    AdoptMap, DescribeReplicas, ExchangeProgress, RecreateGroup, StartTimeline,
+};
 use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_raft::{Group, RaftHost, StateMachine};
 use stripefold_rpc::Router;
@@ -25,7 +27,7 @@ use crate::messages::{
     AnnounceNode, ConfirmQuorum, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
 };
 use crate::planning::replicas::iterate_group_ids;
-use crate::state::ControllerMachine;
+use crate::state::{ClusterState, ControllerMachine};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
@@ -144,15 +146,45 @@ impl<S: StateMachine> Incarnation<S> {
             std::future::ready(Ok(incarnation.witnesses.handle_exchange(request)))
         });
         let incarnation = self.clone();
-        router.route(move |_, StartTimeline { node, group, timeline }| {
-            let incarnation = incarnation.clone();
+        router.route(move |_, start| incarnation.clone().start_timeline(start, None));
+        let incarnation = self.clone();
+        router.route(move |_, RecreateGroup { start, map }| {
+            incarnation.clone().start_timeline(start, Some(map))
+        });
+        let member = self.member.clone();
+        router.route(move |_, AdoptMap(map)| {
+            let member = member.clone();
             async move {
-                if node != incarnation.node_id {
-                    return Err(Error::WrongNode);
+                let MemberState { platform, cluster, founding, .. } = &*member;
+                if !founding.has_map() {
+                    founding.adopt_map(platform, cluster, map).await
+                } else if cluster.get_map().replica_plan.founding_id == map.replica_plan.founding_id
+                {
+                    Ok(())
+                } else {
+                    Err(Error::Invalid("the backup belongs to another file system".into()))
                 }
-                incarnation.host.start_timeline(group, timeline).await
             }
         });
+    }
+
+    /// With `map`, the group is created again without its previous state.
+    async fn start_timeline(
+        self: Arc<Self>,
+        StartTimeline { node, group, timeline }: StartTimeline,
+        map: Option<ClusterMap>,
+    ) -> Result<()> {
+        if node != self.node_id {
+            return Err(Error::WrongNode);
+        }
+        let mut initial_pairs = map.is_some().then(Vec::new);
+        if let Some(map) = map.filter(|_| group == RaftGroupId::CONTROLLER) {
+            initial_pairs = Some(ClusterState::encode_from_map(map, &self.member.describe_node())?);
+            if !self.replicas.lock().contains_key(&group) {
+                self.open_replica(group, &[]).await?;
+            }
+        }
+        self.host.start_timeline(group, timeline, initial_pairs).await
     }
 
     /// Ends with damage of the disk, or with an error that ends the process.

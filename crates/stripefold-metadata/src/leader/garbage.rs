@@ -133,8 +133,8 @@ impl Collector {
         let leader = self.leader.clone();
         let collection = &leader.early_collection;
         let request = collection.find_request();
-        let (applied_index, has_garbage) =
-            leader.read(|reader| (reader.index, reader.has_garbage()));
+        let (applied_index, has_garbage) = leader
+            .read(|reader| (reader.index, reader.has_garbage() && !reader.state.needs_repair()));
         let old_index = self.retention_clock.advance(leader.runtime.now(), applied_index);
         let settled_index = self.unlink_clock.advance(leader.runtime.now(), applied_index);
         let inode_index = old_index.max(leader.update_pinned_index());

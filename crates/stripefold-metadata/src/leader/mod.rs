@@ -19,6 +19,7 @@ mod materialization;
 mod pack_compaction;
 mod packing;
 mod quotas;
+mod recovery;
 mod removal;
 mod sessions;
 mod snapshot_schedules;
@@ -203,9 +204,13 @@ impl Leader {
         self.check_configured()
     }
 
-    /// A new shard has no root directory and knows no other shards until it is configured.
+    /// A new shard has no root directory and knows no other shards until it is configured. One that
+    /// is being restored is incomplete too.
     fn check_configured(&self) -> Result<()> {
-        let is_configured = self.read(|reader| reader.state.get_configuration().shard_count > 0);
+        let is_configured = self.read(|Reader { state, .. }| {
+            state.get_configuration().shard_count > 0
+                && state.get_rewrite().is_none_or(|rewrite| !rewrite.is_restore)
+        });
         if is_configured { Ok(()) } else { Err(Error::Busy) }
     }
 

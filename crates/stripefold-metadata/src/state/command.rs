@@ -97,6 +97,8 @@ pub enum Command {
     ReceiveUsage(stripefold_protocol::ShardId, super::UsageBatch),
     ApplyUsageChanges,
     EvictClient(stripefold_protocol::ClientId),
+    ChangeBackup(u64, super::BackupChange),
+    Rewrite(u64, super::RewriteChange),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

@@ -41,7 +41,7 @@ impl<T> GarbageItem<T> {
 }
 
 impl GarbageQueue {
-    fn build_key(self, index: u64, suffix: &[u8]) -> Vec<u8> {
+    pub(super) fn build_key(self, index: u64, suffix: &[u8]) -> Vec<u8> {
         let prefix = match self {
             Self::UnlinkedInodes => Prefix::UnlinkedInodes,
             Self::RetainedStripes => Prefix::RetainedStripes,

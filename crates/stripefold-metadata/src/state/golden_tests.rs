@@ -10,6 +10,8 @@ stripefold_golden::define_golden_tests!(
     "disk-2",
     fence: super::removal::Fence,
     header: Header,
+    backup: (u64, backups::Backup),
+    recovery: rewrite::Recovery,
     access_batch: access_times::AccessBatch,
     inode: inodes::InodeRecord,
     partition: directories::Partition,

@@ -60,6 +60,9 @@ pub enum Prefix {
     Copies = 135,
     SessionClients = 190,
     EvictedClients = 191,
+    Backups = 180,
+    BackupStripes = 181,
+    Recovery = 182,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

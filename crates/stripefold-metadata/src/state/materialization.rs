@@ -37,7 +37,7 @@ pub struct ImageSource {
     /// The file that the next record can continue, and the end of its last extent.
     last_file: Option<(InodeId, u64)>,
     /// The part of the directory's usage that no entry has replaced yet.
-    lazy_usage: TreeUsage,
+    pub(super) lazy_usage: TreeUsage,
 }
 
 /// A file with names that are not materialized yet.

@@ -2,6 +2,7 @@
 
 mod access_times;
 mod attachments;
+mod backups;
 mod capability_key;
 mod captures;
 mod clients;
@@ -27,6 +28,8 @@ mod prefetch;
 mod queries;
 mod reference_scan;
 mod removal;
+pub mod repair;
+mod rewrite;
 mod sessions;
 mod shared_extents;
 mod snapshots;
@@ -69,6 +72,7 @@ use stripefold_protocol::{
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
+pub use self::backups::{BackupChange, BackupStatus, BackupSummary};
 pub use self::captures::{Capture, Captures};
 pub use self::command::*;
 pub use self::exclusive::find_covering_directory;
@@ -84,6 +88,9 @@ pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
+pub use self::rewrite::{
+    KEY_RANGE, KeyChanges, KeyPage, Rewrite, RewriteChange, is_replaced_by_restore,
+};
 use self::sessions::Session;
 pub use self::splits::PartitionSummary;
 pub use self::steps::{Step, StepId, StepOutput, StepValue};
@@ -151,6 +158,9 @@ pub struct ShardState {
     packers: Table<PackSource, SessionId>,
     /// The images that their sessions still pin.
     open_images: Table<ImageId, ()>,
+    backups: Table<u64, backups::Backup>,
+    /// One row.
+    recovery: Table<(), rewrite::Recovery>,
 }
 
 impl ShardState {
@@ -165,6 +175,13 @@ impl ShardState {
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
+        if self.get_rewrite().is_some() && !matches!(command, Command::Rewrite(..)) {
+            return Ok(Output {
+                index,
+                reply: Reply::Refused(Error::Busy),
+                events: Events::default(),
+            });
+        }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
         let mut applier = Applier { is_format_1, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
@@ -204,6 +221,8 @@ impl ShardState {
             staged_windows,
             packers,
             open_images,
+            backups,
+            recovery,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
@@ -231,6 +250,8 @@ impl ShardState {
         staged_windows.observe_change(key, value)?;
         packers.observe_change(key, value)?;
         open_images.observe_change(key, value)?;
+        backups.observe_change(key, value)?;
+        recovery.observe_change(key, value)?;
         Ok(())
     }
 }
@@ -294,6 +315,8 @@ impl StateMachine for ShardState {
             staged_windows: Table::load(Prefix::StagedWindows, store)?,
             packers: Table::load(Prefix::Packers, store)?,
             open_images: Table::load(Prefix::OpenImages, store)?,
+            backups: Table::load(Prefix::Backups, store)?,
+            recovery: Table::load(Prefix::Recovery, store)?,
         })
     }
 
@@ -399,6 +422,8 @@ impl<'a> Applier<'a> {
             Command::CommitPack(pack) => self.commit_pack(pack)?,
             Command::Materialize(records) => self.materialize_records(records)?,
             Command::ReleaseImages(items) => self.release_images(items)?,
+            Command::ChangeBackup(id, change) => self.change_backup(id, change)?,
+            Command::Rewrite(id, change) => self.change_rewrite(id, change)?,
             Command::PurgeHolds(items) => self.purge_holds(items)?,
         }
         Ok(Reply::Done)

@@ -170,6 +170,7 @@ impl Reader<'_> {
         let state = self.state;
         ShardStatistics {
             is_disk_full: false,
+            needs_repair: state.needs_repair(),
             inode_count: state.header.inode_count,
             stripe_count: state.header.stripe_count,
             miscounted_stripe_count: self.count_miscounted_stripes(),

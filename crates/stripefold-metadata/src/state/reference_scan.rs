@@ -27,7 +27,7 @@ const IMAGE_PREFIXES: &[Prefix] = &[
     Prefix::ReleasedHolds,
 ];
 const FILE_PREFIXES: &[Prefix] =
-    &[Prefix::InodeBatches, Prefix::Inode, Prefix::Extent, Prefix::Stripe];
+    &[Prefix::InodeBatches, Prefix::Inode, Prefix::Extent, Prefix::BackupStripes, Prefix::Stripe];
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
 impl Reader<'_> {
@@ -122,6 +122,10 @@ impl Reader<'_> {
                     has_extent_keys,
                 }));
                 rows.extend(extents.iter().flatten().filter_map(|row| describe_extent(inode, row)));
+            }
+            Prefix::BackupStripes => {
+                let stripe = decode::<stripefold_protocol::Stripe>(value)?.id;
+                rows.push(ReferenceRow::Extent { inode: InodeId::default(), stripe, length: 1 });
             }
             Prefix::Extent => {
                 rows.extend(describe_extent(

@@ -71,6 +71,13 @@ pub struct PartitionSummary {
     subdirectory_count: u32,
 }
 
+impl PartitionSummary {
+    pub(super) fn new(shard: ShardId, partition: &Partition) -> Self {
+        let Partition { change_count, subdirectory_count, .. } = *partition;
+        Self { shard, change_count, subdirectory_count }
+    }
+}
+
 impl ShardState {
     pub fn list_dirty_partitions(&self) -> impl Iterator<Item = (InodeId, PartitionSummary)> {
         self.dirty_partitions.iter().map(|(directory, summary)| (*directory, *summary))
@@ -215,11 +222,7 @@ impl Applier<'_> {
     }
 
     pub(super) fn mark_partition_dirty(&mut self, directory: InodeId, partition: &Partition) {
-        let summary = PartitionSummary {
-            shard: self.state.id,
-            change_count: partition.change_count,
-            subdirectory_count: partition.subdirectory_count,
-        };
+        let summary = PartitionSummary::new(self.state.id, partition);
         self.state.dirty_partitions.insert(self.store, directory, summary);
     }
 

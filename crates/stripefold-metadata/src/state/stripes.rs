@@ -113,6 +113,7 @@ impl Reader<'_> {
     /// Fails with `Stale` unless `stripe` can get further references. Garbage stays garbage (I5).
     pub fn check_stripe_referenced(&self, stripe: StripeId) -> Result<()> {
         match self.read_count(stripe)?.0 {
+            StoredCount::Bytes(1) if self.has_backup_reference(stripe)? => Err(Errno::Stale.into()),
             StoredCount::Bytes(1..) | StoredCount::Damaged => Ok(()),
             StoredCount::Bytes(0) | StoredCount::Absent => Err(Errno::Stale.into()),
         }
@@ -136,7 +137,8 @@ impl Reader<'_> {
             StoredCount::Bytes(0) if self.has_marker(stripe)? => StripeState::Committed,
             // The deletion can have passed the asking node already, so that node has to ask again.
             StoredCount::Bytes(0) => StripeState::Unreferenced,
-            StoredCount::Absent if can_commit => StripeState::Pending,
+            // Another shard or a later backup can refer to a stripe that a rollback has forgotten.
+            StoredCount::Absent if can_commit || self.state.needs_repair() => StripeState::Pending,
             StoredCount::Absent => StripeState::Dead,
         })
     }
@@ -152,6 +154,16 @@ impl Applier<'_> {
         &mut self,
         references: ReferenceChanges,
         queue: GarbageQueue,
+    ) -> Result<()> {
+        self.update_counts(references, queue, u64::MAX)
+    }
+
+    /// Only backups that began before `backup_end_index` retain a stripe.
+    pub(super) fn update_counts(
+        &mut self,
+        references: ReferenceChanges,
+        queue: GarbageQueue,
+        backup_end_index: u64,
     ) -> Result<()> {
         for ReferenceChange { stripe, is_new, byte_count } in references.0.into_values() {
             // The attachment of the extent's inode keeps the stripes of other shards.
@@ -173,6 +185,9 @@ impl Applier<'_> {
             let count = count
                 .filter(|count| *count < UNKNOWN_COUNT)
                 .unwrap_or_else(|| self.report_wrong_count(stripe.id, previous, byte_count));
+            let is_retained =
+                count == 0 && !is_new && self.retain_for_backup(stripe, backup_end_index);
+            let count = count + u64::from(is_retained);
             let is_sparse = |count| count <= u64::from(stripe.length) / 2;
             let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
             let key = build_stripe_key(stripe.id);
@@ -192,7 +207,7 @@ impl Applier<'_> {
             }
             if count == 0 {
                 self.enqueue_stripe(queue, stripe);
-            } else if stripe.id.is_pack() && is_sparse(count) && !was_sparse {
+            } else if stripe.id.is_pack() && is_sparse(count) && !was_sparse && !is_retained {
                 self.enqueue_stripe(GarbageQueue::SparsePacks, stripe);
             }
         }

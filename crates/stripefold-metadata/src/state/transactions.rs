@@ -154,8 +154,9 @@ impl Applier<'_> {
         origin: Option<(SessionId, u64)>,
         workflow: Workflow,
     ) -> Result<Progress> {
-        let number = self.state.header.next_transaction_number;
-        self.state.header.next_transaction_number += 1;
+        // Other shards have recorded results under the numbers of an abandoned timeline.
+        let number = self.state.header.next_transaction_number.max(self.state.timeline_start);
+        self.state.header.next_transaction_number = number + 1;
         let transaction = Transaction {
             origin,
             cache: self.cache,

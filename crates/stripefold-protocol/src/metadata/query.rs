@@ -205,4 +205,6 @@ pub struct ShardStatistics {
     pub transaction_count: u64,
     /// The metadata disks accept no further data.
     pub is_disk_full: bool,
+    /// The shard was rolled back or restored, and deletes nothing until `admin repair` has run.
+    pub needs_repair: bool,
 }

@@ -146,10 +146,13 @@ impl Replica {
 
     /// Leaves the group and commits the whole log, any of which can have been acknowledged. Returns
     /// its last index. [`Self::finish_installation`] continues with `timeline`.
-    pub fn end_timeline(&mut self, timeline: u64) -> Result<u64> {
+    pub fn end_timeline(&mut self, timeline: u64, should_have_state: bool) -> Result<u64> {
         let last_index = self.raft.raft_log.last_index();
         let known_timeline = get_timeline(self.raft.term.max(self.get_witnessed_index()));
-        if self.phase != Phase::Open || !self.has_usable_state() || timeline <= known_timeline {
+        if self.phase != Phase::Open
+            || self.has_usable_state() != should_have_state
+            || timeline <= known_timeline
+        {
             return Err(Error::Invalid(format!(
                 "group {} cannot start timeline {timeline}: it is {:?} at index {last_index} and \
                  knows timeline {known_timeline}",

@@ -1,5 +1,6 @@
 //! `stripefold admin`.
 
+mod backup;
 pub mod certificate_index;
 pub mod certificates;
 mod clients;
@@ -19,6 +20,7 @@ use certificates::{CertificateCommand, find_certificate};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
 use stripefold_controller::recovery::accept_rollback;
+use stripefold_metadata::recovery::{cancel_repair, repair_shards};
 use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
@@ -26,6 +28,7 @@ use stripefold_rpc::ClusterClient;
 use crate::config::ClusterOptions;
 use crate::status::fetch_status;
 
+const REPAIR_INSTRUCTIONS: &str = "Stop all mounts and run `stripefold admin repair`";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -53,6 +56,16 @@ enum AdminCommand {
         /// Continue without the nodes that do not answer, and discard their data if they return
         #[arg(long)]
         ignore_unreachable: bool,
+    },
+    /// Back up or restore the metadata
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
+    /// After accept-rollback or a restore, make the shards agree and name what is lost; mounts must
+    /// be restarted
+    Repair {
+        /// Resume the shards after a repair that has failed before its first change
+        #[arg(long)]
+        cancel: bool,
     },
     #[command(flatten)]
     Online(OnlineCommand),
@@ -148,11 +161,23 @@ impl AdminArguments {
                         print_line!("{survivor}");
                     }
                     print_line!(
-                        "Restart all mounts, wait for health ok, and run `stripefold admin fsck`"
+                        "{REPAIR_INSTRUCTIONS}"
                     );
                     Ok(())
                 })
             }
+            AdminCommand::Backup(command) => self.cluster.run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
+            AdminCommand::Repair { cancel } => self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                if cancel {
+                    return Ok(cancel_repair(&cluster).await?);
+                }
+                let findings = repair_shards(&cluster).await.context("cannot repair the shards")?;
+                for finding in &findings {
+                    print_line!("{finding}");
+                }
+                print_line!("Repaired with {} findings; wait for health ok, run `stripefold admin fsck`, and mount again", findings.len());
+                Ok(())
+            }),
             AdminCommand::Online(command) => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
                     command.run(&cluster, &self.cluster).await

@@ -1,0 +1,59 @@
+//! A leader's part in backups, restores and repairs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefold_protocol::metadata::Versioned;
+use stripefold_protocol::{Error, Result};
+use stripefold_raft::CapturedRange;
+use tokio::sync::OwnedMutexGuard;
+
+use super::Leader;
+use crate::recovery::requests::HashKeys;
+use crate::recovery::routes::{hash_page, read_page};
+use crate::state::{BackupChange, BackupStatus, Command, KEY_RANGE, KeyPage};
+use crate::stripe_states::count_votes;
+
+impl Leader {
+    /// The captured state stays current until the guard is dropped or the term ends.
+    pub async fn capture_state(
+        &self,
+        backup: u64,
+    ) -> Result<(OwnedMutexGuard<()>, Versioned<CapturedRange>)> {
+        let guard = self.run_while_leading(self.executor.pause_execution(&self.group)).await??;
+        self.group.read(|state, store, index| {
+            if state.list_backups().get(&backup).is_none_or(|row| row.status != BackupStatus::Open)
+            {
+                return Err(Error::Invalid(format!("backup {backup:016x} is not open")));
+            }
+            let range = store.capture_range(KEY_RANGE.start.into(), Some(KEY_RANGE.end.into()));
+            let value = range.filter(|_| state.get_rewrite().is_none()).ok_or(Error::Busy)?;
+            Ok((guard, Versioned { index, value }))
+        })
+    }
+
+    /// Unlike [`Self::confirm_leadership`], it succeeds in an empty shard and during a restore.
+    pub async fn confirm_term(&self) -> Result<()> {
+        self.group.confirm_leadership().await?;
+        if self.is_current() { Ok(()) } else { Err(self.create_not_leader_error()) }
+    }
+
+    /// During a rewrite, returns a page that the stores of a majority contain (I10).
+    pub async fn read_confirmed_keys(self: Arc<Self>, start: Bytes) -> Result<KeyPage> {
+        self.confirm_term().await?;
+        let (leader, key) = (self.clone(), start.clone());
+        let read = move || leader.read(|reader| Ok((reader.index, read_page(reader, key)?)));
+        let (min_index, page) = self.stop_on_disk_error(self.runtime.run_blocking(read).await)?;
+        let (request, expected) =
+            (HashKeys { shard: self.shard, min_index, start }, hash_page(&page));
+        let votes =
+            count_votes(&self.cluster, &self.group, &request, 1, |_, hash| hash == expected);
+        if votes.await? == [true] { Ok(page) } else { Err(Error::Busy) }
+    }
+
+    pub(super) async fn seal_abandoned_backups(self: &Arc<Self>) {
+        for id in self.read(|reader| reader.state.list_abandoned_backups()) {
+            drop(self.propose(Command::ChangeBackup(id, BackupChange::Seal)).await);
+        }
+    }
+}

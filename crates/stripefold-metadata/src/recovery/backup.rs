@@ -1,0 +1,125 @@
+//! Takes, lists and releases backups.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use stripefold_protocol::{Address, Error, Result, ShardId};
+use stripefold_rpc::ClusterClient;
+
+use super::backup_file::{BackupFile, Manifest};
+use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, ResumeShard};
+use super::{list_shards, update_shards};
+use crate::state::{BackupChange, BackupSummary, KEY_RANGE};
+
+const MAX_CAPTURE_COUNT: usize = 10;
+const CAPTURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Writes the state of all shards at one instant to `file`. Its stripes stay until [`release_backup`].
+pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<Manifest> {
+    let id = cluster.get_runtime().generate_u64();
+    let result = write_backup(cluster, id, file).await;
+    if result.is_err()
+        && let Err(error) = release_backup(cluster, id).await
+    {
+        tracing::warn!(%error, "cannot release the failed backup {id:016x}");
+    }
+    result
+}
+
+async fn write_backup(cluster: &ClusterClient, id: u64, file: impl Write) -> Result<Manifest> {
+    let mut attempt_count = 0;
+    let (shards, capture, sources) = loop {
+        let (shards, capture) = (list_shards(cluster).await?, cluster.get_runtime().generate_u64());
+        // This also finds the leaders, so that none is paused during another's election.
+        update_shards(cluster, &shards, Some(RecoveryChange::Backup(id, BackupChange::Begin)))
+            .await?;
+        attempt_count += 1;
+        match capture_shards(cluster, &shards, id, capture).await {
+            Err(_) if attempt_count < MAX_CAPTURE_COUNT => {
+                cluster.get_runtime().sleep(2 * CAPTURE_TIMEOUT).await
+            }
+            result => break (shards, capture, result?),
+        }
+    };
+    let states =
+        update_shards(cluster, &shards, Some(RecoveryChange::Backup(id, BackupChange::Seal)))
+            .await?;
+    let times = states.iter().filter_map(|state| Some(state.backups.get(&id)?.time));
+    let manifest = Manifest {
+        id,
+        time: times.max().unwrap_or_default(),
+        map: (*cluster.get_map()).clone(),
+        indexes: sources.iter().map(|(_, index)| *index).collect(),
+    };
+    let mut file = BackupFile::create(file, &manifest)?;
+    let mut requests = Vec::from_iter(shards.iter().map(|&shard| ReadCapturedKeys {
+        shard,
+        capture,
+        start: KEY_RANGE.start.into(),
+    }));
+    while !requests.is_empty() {
+        let timeout = cluster.get_settings().request_timeout;
+        let reads = requests.iter().map(|request| {
+            cluster.get_rpc().call(&sources[usize::from(request.shard.0)].0, request, timeout)
+        });
+        let pages = try_join_all(reads).await?;
+        for (request, page) in std::mem::take(&mut requests).into_iter().zip(pages) {
+            requests
+                .extend(page.next_key.clone().map(|start| ReadCapturedKeys { start, ..request }));
+            file.write_page(&Some((request.shard, page)))?;
+        }
+    }
+    file.write_page(&None).map(|()| manifest)
+}
+
+/// Returns the address and the log index of each capture. All shards are paused between the two
+/// rounds of requests, so their captures are of one instant.
+async fn capture_shards(
+    cluster: &ClusterClient,
+    shards: &[ShardId],
+    backup: u64,
+    capture: u64,
+) -> Result<Vec<(Address, u64)>> {
+    let deadline = cluster.get_runtime().now() + CAPTURE_TIMEOUT;
+    let captures = shards.iter().map(|&shard| async move {
+        (
+            shard,
+            cluster.call_leader(shard, &CaptureShard { shard, backup, capture }, deadline).await,
+        )
+    });
+    let resumptions = join_all(captures).await.into_iter().map(|(shard, reply)| async move {
+        let reply = reply?;
+        let address =
+            cluster.get_map().nodes.get(&reply.value).ok_or(Error::WrongNode)?.address.clone();
+        cluster.get_rpc().call(&address, &ResumeShard { shard, capture }, CAPTURE_TIMEOUT).await?;
+        Ok((address, reply.index))
+    });
+    let sources = join_all(resumptions).await.into_iter().collect::<Result<_>>()?;
+    let states = update_shards(cluster, shards, None).await?;
+    if states.iter().any(|state| usize::from(state.shard_count) > shards.len()) {
+        return Err(Error::Unavailable("shards were added during the backup".into()));
+    }
+    Ok(sources)
+}
+
+/// Each backup has the most advanced status that a shard reports.
+pub async fn list_backups(cluster: &ClusterClient) -> Result<BTreeMap<u64, BackupSummary>> {
+    let states = update_shards(cluster, &list_shards(cluster).await?, None).await?;
+    let mut backups = Vec::from_iter(states.into_iter().flat_map(|state| state.backups));
+    backups.sort_by_key(|(_, backup)| (backup.status, backup.time));
+    Ok(backups.into_iter().collect())
+}
+
+/// Lets the shards delete the stripes that only backup `id` needs. Idempotent.
+pub async fn release_backup(cluster: &ClusterClient, id: u64) -> Result<()> {
+    let (shards, change) =
+        (list_shards(cluster).await?, Some(RecoveryChange::Backup(id, BackupChange::Release)));
+    while update_shards(cluster, &shards, change.clone())
+        .await?
+        .iter()
+        .any(|state| state.backups.contains_key(&id))
+    {}
+    Ok(())
+}

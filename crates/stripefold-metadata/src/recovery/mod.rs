@@ -1,0 +1,50 @@
+//! An operator's side of backups, restores and repairs. See docs/design/recovery.md.
+
+mod backup;
+mod backup_file;
+mod repair;
+pub(crate) mod requests;
+mod restore;
+mod rewriter;
+pub(crate) mod routes;
+
+use futures::future::try_join_all;
+use stripefold_protocol::controller::GetClusterStatus;
+use stripefold_protocol::{RaftGroupId, Request, Result, ShardId};
+use stripefold_rpc::ClusterClient;
+
+pub use self::backup::{create_backup, list_backups, release_backup};
+pub use self::backup_file::Manifest;
+pub use self::repair::{cancel_repair, repair_shards};
+use self::requests::{RecoveryChange, RecoveryState, UpdateRecovery};
+pub use self::restore::restore_backup;
+pub use crate::state::{BackupStatus, BackupSummary};
+
+async fn call_leader<R: Request>(
+    cluster: &ClusterClient,
+    group: impl Into<RaftGroupId>,
+    request: &R,
+) -> Result<R::Response> {
+    let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+    cluster.call_leader(group, request, deadline).await
+}
+
+/// Also brings the map up to date.
+async fn list_shards(cluster: &ClusterClient) -> Result<Vec<ShardId>> {
+    let status = call_leader(cluster, RaftGroupId::CONTROLLER, &GetClusterStatus).await?;
+    Ok((0..cluster.wait_for_map_version(status.map_version).await.shard_count)
+        .map(ShardId)
+        .collect())
+}
+
+async fn update_shards(
+    cluster: &ClusterClient,
+    shards: &[ShardId],
+    change: Option<RecoveryChange>,
+) -> Result<Vec<RecoveryState>> {
+    let requests = shards.iter().map(|&shard| UpdateRecovery { shard, change: change.clone() });
+    try_join_all(
+        requests.map(|request| async move { call_leader(cluster, request.shard, &request).await }),
+    )
+    .await
+}

@@ -1,0 +1,82 @@
+//! Reads and writes the keys of a shard that executes no other command.
+
+use futures::future::try_join_all;
+use stripefold_controller::recovery::restart_group;
+use stripefold_protocol::{Result, ShardId};
+use stripefold_rpc::ClusterClient;
+
+use super::call_leader;
+use super::requests::{ReadKeys, RecoveryChange, UpdateRecovery};
+use crate::state::{KEY_RANGE, KeyChanges, KeyPage, RewriteChange};
+
+const MAX_WRITE_BYTES: usize = 512 << 10;
+
+pub struct Rewriter<'a> {
+    cluster: &'a ClusterClient,
+    shard: ShardId,
+    id: u64,
+    sequence: u64,
+    next_key: Option<bytes::Bytes>,
+    /// At least the log index of the last change.
+    pub index: u64,
+}
+
+impl<'a> Rewriter<'a> {
+    /// Returns once no shard executes other commands.
+    pub async fn begin_all(
+        cluster: &'a ClusterClient,
+        shards: &[ShardId],
+        is_restore: bool,
+    ) -> Result<Vec<Self>> {
+        let id = cluster.get_runtime().generate_u64();
+        let rewriters = shards.iter().map(|&shard| async move {
+            let next_key = Some(KEY_RANGE.start.into());
+            let mut rewriter = Self { cluster, shard, id, sequence: 0, next_key, index: 0 };
+            rewriter.send_change(RewriteChange::Begin { is_restore }).await.map(|()| rewriter)
+        });
+        try_join_all(rewriters).await
+    }
+
+    /// No shard resumes before all leaders of the previous state have ended.
+    pub async fn finish_all(mut rewriters: Vec<Self>, min_timeline: u64) -> Result<()> {
+        try_join_all(rewriters.iter().map(|rewriter| {
+            restart_group(rewriter.cluster, rewriter.shard.into(), rewriter.index, min_timeline)
+        }))
+        .await?;
+        let changes = rewriters.iter_mut().map(|rewriter| {
+            rewriter.send_change(RewriteChange::Finish { sequence: rewriter.sequence })
+        });
+        try_join_all(changes).await.map(drop)
+    }
+
+    pub async fn read_next_page(&mut self) -> Result<Option<KeyPage>> {
+        let Some(start) = self.next_key.take() else { return Ok(None) };
+        let page =
+            call_leader(self.cluster, self.shard, &ReadKeys { shard: self.shard, start }).await?;
+        self.next_key = page.next_key.clone();
+        Ok(Some(page))
+    }
+
+    pub async fn write_keys(&mut self, changes: KeyChanges) -> Result<()> {
+        let mut remaining = changes.into_iter().peekable();
+        while remaining.peek().is_some() {
+            let (mut changes, mut byte_count) = (Vec::new(), 0);
+            while let Some((key, value)) = remaining.next_if(|_| byte_count < MAX_WRITE_BYTES) {
+                byte_count += key.len() + value.as_ref().map_or(0, |value| value.len());
+                changes.push((key, value));
+            }
+            self.send_change(RewriteChange::Write { sequence: self.sequence, changes }).await?;
+            self.sequence += 1;
+        }
+        Ok(())
+    }
+
+    async fn send_change(&mut self, change: RewriteChange) -> Result<()> {
+        let request = UpdateRecovery {
+            shard: self.shard,
+            change: Some(RecoveryChange::Rewrite(self.id, change)),
+        };
+        self.index = call_leader(self.cluster, self.shard, &request).await?.index;
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! A restore or a repair *rewrites* keys of a shard, which executes no other command meanwhile.
+
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefold_platform::ScanVisitor;
+use stripefold_protocol::{Error, Result};
+
+use super::keys::Prefix;
+use super::{Applier, BackupChange, Header, ShardState};
+
+/// The keys outside belong to Raft.
+pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
+const PAGE_BYTES: usize = 512 << 10;
+const KEY_OVERHEAD_BYTES: usize = 32;
+
+/// A value of `None` deletes its key.
+pub type KeyChanges = Vec<(Bytes, Option<Bytes>)>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Recovery {
+    rewrite: Option<Rewrite>,
+    /// The log index at which the last repair ended.
+    repair_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub id: u64,
+    pub is_restore: bool,
+    begin_index: u64,
+    next_sequence: u64,
+    /// By this rewrite or by one that it has replaced.
+    pub has_changes: bool,
+}
+
+/// Each is idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RewriteChange {
+    /// Replaces an interrupted rewrite.
+    Begin {
+        is_restore: bool,
+    },
+    Write {
+        sequence: u64,
+        changes: KeyChanges,
+    },
+    /// Waits for a new timeline, which ends the sessions and the leader of the previous state.
+    Finish {
+        sequence: u64,
+    },
+    Cancel,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPage {
+    pub pairs: Vec<(Bytes, Bytes)>,
+    pub next_key: Option<Bytes>,
+}
+
+impl KeyPage {
+    pub fn read(scan: impl FnOnce(ScanVisitor<'_>) -> Result<()>) -> Result<Self> {
+        let (mut page, mut byte_count) = (Self::default(), 0);
+        scan(&mut |key, value| {
+            if byte_count >= PAGE_BYTES {
+                page.next_key = Some(Bytes::copy_from_slice(key));
+                return ControlFlow::Break(());
+            }
+            if key != [Prefix::Recovery as u8] {
+                byte_count += KEY_OVERHEAD_BYTES + key.len() + value.len();
+                page.pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(page)
+    }
+}
+
+/// Running nodes have cached the capability key.
+pub fn is_replaced_by_restore(key: &[u8]) -> bool {
+    key.first() != Some(&(Prefix::CapabilityKey as u8))
+}
+
+impl ShardState {
+    fn get_recovery(&self) -> Recovery {
+        self.recovery.get(&()).copied().unwrap_or_default()
+    }
+
+    pub fn get_rewrite(&self) -> Option<Rewrite> {
+        self.get_recovery().rewrite
+    }
+
+    /// True while the shard can lack records of references from other shards (I10).
+    pub fn needs_repair(&self) -> bool {
+        let recovery = self.get_recovery();
+        recovery.rewrite.is_some() || recovery.repair_index < self.timeline_start
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn change_rewrite(&mut self, id: u64, change: RewriteChange) -> Result<()> {
+        let mut recovery = self.state.get_recovery();
+        match (change, recovery.rewrite.filter(|rewrite| rewrite.id == id)) {
+            (RewriteChange::Begin { .. }, Some(_)) => {}
+            (RewriteChange::Begin { is_restore }, None)
+                if is_restore || recovery.rewrite.is_none_or(|rewrite| !rewrite.is_restore) =>
+            {
+                let has_changes = recovery.rewrite.is_some_and(|rewrite| rewrite.has_changes);
+                recovery.rewrite = Some(Rewrite {
+                    id,
+                    is_restore,
+                    begin_index: self.index,
+                    next_sequence: 0,
+                    has_changes,
+                });
+            }
+            (RewriteChange::Write { sequence, changes }, Some(rewrite))
+                if sequence <= rewrite.next_sequence =>
+            {
+                if sequence == rewrite.next_sequence {
+                    self.write_keys(changes)?;
+                    recovery.rewrite =
+                        Some(Rewrite { next_sequence: sequence + 1, has_changes: true, ..rewrite });
+                }
+            }
+            (RewriteChange::Finish { sequence }, Some(rewrite))
+                if sequence == rewrite.next_sequence =>
+            {
+                if self.state.timeline_start < rewrite.begin_index {
+                    return Err(Error::Busy);
+                }
+                self.skip_inode_numbers();
+                for backup in self.state.list_backups().into_keys() {
+                    self.change_backup(backup, BackupChange::Seal)?;
+                }
+                let repair_index = if rewrite.is_restore { 0 } else { self.index };
+                recovery = Recovery { rewrite: None, repair_index };
+            }
+            (RewriteChange::Cancel, Some(rewrite)) if !rewrite.has_changes => {
+                recovery.rewrite = None
+            }
+            (RewriteChange::Finish { .. } | RewriteChange::Cancel, _)
+                if recovery.rewrite.is_none() => {}
+            _ => {
+                let shard = self.state.id;
+                return Err(Error::Invalid(format!(
+                    "another restore or repair has changed shard {shard}"
+                )));
+            }
+        }
+        self.state.recovery.insert(self.store, (), recovery);
+        Ok(())
+    }
+
+    fn write_keys(&mut self, changes: KeyChanges) -> Result<()> {
+        for (key, value) in changes {
+            match value {
+                None if key[..] == [Prefix::Header as u8] => self.state.header = Header::default(),
+                _ => self.state.observe_change(&key, value.as_deref())?,
+            }
+            match value {
+                Some(value) => self.store.put(key, value),
+                None => self.store.delete(key),
+            }
+        }
+        Ok(())
+    }
+}

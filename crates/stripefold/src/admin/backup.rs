@@ -1,0 +1,106 @@
+//! `stripefold admin backup`.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use stripefold_metadata::recovery::{
+    BackupStatus, create_backup, list_backups, release_backup, restore_backup,
+};
+use stripefold_protocol::Timestamp;
+use stripefold_rpc::ClusterClient;
+
+#[derive(clap::Subcommand)]
+pub enum BackupCommand {
+    /// Write the metadata of one instant to a new file, and keep its file data until it is released
+    Create { file: PathBuf },
+    /// Show the backups whose file data the cluster keeps, oldest first
+    List,
+    /// Free the file data that only this backup needs; it cannot be restored afterwards
+    Release {
+        /// From `backup create` or `backup list`
+        #[arg(value_parser = |text: &str| u64::from_str_radix(text, 16))]
+        id: u64,
+    },
+    /// Return the whole file system to a backup, also if all metadata disks are empty
+    Restore {
+        file: PathBuf,
+        /// Confirm that all changes since the backup are lost
+        #[arg(long, required = true)]
+        discard_later_changes: bool,
+        /// Continue without the metadata nodes that do not answer
+        #[arg(long)]
+        ignore_unreachable: bool,
+    },
+}
+
+impl BackupCommand {
+    pub async fn run(self, cluster: &ClusterClient) -> Result<()> {
+        match self {
+            Self::Create { file } => write_file(cluster, &file)
+                .await
+                .with_context(|| format!("cannot back up to {}", file.display()))?,
+            Self::List => {
+                let mut backups = Vec::from_iter(list_backups(cluster).await?);
+                backups.sort_by_key(|(_, backup)| backup.time);
+                for (id, backup) in backups {
+                    let status = match backup.status {
+                        BackupStatus::Open => "starting",
+                        BackupStatus::Sealed => "retained",
+                        BackupStatus::Releasing => "partly released",
+                    };
+                    print_line!("{id:016x}  {}  {status}", format_time(backup.time));
+                }
+            }
+            Self::Release { id } => {
+                ensure!(
+                    list_backups(cluster).await?.contains_key(&id),
+                    "no backup has the id {id:016x}; `stripefold admin backup list` shows them"
+                );
+                release_backup(cluster, id).await?;
+                print_line!("Released backup {id:016x}");
+            }
+            Self::Restore { file, ignore_unreachable, .. } => {
+                let describe_failure = || format!("cannot restore {}", file.display());
+                let input = File::open(&file).with_context(describe_failure)?;
+                let manifest = restore_backup(cluster, input, ignore_unreachable)
+                    .await
+                    .with_context(describe_failure)?;
+                print_line!(
+                    "Restored backup {:016x} of {}",
+                    manifest.id,
+                    format_time(manifest.time)
+                );
+                print_line!("{}", super::REPAIR_INSTRUCTIONS);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The file gets its name once it is complete and durable. Only its owner can read it.
+async fn write_file(cluster: &ClusterClient, path: &Path) -> Result<()> {
+    ensure!(!path.try_exists()?, "the file exists");
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let mut file = tempfile::NamedTempFile::with_prefix_in(".stripefold-backup-", &directory)?;
+    let id = create_backup(cluster, &mut file).await?.id;
+    let persist_file = || {
+        file.as_file().sync_all()?;
+        let length = file.persist_noclobber(path)?.metadata()?.len();
+        File::open(directory)?.sync_all().map(|()| ByteSize(length))
+    };
+    match persist_file() {
+        Ok(size) => print_line!("Created backup {id:016x} ({size})"),
+        Err(error) => {
+            return release_backup(cluster, id).await.map_err(Into::into).and(Err(error.into()));
+        }
+    }
+    Ok(())
+}
+
+fn format_time(time: Timestamp) -> humantime::Rfc3339Timestamp {
+    let nanoseconds = u64::try_from(time.0).unwrap_or_default();
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_nanos(nanoseconds))
+}

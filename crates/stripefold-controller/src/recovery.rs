@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_protocol::history::{
-    DescribeReplicas, ReplicaCondition, ReplicaReport, ReplicaSummary, StartTimeline, get_timeline,
+    DescribeReplicas, RecreateGroup, ReplicaCondition, ReplicaReport, ReplicaSummary,
+    StartTimeline, get_timeline,
 };
 use stripefold_protocol::{Address, Error, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
@@ -155,10 +156,27 @@ pub async fn accept_rollback(
     let survey = survey_failures(cluster, should_ignore_unreachable).await?;
     let groups = survey.list_failed_groups().into_iter();
     let survivors: Vec<_> = groups.map(|id| survey.choose_survivor(id)).collect::<Result<_>>()?;
-    for Survivor { address, request, .. } in &survivors {
-        cluster.get_rpc().call(address, request, START_TIMEOUT).await?;
+    for survivor in &survivors {
+        if survivor.request.group == RaftGroupId::CONTROLLER
+            && let Err(error) = restore::install_witnessed_map(cluster).await
+        {
+            tracing::warn!(%error, "continuing without the map of the storage nodes");
+        }
+        survivor.start_timeline(cluster).await?;
     }
     Ok(survivors)
+}
+
+impl Survivor {
+    /// The controller takes the caller's map if that is newer, because fragments can have moved.
+    async fn start_timeline(&self, cluster: &ClusterClient) -> Result<()> {
+        let (rpc, start) = (cluster.get_rpc(), self.request.clone());
+        if start.group != RaftGroupId::CONTROLLER {
+            return rpc.call(&self.address, &start, START_TIMEOUT).await;
+        }
+        let request = RecreateGroup { start, map: (*cluster.get_map()).clone() };
+        rpc.call(&self.address, &request, START_TIMEOUT).await
+    }
 }
 
 impl fmt::Display for Survivor {

@@ -164,18 +164,27 @@ impl ClusterState {
         changes
     }
 
-    /// The store of a controller whose only replica is `founder`. Heartbeats restore the node
-    /// records. Cohorts are estimated, which affects only the balance.
-    pub(crate) fn encode_from_map(
+    /// The store of a controller whose only replica is `founder`, unless `map` is outdated or has
+    /// retired that node. The cohorts of further groups are estimated, which affects only the balance.
+    pub(crate) fn encode_with_newer_map(
+        &self,
         map: ClusterMap,
         founder: &crate::messages::NodeDescription,
-    ) -> Result<Vec<(Bytes, Bytes)>> {
-        let runs = map.placement_groups.chunk_by(|left, right| {
+    ) -> Result<Option<Vec<(Bytes, Bytes)>>> {
+        let groups = map.placement_groups.get(self.cohorts.len()..).unwrap_or_default();
+        let runs = groups.chunk_by(|left, right| {
             (left.code, left.is_writable) == (right.code, right.is_writable)
         });
-        let cohorts = runs.zip(0..).flat_map(|(run, cohort)| vec![cohort; run.len()]).collect();
-        let mut draft = Self { map, cohorts, ..Self::default() };
-        crate::planning::nodes::admit_node(&mut draft, founder)?;
+        let new_cohorts = runs
+            .zip(self.cohorts.last().map_or(0, |last| last + 1)..)
+            .flat_map(|(run, cohort)| vec![cohort; run.len()]);
+        let cohorts = self.cohorts.iter().copied().chain(new_cohorts).collect();
+        let mut draft = Self { map, cohorts, ..self.clone() };
+        if draft.map.version <= self.map.version
+            || crate::planning::nodes::admit_node(&mut draft, founder)?.is_some()
+        {
+            return Ok(None);
+        }
         draft.map.raft_groups.iter_mut().take(1).for_each(|replicas| *replicas = vec![founder.id]);
         draft
             .map
@@ -191,7 +200,7 @@ impl ClusterState {
             pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
             ControlFlow::Continue(())
         })?;
-        Ok(pairs)
+        Ok(Some(pairs))
     }
 
     fn copy_header(&self) -> Header {

@@ -37,6 +37,7 @@ fn export_shard(shard: ShardId, statistics: ShardStatistics, new_entry_count: u6
         ("stripefold_metadata_miscounted_stripes", statistics.miscounted_stripe_count),
         ("stripefold_metadata_staged_windows", statistics.staged_window_count),
         ("stripefold_metadata_sessions", statistics.session_count),
+        ("stripefold_metadata_needs_repair", statistics.needs_repair.into()),
         ("stripefold_metadata_leases", statistics.lease_count),
         ("stripefold_metadata_transactions", statistics.transaction_count),
     ] {

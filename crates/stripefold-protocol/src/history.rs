@@ -122,8 +122,8 @@ pub struct StartTimeline {
 }
 define_request!(42, StartTimeline => (), Role::ADMIN);
 
-/// Like [`StartTimeline`], for a group of which no replica has survived. A shard starts empty, and
-/// the controller starts with `map`.
+/// Like [`StartTimeline`], but needs no surviving replica. A shard starts empty, and the controller
+/// starts with `map` unless its own is newer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecreateGroup {
     pub start: StartTimeline,

@@ -45,7 +45,7 @@ impl RaftHost {
 
     /// Makes the local replica the only member of the group. Entries that only other replicas hold
     /// are lost, and those replicas need a snapshot. A replica without state needs `initial_pairs`,
-    /// in ascending order, and any other refuses them.
+    /// in ascending order. They replace the state of any other.
     pub async fn start_timeline(
         &self,
         group: RaftGroupId,

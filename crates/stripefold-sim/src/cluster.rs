@@ -44,6 +44,8 @@ pub struct SimulatedNode {
     pub machine: Machine,
     pub kind: NodeKind,
     config: ClusterConfig,
+    /// What the next start uses.
+    pub node_config: Arc<Mutex<NodeConfig>>,
 }
 
 impl SimulatedNode {
@@ -71,14 +73,7 @@ impl SimulatedNode {
     }
 
     async fn run_process(self, platform: NodePlatform) -> Result<()> {
-        let name = self.machine.get_name();
-        let node = NodeConfig {
-            name: name.to_owned(),
-            listen_address: format_address(name),
-            advertised_address: format_address(name),
-            failure_domain: name.to_owned(),
-            ..NodeConfig::default()
-        };
+        let node = self.node_config.lock().clone();
         if self.kind == NodeKind::Metadata {
             let _node =
                 stripefold_metadata::start_metadata_node(platform, self.config, node).await?;
@@ -144,7 +139,20 @@ impl SimulatedCluster {
     pub fn add_node(&self, kind: NodeKind) -> SimulatedNode {
         let role = if kind == NodeKind::Metadata { "metadata" } else { "storage" };
         let machine = self.add_machine(&format!("{role}-{}", self.get_nodes(kind).len()));
-        let node = SimulatedNode { machine, kind, config: self.config.clone() };
+        let name = machine.get_name();
+        let node = NodeConfig {
+            name: name.to_owned(),
+            listen_address: format_address(name),
+            advertised_address: format_address(name),
+            failure_domain: name.to_owned(),
+            ..NodeConfig::default()
+        };
+        let node = SimulatedNode {
+            machine,
+            kind,
+            config: self.config.clone(),
+            node_config: Arc::new(Mutex::new(node)),
+        };
         self.nodes.lock().push(node.clone());
         tracing::info!(machine = node.machine.get_name(), "adding a node");
         node.start();

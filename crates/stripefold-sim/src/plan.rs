@@ -18,6 +18,9 @@ pub struct Overrides {
     /// Injects only these faults. Without a value, injects none.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<FaultKind>>,
+    /// Also runs an operator's procedure.
+    #[arg(long)]
+    pub procedure: Option<crate::Procedure>,
 }
 
 #[derive(Debug)]

@@ -36,7 +36,8 @@ pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
 }
 
 async fn run_scenario(world: World, overrides: &Overrides) -> Report {
-    let plan = Plan::generate(&world, overrides);
+    let mut plan = Plan::generate(&world, overrides);
+    overrides.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
     tracing::info!(?plan, "starting");
     let cluster = SimulatedCluster::start(&world, plan.cluster.clone()).await;
     world.get_network().set_latency(Duration::from_micros(50)..=plan.max_network_latency);
@@ -62,10 +63,14 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let workers: Vec<_> = clients.iter().map(start_workers).collect();
     let monitor = runtime.spawn_scoped(monitor_cluster(cluster.clone(), injector.clone()));
     let stop_load = async {
-        world.sleep(plan.duration + Duration::from_secs(2)).await;
+        let procedure =
+            async { overrides.procedure?.run_under_load(&cluster, plan.duration).await };
+        let (saved_state, ()) =
+            futures::join!(procedure, world.sleep(plan.duration + Duration::from_secs(2)));
         load.is_stopping.store(true, Relaxed);
+        saved_state
     };
-    futures::join!(injector.run_schedule(&plan.faults), stop_load);
+    let ((), saved_state) = futures::join!(injector.run_schedule(&plan.faults), stop_load);
     futures::future::join_all(workers).await;
 
     tracing::info!("verifying");
@@ -73,15 +78,13 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     // Requests whose outcome is unknown can still be in flight.
     world.sleep(Duration::from_secs(1)).await;
     drop(monitor);
-    cluster.wait_until_ok("packing", REPAIR_TIMEOUT, || check_packs(&cluster)).await;
-    cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(&cluster)).await;
-    let mount = verify_without_two_storage_nodes(&load, &injector).await;
-    for client in &clients {
-        let warm_mount = client.mount.lock().take();
-        if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
-            verify_workloads(&load, &warm_mount).await;
+    let mount = match saved_state {
+        Some(saved_state) => {
+            clients.iter().for_each(|client| client.machine.kill());
+            saved_state.recover_cluster(&cluster, &injector.list_nodes(&[NodeKind::Metadata])).await
         }
-    }
+        None => verify_all_mounts(&load, &injector, &clients).await,
+    };
     cluster.wait_until_ok("namespace", REPAIR_TIMEOUT, || check_namespace(&cluster, &mount)).await;
     cluster.wait_until_ok("usage", REPAIR_TIMEOUT, || check_usage(&cluster, &mount)).await;
 
@@ -140,6 +143,25 @@ async fn monitor_cluster(cluster: SimulatedCluster, injector: Arc<FaultInjector>
             assert!(audit.damaged_fragments.is_empty(), "[redundancy] {audit:?}");
         }
     }
+}
+
+/// Returns a new mount.
+async fn verify_all_mounts(
+    load: &Load,
+    injector: &FaultInjector,
+    clients: &[ClientMachine],
+) -> SimulatedMount {
+    let cluster = &load.cluster;
+    cluster.wait_until_ok("packing", REPAIR_TIMEOUT, || check_packs(cluster)).await;
+    cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(cluster)).await;
+    let mount = verify_without_two_storage_nodes(load, injector).await;
+    for client in clients {
+        let warm_mount = client.mount.lock().take();
+        if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
+            verify_workloads(load, &warm_mount).await;
+        }
+    }
+    mount
 }
 
 /// Promise 1, on a new mount, which is returned.

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use stripefold_sim::{Overrides, run_seed};
+use stripefold_sim::{Overrides, Procedure, run_seed};
 
-fn run_seeds(seeds: Range<u64>) {
+fn run_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
     for seed in seeds {
-        let result = run_seed(seed, &Overrides::default());
+        let result = run_seed(seed, &Overrides { procedure, ..Overrides::default() });
         let report = result.unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
         assert!(report.step_count > report.failed_step_count, "seed {seed}: {report:?}");
     }
@@ -14,12 +14,12 @@ fn run_seeds(seeds: Range<u64>) {
 
 #[test]
 fn seeds_0_to_14_keep_the_promises() {
-    run_seeds(0..15);
+    run_seeds(0..15, None);
 }
 
 #[test]
 fn seeds_15_to_29_keep_the_promises() {
-    run_seeds(15..30);
+    run_seeds(15..30, None);
 }
 
 #[test]
@@ -28,4 +28,19 @@ fn seed_replays_exactly() {
     let hashes = [30, 31, 32].map(compute_trace_hash);
     assert_eq!([30, 31, 32].map(compute_trace_hash), hashes);
     assert_ne!(hashes[0], hashes[1]);
+}
+
+#[test]
+fn backups_taken_during_faults_are_restored() {
+    run_seeds(0..4, Some(Procedure::Restore));
+}
+
+#[test]
+fn shards_from_different_times_are_repaired() {
+    run_seeds(0..4, Some(Procedure::LostMajority));
+}
+
+#[test]
+fn rolling_upgrades_keep_the_promises() {
+    run_seeds(0..2, Some(Procedure::Upgrade));
 }

@@ -30,6 +30,9 @@ pub struct NodeArguments {
     node_config: Option<PathBuf>,
     #[command(flatten)]
     node: NodeOptions,
+    /// For tests of upgrades. Once all nodes have run with it, the cluster refuses nodes without it
+    #[arg(long, hide = true)]
+    test_next_protocol: bool,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -117,6 +120,7 @@ impl NodeArguments {
         let options = self.node.merge(file_options.unwrap_or_default());
         let mut node =
             options.to_config(kind, &rustix::system::uname().nodename().to_string_lossy())?;
+        node.versions.newest += u16::from(self.test_next_protocol);
         let data_directory = options.data_directory.context("--data-dir is required")?;
         check_role(&data_directory, kind)?;
         let cluster = self.cluster.load_config()?;

@@ -1,20 +1,28 @@
 //! Activates a protocol version once every node supports it.
 
-use stripefold_protocol::{Membership, ProtocolVersions};
+use stripefold_protocol::{Membership, Node, ProtocolVersions};
 
 use super::observations::Observations;
 use crate::state::ClusterState;
 
-/// A node that is down but not out delays this, because it could not return afterwards.
-pub fn activate_common_version(state: &mut ClusterState, observations: &Observations) {
-    let nodes = state.map.nodes.values();
-    let newest_versions = nodes
+/// A node that is down but not out has `None`, because it could not return after an activation.
+fn list_newest_versions<'a>(
+    state: &'a ClusterState,
+    observations: &Observations,
+) -> Vec<(&'a Node, Option<u16>)> {
+    let find_version = |node: &Node| {
+        let process = observations.get(node.id).filter(|_| observations.is_live(node))?.process;
+        Some(process?.versions.newest)
+    };
+    (state.map.nodes.values())
         .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
-        .map(|node| {
-            let process = observations.get(node.id).filter(|_| observations.is_live(node))?.process;
-            Some(process?.versions.newest)
-        });
-    if let Some(Some(version)) = newest_versions.min()
+        .map(|node| (&**node, find_version(node)))
+        .collect()
+}
+
+pub fn activate_common_version(state: &mut ClusterState, observations: &Observations) {
+    let versions = list_newest_versions(state, observations);
+    if let Some(Some(version)) = versions.into_iter().map(|(_, version)| version).min()
         && Some(version) > state.map.policy.active_version
     {
         tracing::info!(version, "activating a protocol version");
@@ -30,4 +38,18 @@ pub fn find_version_conflict(state: &ClusterState, versions: ProtocolVersions) -
             "the cluster uses protocol version {active_version}, but this program has {versions}"
         )
     })
+}
+
+/// Describes an upgrade that has reached only some nodes.
+pub fn find_upgrade_warning(state: &ClusterState, observations: &Observations) -> Option<String> {
+    let versions = list_newest_versions(state, observations);
+    let newest = versions.iter().map(|(_, version)| *version).max()?;
+    let version = newest.filter(|_| {
+        newest > state.map.policy.active_version && state.map.policy.active_version.is_some()
+    })?;
+    let mut nodes = versions.iter().filter(|(_, version)| *version < newest);
+    let (name, node_count) = (&nodes.next()?.0.name, 1 + nodes.count());
+    Some(format!(
+        "protocol version {version} waits for the upgrade of {node_count} nodes, such as {name:?}"
+    ))
 }

@@ -32,7 +32,11 @@ enum Progress {
     Founded,
 }
 
-pub struct Founding(Mutex<Progress>);
+pub struct Founding {
+    progress: Mutex<Progress>,
+    /// From the backup that an operator restores.
+    offered_map: Mutex<Option<ClusterMap>>,
+}
 
 impl Founding {
     /// Installs the map that is on the disk, if any.
@@ -54,12 +58,12 @@ impl Founding {
             }
             Err(error) => return Err(error),
         };
-        Ok(Self(Mutex::new(progress)))
+        Ok(Self { progress: Mutex::new(progress), offered_map: Mutex::default() })
     }
 
     /// Fails while the node waits for the map of a cluster that it must not found again.
     pub fn check_map(&self) -> Result<()> {
-        if *self.0.lock() != Progress::WithoutMap {
+        if *self.progress.lock() != Progress::WithoutMap {
             return Ok(());
         }
         Err(Error::Unavailable(
@@ -75,7 +79,7 @@ impl Founding {
         cluster: &ClusterClient,
         description: NodeDescription,
     ) -> Result<FoundingState> {
-        match &mut *self.0.lock() {
+        match &mut *self.progress.lock() {
             Progress::Unfounded(coordinator) => {
                 *coordinator = request.coordinator.or(*coordinator);
                 Ok(FoundingState::Unfounded(description))
@@ -98,7 +102,7 @@ impl Founding {
         let mut request = GetFoundingState { coordinator: None };
         let mut last_log_time = runtime.now();
         loop {
-            let progress = *self.0.lock();
+            let progress = *self.progress.lock();
             if progress == Progress::Founded {
                 return Ok(());
             }
@@ -131,6 +135,7 @@ impl Founding {
                     None
                 }
             };
+            let map = map.or_else(|| self.offered_map.lock().clone());
             if let Some(map) = map.filter(|_| self.commit_to_map(progress)) {
                 return self.adopt_map(platform, cluster, map).await;
             }
@@ -138,8 +143,21 @@ impl Founding {
         }
     }
 
+    /// Returns once the node has a map, which is `map` unless it or a peer has another.
+    pub async fn offer_map(&self, cluster: &ClusterClient, map: ClusterMap) -> Result<()> {
+        let founding_id = map.replica_plan.founding_id;
+        *self.offered_map.lock() = Some(map).filter(|_| !self.has_map());
+        if cluster.wait_for_map(|map| map.version > 0).await.replica_plan.founding_id != founding_id
+        {
+            return Err(Error::Invalid(
+                "the backup belongs to another founding of the cluster".into(),
+            ));
+        }
+        Ok(())
+    }
+
     pub fn has_map(&self) -> bool {
-        *self.0.lock() == Progress::Founded
+        *self.progress.lock() == Progress::Founded
     }
 
     pub async fn adopt_map(
@@ -152,14 +170,14 @@ impl Founding {
         write_map(platform, map.clone()).await?;
         tracing::info!(map.version, "joined the cluster");
         cluster.install_map(map);
-        *self.0.lock() = Progress::Founded;
+        *self.progress.lock() = Progress::Founded;
         Ok(())
     }
 
     /// Fails if this node told a new coordinator during the poll that it is unfounded: the map may
     /// come from a predecessor that has lost its disk, and both foundings must not take effect.
     fn commit_to_map(&self, progress_before_poll: Progress) -> bool {
-        let mut progress = self.0.lock();
+        let mut progress = self.progress.lock();
         let is_unchanged = *progress == progress_before_poll;
         if is_unchanged {
             *progress = Progress::WithoutMap;

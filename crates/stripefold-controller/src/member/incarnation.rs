@@ -154,21 +154,11 @@ impl<S: StateMachine> Incarnation<S> {
         let member = self.member.clone();
         router.route(move |_, AdoptMap(map)| {
             let member = member.clone();
-            async move {
-                let MemberState { platform, cluster, founding, .. } = &*member;
-                if !founding.has_map() {
-                    founding.adopt_map(platform, cluster, map).await
-                } else if cluster.get_map().replica_plan.founding_id == map.replica_plan.founding_id
-                {
-                    Ok(())
-                } else {
-                    Err(Error::Invalid("the backup belongs to another file system".into()))
-                }
-            }
+            async move { member.founding.offer_map(&member.cluster, map).await }
         });
     }
 
-    /// With `map`, the group is created again without its previous state.
+    /// `map` is that of [`RecreateGroup`].
     async fn start_timeline(
         self: Arc<Self>,
         StartTimeline { node, group, timeline }: StartTimeline,
@@ -177,13 +167,20 @@ impl<S: StateMachine> Incarnation<S> {
         if node != self.node_id {
             return Err(Error::WrongNode);
         }
-        let mut initial_pairs = map.is_some().then(Vec::new);
-        if let Some(map) = map.filter(|_| group == RaftGroupId::CONTROLLER) {
-            initial_pairs = Some(ClusterState::encode_from_map(map, &self.member.describe_node())?);
-            if !self.replicas.lock().contains_key(&group) {
-                self.open_replica(group, &[]).await?;
+        let initial_pairs = match map {
+            Some(map) if group == RaftGroupId::CONTROLLER => {
+                if !self.replicas.lock().contains_key(&group) {
+                    self.open_replica(group, &[]).await?;
+                }
+                let replica = self.host.open_group::<ControllerMachine>(group, &[]).await?;
+                let state = replica.read(|machine, _, _| machine.state.clone());
+                state.encode_with_newer_map(map, &self.member.describe_node())?
             }
-        }
+            Some(_) if self.host.summarize_replicas().contains_key(&group) => {
+                return Err(Error::Invalid(format!("node {node} has a replica of group {group}")));
+            }
+            map => map.map(|_| Vec::new()),
+        };
         self.host.start_timeline(group, timeline, initial_pairs).await
     }
 

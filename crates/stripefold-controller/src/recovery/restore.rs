@@ -25,19 +25,15 @@ pub async fn recover_all_groups(
 ) -> Result<u64> {
     // A restarted storage node answers only after a metadata node has given it a map.
     let (rpc, request) = (cluster.get_rpc(), AdoptMap(backup_map.clone()));
-    for address in &cluster.get_config().metadata_addresses {
-        match rpc.call(address, &request, MAP_TIMEOUT).await {
-            Err(error) if error.is_transient() => continue,
-            result => result?,
-        }
-        break;
+    for address in survey_failures(cluster, true).await?.reports.keys() {
+        rpc.call(address, &request, MAP_TIMEOUT).await?;
     }
     cluster.install_map(request.0);
     let timeline = install_witnessed_map(cluster).await? + 1;
     let survey = survey_failures(cluster, should_ignore_unreachable).await?;
     for group in survey.list_failed_groups() {
         match survey.choose_survivor(group) {
-            Ok(survivor) => rpc.call(&survivor.address, &survivor.request, START_TIMEOUT).await?,
+            Ok(survivor) => survivor.start_timeline(cluster).await?,
             Err(_) => retry_start(cluster, || recreate_group(cluster, group, timeline)).await?,
         }
     }
@@ -45,7 +41,7 @@ pub async fn recover_all_groups(
 }
 
 /// Installs the newest map of the storage nodes. Returns the highest timeline that they have seen.
-async fn install_witnessed_map(cluster: &ClusterClient) -> Result<u64> {
+pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<u64> {
     let runtime = cluster.get_runtime();
     let (deadline, mut answered_ids, mut timeline) =
         (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), 0);
@@ -110,7 +106,7 @@ pub async fn restart_group(
             )));
         }
         survivor.request.timeline = survivor.request.timeline.max(min_timeline);
-        cluster.get_rpc().call(&survivor.address, &survivor.request, START_TIMEOUT).await
+        survivor.start_timeline(cluster).await
     };
     retry_start(cluster, start_timeline).await
 }

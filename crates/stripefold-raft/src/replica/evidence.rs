@@ -150,7 +150,7 @@ impl Replica {
         let last_index = self.raft.raft_log.last_index();
         let known_timeline = get_timeline(self.raft.term.max(self.get_witnessed_index()));
         if self.phase != Phase::Open
-            || self.has_usable_state() != should_have_state
+            || (should_have_state && !self.has_usable_state())
             || timeline <= known_timeline
         {
             return Err(Error::Invalid(format!(

@@ -1,5 +1,6 @@
 //! Metadata disks that are old or damaged, on one node or on several at once (I8, I10).
 
+mod backups;
 mod damage;
 mod old_disks;
 

@@ -98,6 +98,9 @@ fn accepted_rollback_serves_the_copy_and_fences_old_mounts() {
         start_nodes(&fixture.metadata);
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
         fixture.check_recovery(0..10).await;
+        // The stripes of the lost files stay until a repair has found no reference to them.
+        assert!(fixture.cluster.get_status().await.unwrap().usage.stored_bytes > stored_bytes);
+        fixture.check_clean_repair().await;
         let check_usage = || async {
             let usage = fixture.cluster.get_status().await?.usage;
             anyhow::ensure!(usage.stored_bytes == stored_bytes, "{usage:?}");

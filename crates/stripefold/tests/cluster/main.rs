@@ -21,5 +21,6 @@ mod operator_mistakes;
 mod posix;
 mod random_writes;
 mod rebuild;
+mod recovery;
 mod rollback;
 mod scopes;

@@ -18,7 +18,7 @@ use crate::harness::*;
 /// Inline, packed, a short stripe, and the full width.
 const FILE_LENGTHS: [usize; 4] = [300, 9_000, 70_000, 400_000];
 const DIRECTORY_COUNT: u64 = 8;
-const INITIAL_FILE_COUNT: u64 = 64;
+pub const INITIAL_FILE_COUNT: u64 = 64;
 const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 /// Longer than the interval at which log counters reach their witnesses' disks.
 const WITNESS_DELAY: Duration = Duration::from_secs(4);
@@ -43,7 +43,7 @@ fn save_file(path: &Path, content: &[u8]) -> io::Result<()> {
     file.sync_all()
 }
 
-fn check_files(mountpoint: &Path, file_count: u64) {
+pub fn check_files(mountpoint: &Path, file_count: u64) {
     for number in 0..file_count {
         let path = get_file_path(mountpoint, number);
         let content = fs::read(&path).unwrap_or_else(|error| panic!("{path:?}: {error}"));
@@ -79,7 +79,7 @@ impl Load {
     }
 
     /// Returns the number of files written.
-    fn stop(self) -> u64 {
+    pub fn stop(self) -> u64 {
         drop(self.stop_sender);
         self.thread.join().unwrap()
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
+use stripefold::local::{LaunchOptions, LocalCluster};
 
 use crate::harness::*;
 use crate::membership::Load;
@@ -38,7 +39,7 @@ impl Drop for HelperMount {
     }
 }
 
-fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
+pub fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
     run_command(&mut cluster.create_command(arguments))
 }
 
@@ -52,18 +53,36 @@ pub fn terminate_process(cluster: &TestCluster, name: &str) {
 }
 
 #[test]
-fn a_rolling_restart_under_load_causes_no_error() {
+fn a_rolling_upgrade_under_load_causes_no_error() {
     let cluster = TestCluster::configure().with_storage_nodes(6).start();
     let load = Load::start(&cluster);
-    for node in cluster.get_status().nodes {
-        terminate_process(&cluster, &node.name);
-        cluster.start_process(&node.name);
-        run_stripefold(&cluster, &["wait", "--node", &node.name, "--timeout", "2min"]);
+    let names = Vec::from_iter(cluster.get_status().nodes.into_iter().map(|node| node.name));
+    let arguments =
+        names.iter().map(|name| (name.clone(), "--test-next-protocol".into())).collect();
+    let launch = LaunchOptions { executable: EXECUTABLE.into(), is_attached: true, arguments };
+    let next_version = LocalCluster::new(cluster.get_state_directory(), launch).unwrap();
+    let restart_node = |version: &LocalCluster, name: &str| {
+        terminate_process(&cluster, name);
+        version.start_process(name).unwrap();
+        run_stripefold(&cluster, &["wait", "--node", name, "--timeout", "2min"]);
+    };
+    let is_upgrading = || run_stripefold(&cluster, &["status"]).contains("waits for the upgrade");
+    // Before the activation, a node can return to the previous version.
+    restart_node(&next_version, "metadata-0");
+    restart_node(&cluster.local, "metadata-0");
+    for name in &names {
+        restart_node(&next_version, name);
+        wait_until("the status shows the upgrade", || {
+            is_upgrading() == (Some(name) != names.last())
+        });
     }
     for counter in ["stripefold_fuse_io_errors_total", "stripefold_client_expired_sessions_total"] {
         assert_eq!(cluster.read_metric("mount-0", counter), 0.0, "{counter}");
     }
     load.stop_and_check(&cluster, &["storage-0", "storage-1", "metadata-0"]);
+    drop(cluster.local.start_process("storage-0"));
+    wait_until("the previous version exits", || cluster.get_process("storage-0").pid.is_none());
+    assert!(cluster.read_log("storage-0").contains("the cluster uses protocol version"));
 }
 
 #[test]

@@ -51,20 +51,20 @@ fn locate_backup(cluster: &TestCluster, name: &str) -> (PathBuf, PathBuf) {
 }
 
 /// Kills the nodes, copies their directories and leaves them stopped.
-fn back_up_nodes(cluster: &TestCluster, names: &[&str]) {
+pub fn back_up_nodes(cluster: &TestCluster, names: &[&str]) {
     cluster.local.kill_processes(names).unwrap();
     for (directory, backup) in names.iter().map(|name| locate_backup(cluster, name)) {
         copy_directory(&directory, &backup);
     }
 }
 
-fn restore_nodes(cluster: &TestCluster, names: &[&str]) {
+pub fn restore_nodes(cluster: &TestCluster, names: &[&str]) {
     for (directory, backup) in names.iter().map(|name| locate_backup(cluster, name)) {
         copy_directory(&backup, &directory);
     }
 }
 
-fn start_nodes(cluster: &TestCluster, names: &[&str]) {
+pub fn start_nodes(cluster: &TestCluster, names: &[&str]) {
     names.iter().for_each(|name| cluster.start_process(name));
 }
 

@@ -78,6 +78,39 @@ impl Repair {
         Ok(())
     }
 
+    /// Only its registry can delete a snapshot, so those among `orphans` become writable.
+    pub(super) fn convert_snapshots_to_clones(&mut self, orphans: &[InodeId]) -> Result<()> {
+        let mut pins = BTreeSet::new();
+        for id in orphans {
+            let record = self.find_inode(*id)?.filter(|record| record.inode.is_read_only);
+            pins.extend(record.and_then(|record| record.batch).map(|batch| batch.attachment));
+        }
+        for row in self.list_records::<Attachment>(Prefix::Attachments) {
+            let (shard, key, mut attachment) = row?;
+            attachment.options.is_read_only &= !pins.contains(&decode(&key[1..])?);
+            self.get_shard(shard)?.put_record(key, &attachment);
+        }
+        for row in self.list_records::<InodeRecord>(Prefix::Inode) {
+            let (shard, key, mut record) = row?;
+            if record.batch.is_none_or(|batch| !pins.contains(&batch.attachment)) {
+                continue;
+            }
+            record.inode.is_read_only = false;
+            let (copy, id) = (self.get_shard(shard)?, record.inode.id);
+            copy.put_record(key, &record);
+            if let Some(partition) = copy.find_record::<Partition>(&build_partition_key(id))? {
+                if !partition.is_lazy {
+                    copy.delete_key(build_source_key(id));
+                }
+                copy.put_record(
+                    build_partition_key(id),
+                    &Partition { is_read_only: false, ..partition },
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Puts each entry, unlocked, into the shard that its directory's inode selects.
     fn write_entries(&mut self, namespace: &Namespace) -> Result<EntryCounts> {
         let mut stale_keys = Vec::from_iter(

@@ -22,11 +22,14 @@ use super::{GarbageQueue, Header, KeyChanges};
 /// What belongs to sessions, to unfinished operations and to usage totals, which are counted again.
 const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::Sessions,
+    Prefix::SessionClients,
     Prefix::MutationResult,
     Prefix::RecentStripes,
     Prefix::Leases,
     Prefix::Revocations,
     Prefix::Pins,
+    Prefix::OwnedTrees,
+    Prefix::OwnedLeases,
     Prefix::LockGrants,
     Prefix::OpenImages,
     Prefix::Transactions,

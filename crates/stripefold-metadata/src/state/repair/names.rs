@@ -153,6 +153,7 @@ impl Repair {
         if orphans.is_empty() {
             return Ok(());
         }
+        self.convert_snapshots_to_clones(&orphans)?;
         let shard = InodeId::ROOT.get_shard();
         let directory =
             InodeId::new(shard, self.get_shard(shard)?.get_header()?.last_inode_number + 1);

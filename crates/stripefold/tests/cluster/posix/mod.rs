@@ -20,7 +20,7 @@ mod outages;
 mod owned_trees;
 mod shared_mapping;
 mod signals;
-mod snapshots;
+pub mod snapshots;
 pub mod support;
 mod times;
 mod tools;

@@ -5,7 +5,7 @@ use std::path::Path;
 use super::support::*;
 use crate::harness::{TestCluster, run_command, wait_until};
 
-const CREATE_TREE: &str = "
+pub const CREATE_TREE: &str = "
     mkdir -p parent/tree/{split/{1..30},empty}; cd parent/tree
     for index in {1..30}; do head -c ${index}000 /dev/urandom > split/$index/packed; done
     head -c 5M /dev/urandom > large; ln large split/link; ln -s large symlink; mkfifo fifo
@@ -13,7 +13,7 @@ const CREATE_TREE: &str = "
     for index in {1..20}; do dd if=large of=sparse bs=70k count=1 seek=${index}0 conv=notrunc status=none; done
     touch $'\\xff\\nname'; chmod 4751 large; head -c 9000 /dev/urandom > staged";
 
-fn describe_tree(path: &Path) -> String {
+pub fn describe_tree(path: &Path) -> String {
     let script = "find . -printf '%p %y %m %U %n %T@ %l\\n' -type f -printf '%p %s %b\\n' \
                   -exec sha256sum {} + | LC_ALL=C sort | cat -v";
     run_script(path, script)

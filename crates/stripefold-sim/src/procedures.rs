@@ -1,0 +1,175 @@
+//! The procedures of docs/operations.md, as part of a seed.
+
+use std::io::Cursor;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_controller::recovery::accept_rollback;
+use stripefold_metadata::recovery::{
+    create_backup, list_backups, release_backup, repair_shards, restore_backup,
+};
+use stripefold_protocol::{FileKind, InodeId, NodeKind, ProtocolVersions};
+use stripefold_sim_platform::DiskSnapshot;
+
+use crate::checks::{audit_fragments, check_references, list_tree};
+use crate::faults::REPAIR_TIMEOUT;
+use crate::plan::{Plan, wait_for_burst};
+use crate::{FaultKind, SimulatedCluster, SimulatedMount, SimulatedNode, WorkloadKind};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Procedure {
+    /// Takes a backup during the faults. Restores it at the end, possibly onto empty disks.
+    Restore,
+    /// At the end, each metadata disk returns to a different time of the run.
+    LostMajority,
+    /// Restarts one node at a time with the next protocol version.
+    Upgrade,
+}
+
+pub(crate) enum SavedState {
+    Backup(Vec<u8>),
+    Disks(Vec<DiskSnapshot>),
+}
+
+impl Procedure {
+    pub(crate) fn adapt_plan(self, plan: &mut Plan) {
+        use FaultKind::*;
+        if self != Self::Restore {
+            plan.faults.retain(|kind| {
+                matches!(kind, ConnectionReset | NetworkStalls | ClientCrash | ClientPause)
+            });
+        }
+        if self == Self::LostMajority {
+            // The shards need different nodes to lose different changes.
+            plan.cluster.metadata_node_count = 6;
+            plan.cluster.settings.metadata_replica_count = Some(3);
+            // A file whose deletion is lost is then still readable.
+            plan.cluster.settings.garbage_retention = REPAIR_TIMEOUT / 3;
+            // Its steps last longer than the retention.
+            plan.workloads.retain(|kind| *kind != WorkloadKind::Replacement);
+            plan.workloads.extend(plan.workloads.is_empty().then_some(WorkloadKind::Namespace));
+        }
+    }
+
+    pub(crate) async fn run_under_load(
+        self,
+        cluster: &SimulatedCluster,
+        duration: Duration,
+    ) -> Option<SavedState> {
+        let world = cluster.get_world();
+        let wait_for_load = async || {
+            world.sleep(world.generate_duration(Duration::ZERO..=duration)).await;
+            wait_for_burst(world, 1, Duration::from_millis(10)).await;
+        };
+        match self {
+            Self::Restore => {
+                wait_for_load().await;
+                let write_backup = || async {
+                    let mut file = Vec::new();
+                    create_backup(cluster.get_admin(), &mut file).await?;
+                    Ok(SavedState::Backup(file))
+                };
+                Some(cluster.wait_until_ok("backup", REPAIR_TIMEOUT, write_backup).await)
+            }
+            Self::LostMajority => {
+                let copy_disk = async |node: SimulatedNode| {
+                    wait_for_load().await;
+                    node.machine.get_disk().create_snapshot()
+                };
+                Some(SavedState::Disks(
+                    join_all(cluster.get_nodes(NodeKind::Metadata).into_iter().map(copy_disk))
+                        .await,
+                ))
+            }
+            Self::Upgrade => {
+                upgrade_nodes(cluster).await;
+                None
+            }
+        }
+    }
+}
+
+async fn upgrade_nodes(cluster: &SimulatedCluster) {
+    let (world, old_version) = (cluster.get_world(), ProtocolVersions::default().newest);
+    let get_active_version = || cluster.get_admin().get_map().policy.active_version;
+    let mut nodes =
+        [NodeKind::Metadata, NodeKind::Storage].map(|kind| cluster.get_nodes(kind)).concat();
+    while !nodes.is_empty() {
+        assert!(
+            get_active_version() <= Some(old_version),
+            "[upgrade] {} nodes are old",
+            nodes.len()
+        );
+        let node = nodes.swap_remove(world.generate_in_range(0..nodes.len()));
+        node.node_config.lock().versions.newest += 1;
+        node.start();
+        world.sleep(Duration::from_secs(1)).await;
+        cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+    }
+    let check_activation = || async {
+        anyhow::ensure!(get_active_version() == Some(old_version + 1));
+        Ok(())
+    };
+    cluster.wait_until_ok("upgrade", REPAIR_TIMEOUT, check_activation).await;
+}
+
+/// Restarts `nodes` on empty disks. They still know that the cluster was founded.
+pub fn erase_metadata_disks(nodes: &[SimulatedNode]) {
+    nodes.iter().for_each(|node| node.machine.kill());
+    for node in nodes {
+        node.machine.get_disk().wipe();
+        node.node_config.lock().is_cluster_founded = true;
+        node.start();
+    }
+}
+
+impl SavedState {
+    /// Returns a new mount that has read every file.
+    pub async fn recover_cluster(
+        self,
+        cluster: &SimulatedCluster,
+        nodes: &[SimulatedNode],
+    ) -> SimulatedMount {
+        let admin = cluster.get_admin();
+        match self {
+            Self::Backup(file) => {
+                cluster.get_world().sleep(2 * cluster.get_settings().garbage_retention).await;
+                if cluster.get_world().generate_bool(0.5) {
+                    erase_metadata_disks(nodes);
+                }
+                restore_backup(admin, Cursor::new(file), true).await.expect("[recovery] restore");
+            }
+            Self::Disks(disks) => {
+                for (node, disk) in nodes.iter().zip(&disks) {
+                    node.machine.kill();
+                    node.machine.get_disk().restore_snapshot(disk);
+                    node.start();
+                }
+                accept_rollback(admin, false).await.expect("[recovery] rollback");
+            }
+        }
+        let findings = repair_shards(admin).await.expect("[recovery] repair");
+        tracing::info!(?findings, "repaired the shards");
+        for id in list_backups(admin).await.expect("[recovery] list").into_keys() {
+            release_backup(admin, id).await.expect("[recovery] release");
+        }
+        cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+        cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(cluster)).await;
+        // A stripe that the repair has missed is deleted within this time.
+        let settings = cluster.get_settings();
+        cluster.get_world().sleep(settings.scrub_interval + settings.garbage_retention).await;
+        let audit =
+            cluster.wait_until_ok("audit", REPAIR_TIMEOUT, || audit_fragments(cluster)).await;
+        assert!(audit.damaged_fragments.is_empty(), "[recovery] {audit:?}");
+        let mount = cluster.add_mount("recovered").await;
+        for (location, entry) in list_tree(&mount, InodeId::ROOT).await.expect("[recovery] listing")
+        {
+            if entry.kind == FileKind::Regular
+                && let Err(error) = mount.read_file(entry.inode).await
+            {
+                panic!("[recovery] cannot read {location:?}: {error}");
+            }
+        }
+        mount
+    }
+}

@@ -1,0 +1,168 @@
+//! Backups: their instant, their stripes, and restores that are refused or interrupted.
+
+use std::cell::Cell;
+use std::io::Cursor;
+
+use stripefold_metadata::recovery::{
+    cancel_repair, create_backup, list_backups, release_backup, repair_shards, restore_backup,
+};
+
+use stripefold_sim::erase_metadata_disks;
+
+use super::*;
+
+impl Fixture {
+    async fn create_backup(&self) -> (u64, Vec<u8>) {
+        let mut file = Vec::new();
+        (create_backup(self.cluster.get_admin(), &mut file).await.unwrap().id, file)
+    }
+
+    async fn restore_backup(&self, file: &[u8]) -> Result<()> {
+        restore_backup(self.cluster.get_admin(), Cursor::new(file), false).await.map(drop)
+    }
+
+    pub async fn check_clean_repair(&self) {
+        assert_eq!(repair_shards(self.cluster.get_admin()).await, Ok(Vec::new()));
+    }
+
+    async fn delete_files(&self, numbers: std::ops::Range<u64>) {
+        for number in numbers {
+            self.writer.unlink(&self.locate_file(number)).await.unwrap();
+        }
+    }
+
+    /// Once all garbage is deleted.
+    async fn count_fragments(&self) -> u64 {
+        self.world.sleep(REFUSAL_DURATION).await;
+        let nodes = self.cluster.get_status().await.unwrap().nodes;
+        nodes.iter().map(|node| node.usage.fragment_count).sum()
+    }
+}
+
+#[test]
+fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_disks() {
+    run_scenario(async |fixture| {
+        let written_count = Cell::new(10);
+        let replace_files = async {
+            for number in 10..60 {
+                fixture.write_files(&fixture.writer, number..number + 1).await;
+                written_count.set(number + 1);
+                fixture.delete_files(number - 10..number - 9).await;
+            }
+        };
+        let back_up = async {
+            while written_count.get() < 20 {
+                fixture.world.sleep(SECOND / 1000).await;
+            }
+            (written_count.get(), fixture.create_backup().await.1, written_count.get() + 1)
+        };
+        let ((), (min_end, file, max_end)) = futures::join!(replace_files, back_up);
+        // More nodes than a stripe has parity get new identities, which the backup's map lacks.
+        for node in &fixture.storage[..4] {
+            node.machine.kill();
+            node.machine.get_disk().wipe();
+            node.start();
+            fixture.world.sleep(5 * SECOND).await;
+            fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        }
+        fixture.world.sleep(5 * SECOND).await;
+        erase_metadata_disks(&fixture.metadata);
+        start_nodes(&fixture.storage);
+
+        // An operator's process has no map either.
+        let platform =
+            fixture.cluster.add_machine("operator").start(stripefold_protocol::Role::Admin);
+        let config = fixture.cluster.get_admin().get_config().clone();
+        let admin = stripefold_rpc::ClusterClient::new(platform.runtime, platform.network, config);
+        restore_backup(&admin, Cursor::new(file), false).await.unwrap();
+        fixture.check_clean_repair().await;
+        let (mount, mut numbers) = (fixture.start_mount().await.unwrap(), Vec::new());
+        for number in 0..60 {
+            numbers.extend(fixture.read_file(&mount, number).await.unwrap().then_some(number));
+        }
+        let end = numbers[0] + numbers.len() as u64;
+        assert!(
+            (10..=11).contains(&numbers.len()) && (min_end..=max_end).contains(&end),
+            "{numbers:?}"
+        );
+        fixture.check_recovery(numbers[0]..end).await;
+    });
+}
+
+#[test]
+fn stripes_stay_exactly_as_long_as_a_backup_contains_them() {
+    run_scenario(async |fixture| {
+        let (admin, fragment_count) =
+            (fixture.cluster.get_admin(), fixture.count_fragments().await);
+        let (first_id, first_file) = fixture.create_backup().await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        let (second_id, _) = fixture.create_backup().await;
+        fixture.write_files(&fixture.writer, 20..30).await;
+        fixture.delete_files(0..30).await;
+        assert_eq!(fixture.count_fragments().await, 2 * fragment_count);
+        let (third_id, third_file) = fixture.create_backup().await;
+        release_backup(admin, second_id).await.unwrap();
+        assert_eq!(fixture.count_fragments().await, fragment_count);
+        release_backup(admin, first_id).await.unwrap();
+        assert_eq!(fixture.count_fragments().await, 0);
+
+        assert!(
+            fixture.restore_backup(&first_file).await.unwrap_err().to_string().contains("released")
+        );
+        fixture.restore_backup(&third_file).await.unwrap();
+        assert!(list_backups(admin).await.unwrap().into_keys().eq([third_id]));
+    });
+}
+
+#[test]
+fn damaged_backup_file_changes_nothing() {
+    run_scenario(async |fixture| {
+        let (_, file) = fixture.create_backup().await;
+        for position in [0, 20, file.len() / 2, file.len() - 1] {
+            let mut damaged_file = file.clone();
+            damaged_file[position] ^= 1;
+            fixture.restore_backup(&damaged_file).await.unwrap_err();
+            fixture.restore_backup(&file[..position]).await.unwrap_err();
+        }
+        repair_shards(fixture.cluster.get_admin()).await.unwrap_err();
+        fixture.write_files(&fixture.writer, 10..12).await;
+        fixture.check_recovery(0..12).await;
+    });
+}
+
+#[test]
+fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
+    run_scenario(async |fixture| {
+        let (admin, runtime) = (fixture.cluster.get_admin(), fixture.world.get_runtime());
+        let (_, old_file) = fixture.create_backup().await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        let (new_id, new_file) = fixture.create_backup().await;
+        fixture.restore_backup(&old_file).await.unwrap();
+        fixture.check_recovery(0..10).await;
+        fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
+
+        let wait_for_first_write =
+            async { while !list_backups(admin).await.unwrap().contains_key(&new_id) {} };
+        tokio::select! {
+            biased;
+            result = fixture.restore_backup(&new_file) => panic!("the restore has ended: {result:?}"),
+            () = wait_for_first_write => {}
+        }
+        assert!(
+            repair_shards(admin)
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("restore has not finished")
+        );
+        assert!(cancel_repair(admin).await.unwrap_err().to_string().contains("partly rewritten"));
+        fixture.restore_backup(&new_file).await.unwrap();
+        let mut timeout = SECOND / 500;
+        while runtime.run_with_timeout(timeout, repair_shards(admin)).await.is_err() {
+            timeout = timeout.mul_f64(1.3);
+        }
+        fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
+        fixture.check_recovery(0..20).await;
+        fixture.write_files(&fixture.start_mount().await.unwrap(), 20..23).await;
+    });
+}

@@ -148,8 +148,11 @@ impl SavedState {
                 accept_rollback(admin, false).await.expect("[recovery] rollback");
             }
         }
-        let findings = repair_shards(admin).await.expect("[recovery] repair");
-        tracing::info!(?findings, "repaired the shards");
+        let log_finding = |finding: String| {
+            tracing::info!(finding);
+            Ok(())
+        };
+        repair_shards(admin, log_finding).await.expect("[recovery] repair");
         for id in list_backups(admin).await.expect("[recovery] list").into_keys() {
             release_backup(admin, id).await.expect("[recovery] release");
         }

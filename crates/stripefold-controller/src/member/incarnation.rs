@@ -27,7 +27,7 @@ use crate::messages::{
     AnnounceNode, ConfirmQuorum, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
 };
 use crate::planning::replicas::iterate_group_ids;
-use crate::state::{ClusterState, ControllerMachine};
+use crate::state::ControllerMachine;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);

@@ -20,8 +20,12 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes the shards consistent with each other, and lets them delete garbage again. It ends all
-/// mounts, and can be repeated after a failure. Returns a line for each loss and each moved name.
-pub async fn repair_shards(cluster: &ClusterClient) -> Result<Vec<String>> {
+/// mounts, and can be repeated after a failure. Each loss and each moved name is reported before
+/// the first change.
+pub async fn repair_shards(
+    cluster: &ClusterClient,
+    report_finding: impl FnMut(String) -> Result<()>,
+) -> Result<()> {
     let shards = list_shards(cluster).await?;
     wait_for_operations(cluster, &shards).await?;
     let mut rewriters = Rewriter::begin_all(cluster, &shards, false).await?;
@@ -40,6 +44,7 @@ pub async fn repair_shards(cluster: &ClusterClient) -> Result<Vec<String>> {
         }
     }
     let (findings, changes) = repair.compute_changes()?;
+    findings.into_iter().try_for_each(report_finding)?;
     // An entry that moves to another shard exists at all times, even if the repair is interrupted.
     for is_deletion in [false, true] {
         let writes = rewriters.iter_mut().zip(&changes).map(|(rewriter, changes)| {
@@ -53,7 +58,7 @@ pub async fn repair_shards(cluster: &ClusterClient) -> Result<Vec<String>> {
         });
         try_join_all(writes).await?;
     }
-    Rewriter::finish_all(rewriters, 0).await.map(|()| findings)
+    Rewriter::finish_all(rewriters, 0).await
 }
 
 /// Resumes the shards after a repair that has failed before its first change.

@@ -25,7 +25,7 @@ pub struct Recovery {
     repair_index: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Rewrite {
     pub id: u64,
     pub is_restore: bool,
@@ -84,7 +84,11 @@ pub fn is_replaced_by_restore(key: &[u8]) -> bool {
 
 impl ShardState {
     fn get_recovery(&self) -> Recovery {
-        self.recovery.get(&()).copied().unwrap_or_default()
+        // A shard that was recreated for a restore must not pass for an empty one (I10).
+        let is_recreated = self.timeline_start > 0 && self.header.clock == Default::default();
+        let restore = Rewrite { is_restore: true, has_changes: true, ..Rewrite::default() };
+        let initial = Recovery { rewrite: is_recreated.then_some(restore), repair_index: 0 };
+        self.recovery.get(&()).copied().unwrap_or(initial)
     }
 
     pub fn get_rewrite(&self) -> Option<Rewrite> {

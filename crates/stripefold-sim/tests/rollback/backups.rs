@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io::Cursor;
 
+use stripefold_controller::recovery::recover_all_groups;
 use stripefold_metadata::recovery::{
     cancel_repair, create_backup, list_backups, release_backup, repair_shards, restore_backup,
 };
@@ -22,7 +23,11 @@ impl Fixture {
     }
 
     pub async fn check_clean_repair(&self) {
-        assert_eq!(repair_shards(self.cluster.get_admin()).await, Ok(Vec::new()));
+        self.repair_shards().await.unwrap();
+    }
+
+    async fn repair_shards(&self) -> Result<()> {
+        repair_shards(self.cluster.get_admin(), |finding| panic!("{finding}")).await
     }
 
     async fn delete_files(&self, numbers: std::ops::Range<u64>) {
@@ -57,6 +62,7 @@ fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_dis
             (written_count.get(), fixture.create_backup().await.1, written_count.get() + 1)
         };
         let ((), (min_end, file, max_end)) = futures::join!(replace_files, back_up);
+        let backup_map = fixture.cluster.get_admin().get_map();
         // More nodes than a stripe has parity get new identities, which the backup's map lacks.
         for node in &fixture.storage[..4] {
             node.machine.kill();
@@ -74,6 +80,8 @@ fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_dis
             fixture.cluster.add_machine("operator").start(stripefold_protocol::Role::Admin);
         let config = fixture.cluster.get_admin().get_config().clone();
         let admin = stripefold_rpc::ClusterClient::new(platform.runtime, platform.network, config);
+        recover_all_groups(&admin, &backup_map, false).await.unwrap();
+        assert!(fixture.repair_shards().await.is_err(), "the shards are empty");
         restore_backup(&admin, Cursor::new(file), false).await.unwrap();
         fixture.check_clean_repair().await;
         let (mount, mut numbers) = (fixture.start_mount().await.unwrap(), Vec::new());
@@ -124,7 +132,7 @@ fn damaged_backup_file_changes_nothing() {
             fixture.restore_backup(&damaged_file).await.unwrap_err();
             fixture.restore_backup(&file[..position]).await.unwrap_err();
         }
-        repair_shards(fixture.cluster.get_admin()).await.unwrap_err();
+        fixture.repair_shards().await.unwrap_err();
         fixture.write_files(&fixture.writer, 10..12).await;
         fixture.check_recovery(0..12).await;
     });
@@ -149,7 +157,8 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
             () = wait_for_first_write => {}
         }
         assert!(
-            repair_shards(admin)
+            fixture
+                .repair_shards()
                 .await
                 .unwrap_err()
                 .to_string()
@@ -158,7 +167,7 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
         assert!(cancel_repair(admin).await.unwrap_err().to_string().contains("partly rewritten"));
         fixture.restore_backup(&new_file).await.unwrap();
         let mut timeout = SECOND / 500;
-        while runtime.run_with_timeout(timeout, repair_shards(admin)).await.is_err() {
+        while runtime.run_with_timeout(timeout, fixture.repair_shards()).await.is_err() {
             timeout = timeout.mul_f64(1.3);
         }
         fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;

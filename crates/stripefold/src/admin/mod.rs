@@ -11,6 +11,7 @@ mod reader;
 mod usage_check;
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -160,24 +161,31 @@ impl AdminArguments {
                     for survivor in survivors {
                         print_line!("{survivor}");
                     }
-                    print_line!(
-                        "{REPAIR_INSTRUCTIONS}"
-                    );
+                    print_line!("{REPAIR_INSTRUCTIONS}");
                     Ok(())
                 })
             }
-            AdminCommand::Backup(command) => self.cluster.run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
-            AdminCommand::Repair { cancel } => self.cluster.run_with_client(Role::ADMIN, async |cluster| {
-                if cancel {
-                    return Ok(cancel_repair(&cluster).await?);
-                }
-                let findings = repair_shards(&cluster).await.context("cannot repair the shards")?;
-                for finding in &findings {
-                    print_line!("{finding}");
-                }
-                print_line!("Repaired with {} findings; wait for health ok, run `stripefold admin fsck`, and mount again", findings.len());
-                Ok(())
-            }),
+            AdminCommand::Backup(command) => self
+                .cluster
+                .run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
+            AdminCommand::Repair { cancel } => {
+                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                    if cancel {
+                        return Ok(cancel_repair(&cluster).await?);
+                    }
+                    let mut finding_count = 0;
+                    let print_finding = |finding| {
+                        finding_count += 1;
+                        Ok(writeln!(std::io::stdout(), "{finding}")?)
+                    };
+                    repair_shards(&cluster, print_finding)
+                        .await
+                        .context("cannot repair the shards")?;
+                    print_line!("Repaired with {finding_count} findings");
+                    print_line!("Wait for health ok, run `stripefold admin fsck`, and mount again");
+                    Ok(())
+                })
+            }
             AdminCommand::Online(command) => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
                     command.run(&cluster, &self.cluster).await

@@ -101,6 +101,8 @@ impl Fixture {
         }
         let check_tree = || check_namespace(&self.cluster, &mount);
         self.cluster.wait_until_ok("namespace", RECOVERY_TIMEOUT, check_tree).await;
+        // The first audit also closes the connections that a power loss has broken.
+        assert!(audit_fragments(&self.cluster).await.unwrap().damaged_fragments.is_empty());
         let audit = audit_fragments(&self.cluster).await.unwrap();
         assert!(audit.damaged_fragments.is_empty() && audit.unverified_count == 0, "{audit:?}");
         mount.client.shut_down().await.unwrap();

@@ -114,7 +114,12 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     restart_mount(&cluster);
     check_files(&cluster, "old", 0);
     check_files(&cluster, "new", 2);
-    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    let mut fsck = cluster.create_command(&["admin", "fsck"]);
+    assert!(run_failing_command(&mut fsck).contains("admin repair"));
+    run_command(&mut cluster.create_command(&["admin", "repair"]));
+    run_command(&mut fsck);
+    restart_mount(&cluster);
+    check_files(&cluster, "new", 2);
 }
 
 /// `change_directory` removes the last writes from the directory of `metadata-1`.

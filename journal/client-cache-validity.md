@@ -45,4 +45,4 @@ In the simulator, with a term of 5 s, a create that revoked such a lease took 1.
 started a leader search after 150 ms. Checking the connection's suspicion every 50 ms instead keeps it
 below 1.55 s. Pinging while idle would remove the rest, at the cost of constant traffic from 2,000 clients.
 A long poll on each follower, which returns when that node is elected, was added later for that purpose
-([design](../docs/design/client.md#sessions-and-mutations)).
+([design](../docs/design/client.md#mutations)).

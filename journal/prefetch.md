@@ -1,7 +1,7 @@
 # Reading ahead of walks and small reads
 
 A mount waited three round trips per cold directory (its listing, the inodes of its subdirectories, their leases) and one per
-cold file. The design is in [prefetch.md](../docs/design/prefetch.md).
+cold file. The design is in [client.md](../docs/design/client.md#prefetching).
 
 ## Each change's gain
 

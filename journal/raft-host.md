@@ -40,3 +40,12 @@ record stores the index on a quorum, before it returns.
 **Checking the tests.** Each of these changes made the simulated tests fail: acknowledging before the
 sync, using an expired lease, and truncating the log without syncing the store. For a fourth that did not
 at first, see [leader-lease-reads.md](leader-lease-reads.md).
+
+## Reasons for smaller rules
+
+- A follower holds a vote request shortly after leader contact and drops it at the next contact, so a returning node disrupts nothing.
+- The time allowed for an election doubles, so slow syncs cannot starve it.
+- Before a segment is removed, votes and the uncommitted entries of a group without a quorum are written again, so no group pins the log.
+- A host accepts entries of at most 1/32 of its disk ahead of its checkpoints, so a leader slows down for a follower with a smaller disk.
+- A snapshot chunk may take 30 min while its receiver answers heartbeats, because a large store can halt its writes for minutes.
+- A leader serves for a `lease_term` before a transfer for balance, because its successor would wait for dead clients again.

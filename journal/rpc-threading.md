@@ -32,3 +32,7 @@ gain is also within the noise: see [streams.md](streams.md).
 A profile of 1 MiB calls shows 30% AES-GCM, 10% user-space copies and most of the rest in the kernel's TCP
 path. One connection reached 0.9 GB/s on that loaded machine; a client spreads a stripe over k+m of them.
 Not tried: aws-lc-rs, which has AVX-512 AES-GCM, and kernel TLS.
+
+## Memory per connection
+
+An idle connection takes 26 KiB for both ends together (`examples/loopback.rs`, 2,000 connections).

@@ -1,4 +1,4 @@
-//! Recursive usage and quotas. See docs/design/usage.md.
+//! Recursive usage and quotas. See docs/design/trees.md.
 
 use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Creates, lists and deletes snapshots. See docs/design/snapshots.md.
+//! Creates, lists and deletes snapshots. See docs/design/trees.md.
 
 use stripefold_protocol::image::{ImageInode, ImageTree};
 use stripefold_protocol::metadata::{

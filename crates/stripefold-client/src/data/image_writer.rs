@@ -1,4 +1,4 @@
-//! Stores a new image. See docs/design/images.md.
+//! Stores a new image. See docs/design/trees.md.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Reads a state that a live tree really had. See docs/design/snapshots.md.
+//! Reads a state that a live tree really had. See docs/design/trees.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Charges a change to the quotas above it before its call is acknowledged.
 //!
 //! A quota is an attribute of its directory, so the leases of a path show its quotas without a
-//! request. See docs/design/usage.md.
+//! request. See docs/design/trees.md.
 
 mod credit;
 

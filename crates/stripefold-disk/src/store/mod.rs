@@ -1,6 +1,6 @@
 //! [`KeyValueStore`] on `lsm-tree`, with a segment log as its journal.
 //!
-//! docs/design/store.md describes the files and the background work.
+//! docs/design/storage.md describes its files.
 
 mod directory;
 mod engine;

@@ -1,4 +1,4 @@
-//! Moves staged data into packs. See docs/design/small-files.md.
+//! Moves staged data into packs. See docs/design/data-path.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

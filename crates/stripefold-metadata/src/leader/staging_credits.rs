@@ -1,4 +1,4 @@
-//! Limits the bytes that clients send in commits. See docs/design/small-files.md.
+//! Limits the bytes that clients send in commits. See docs/design/data-path.md.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The lifetime of images. See docs/design/images.md.
+//! The lifetime of images. See docs/design/trees.md.
 //!
 //! An image *holds* each of its stripes in the stripe's shard. Its home shard has its *pins*: the
 //! session that builds it, and a key per attachment. An image without pins never gets one again.

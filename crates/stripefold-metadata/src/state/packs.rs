@@ -1,4 +1,4 @@
-//! Packs: stripes that hold ranges of many files. See docs/design/small-files.md.
+//! Packs: stripes that hold ranges of many files. See docs/design/data-path.md.
 //!
 //! Compaction moves only the ranges that the pack was committed with. Later references keep it.
 

@@ -1,5 +1,5 @@
 //! Images: immutable trees, from which clones, snapshots and imports are materialized. See
-//! docs/design/images.md.
+//! docs/design/trees.md.
 
 mod builder;
 mod format;

@@ -1,4 +1,4 @@
-//! Reads a live tree consistently. See docs/design/snapshots.md.
+//! Reads a live tree consistently. See docs/design/trees.md.
 
 use std::time::Duration;
 

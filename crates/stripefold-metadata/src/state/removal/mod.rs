@@ -1,7 +1,7 @@
 //! `tree remove`: freezes a tree, checks it, detaches it and deletes it in the background.
 //!
 //! A *fence* on a directory stops changes of names in it and in its descendants in the same shard,
-//! so the log entries before the reply do not grow with the tree. See docs/design/tree-removal.md.
+//! so the log entries before the reply do not grow with the tree. See docs/design/trees.md.
 
 mod checks;
 mod deletion;

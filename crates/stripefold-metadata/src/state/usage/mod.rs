@@ -1,7 +1,7 @@
 //! Recursive usage: each inode adds its usage to every directory that has a name for it.
 //!
 //! Only this module reads or writes accounts. A change is queued in the log entry that causes it,
-//! and reaches the ancestors later. See docs/design/usage.md.
+//! and reaches the ancestors later. See docs/design/trees.md.
 
 mod backfill;
 mod propagation;

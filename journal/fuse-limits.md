@@ -1,0 +1,19 @@
+# Cases that FUSE cannot express
+
+[semantics.md](../docs/semantics.md#what-fuse-cannot-express) states the result of each case. These are the reasons why the mount
+cannot do better. Paths are in Linux's `fs/fuse`.
+
+| Case | Reason |
+|---|---|
+| `RWF_APPEND`, `RWF_NOAPPEND` | `fuse_write_flags` in `file.c` sends the descriptor's flags, not those of the call. |
+| A mount made without root, by a user who does not own the mounted directory | The root inode exists before INIT enables ACLs, so its ACL is never cached (measured on Linux 7.3). |
+| Locks on directories | `fuse_dir_operations` in `dir.c` has no `lock` or `flock`. |
+| `sync` and `syncfs` before protocol 7.47, or on a mount without `CAP_SYS_ADMIN` | `fuse_sync_fs` in `inode.c` returns without a request. |
+| `splice`, `sendfile` or a mapping of an open file that another mount grows | `fuse_splice_read` and the fault handler in `file.c` use the cached size. |
+| The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset. |
+| Stores of two mounts to one page | `fuse_page_mkwrite` in `file.c` sends no request, and write-back sends whole pages. |
+| `inotify` | `fuse_notify` in `dev.c` has no code for events. |
+| The mount's process is stopped, and a thread also gets no CPU for over a tenth of `lease_term` right after a reply | Timeouts are relative, and start when the thread applies the reply (`fuse_time_to_jiffies`) |
+| Another mount changes a mode or owner, and a second change of the inode overlaps this mount's first use of it | An invalidation discards the reply in flight (`fuse_change_attributes`), and `fuse_permission` does not ask again |
+| The machine is suspended, or paused with its clocks stopped, without the sleep hook | Timeouts count jiffies, and a cache hit sends no request (`fuse_dentry_revalidate`) |
+| Another mount moves a directory that contains a working directory or a mount point | No notification moves a dentry, and a lookup only tries the locks (`__d_unalias`) |

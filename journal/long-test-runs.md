@@ -1,0 +1,51 @@
+# Long test runs
+
+These runs are too long for the normal suite. They were made during development, and are not repeated for each change.
+
+## POSIX behavior
+
+| Check | Result |
+|---|---|
+| pjdfstest 0.2.2 | Passes 384 of the 385 cases that pass on ext4. `link_count_max` skips itself, because glibc does not know the link limit of a FUSE file system. |
+| fsx 0.3.2, 6,000 operations | No mismatch. |
+| fsx, 1,000,000 operations on 20 files, through 126 rounds that each kill or pause two storage nodes and one metadata node | No mismatch and no failed call, in 17 minutes on a loaded 32-core machine. |
+| The [differential test](../docs/testing.md#the-differential-test), 450 seeds of 500 calls | Every result equals that of ext4. |
+| Lookups of a million files, with `metadata_cache_size=64MiB` | The mount's memory peaks at 218 MiB. |
+
+The million operations and lookups run only on request:
+
+```sh
+cargo test --release -p stripefold --test cluster million_fsx -- --ignored
+cargo test -p stripefold --test cluster million_inodes -- --ignored
+```
+
+## Full-size rebuild tests
+
+```sh
+STRIPEFOLD_FULL_SIZE=1 cargo test --release -p stripefold --test cluster rebuild::
+```
+
+These ran on 8 storage nodes (4+2) on one loaded 32-core machine. A stripe counts as in flight when the client has sent it and paused metadata nodes prevent its commit. The tests assert at least 20,000.
+
+| Fault | Result |
+|---|---|
+| A storage node is killed with over 21,000 stripes in flight | All 33,000 files close and read back; 0 bytes are stored after deletion |
+| The writing mount is killed with over 21,000 stripes in flight | All 20,000 saved files read back; 0 bytes are stored after deletion |
+| Two disks are destroyed under load, with 32 files of 64 MiB | Health `ok` after 8 s; everything reads back with two more nodes killed |
+| The same with a million files of 200 bytes | The same, after 10 s |
+
+## Damaged files
+
+Seeds 11 to 15 (200 cases per role) and 21 to 24 (150) passed 3,051 cases. Seed 14 ended early, on a mistake of the test that is corrected.
+
+## Fuzzing
+
+| Target | Input | Must hold besides no panic | libFuzzer inputs | Seeded inputs |
+|---|---|---|---|---|
+| `frames` | The bytes of a connection, to a node or to a client | No node exits, and a new client can write and read | 103,000 | 1,000 |
+| `responses` | Metadata and controller responses, and fragments | | 336,000 | 20,000 |
+| `client_requests` | Any method with a client's certificate and sessions, into the real handlers | As for `frames` | 146,000 | 445,000 |
+| `node_requests` | Any method with a node or admin certificate: Raft messages, snapshot chunks, heartbeats, repair | | 63,000 | 214,000 |
+| `disk_records` | A log record, store value or record file with a valid checksum, or raw segment bytes; then a restart and reads | | 6,200 | 9,400 |
+
+The libFuzzer figures are from 8 minutes per target (6.5 for `disk_records`) on a busy machine. No process exceeded 110 MiB. The network targets found no failure. The seeded inputs of `disk_records` found five panics on inconsistent records with valid checksums, which are fixed; expect a longer search to find more of that kind.

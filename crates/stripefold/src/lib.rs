@@ -32,6 +32,7 @@ mod log_filter;
 mod mount;
 mod mount_helper;
 mod node;
+mod submounts;
 mod usage;
 mod wait;
 

@@ -1,11 +1,16 @@
 //! `stripefold tree`: commands that take a path on a mount and need no credentials.
 
+use std::ffi::OsStr;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use stripefold_fuse::commands::{ChangeOwnership, CloneTree, CommandChannel, Progress, RemoveTree};
 use stripefold_protocol::metadata::OwnershipChange;
+
+use crate::submounts::find_submount;
 
 #[derive(clap::Subcommand)]
 pub enum TreeCommand {
@@ -59,6 +64,13 @@ fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
 
 pub fn remove_tree(path: &Path) -> Result<()> {
     let (channel, name) = CommandChannel::open_parent(path)?;
+    let submount = find_submount(channel.as_fd(), OsStr::from_bytes(name.as_bytes()).as_ref())
+        .with_context(|| format!("cannot list the mounts in {path:?}"))?;
+    if let Some(mountpoint) = submount {
+        return Err(rustix::io::Errno::BUSY).context(format!(
+            "cannot remove {path:?}: nothing was removed, because {mountpoint:?} is a mount point"
+        ));
+    }
     let spinner = ProgressBar::new_spinner().with_message("checking permissions");
     let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());
     result.with_context(|| format!("cannot remove {path:?}"))

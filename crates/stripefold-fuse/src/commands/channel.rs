@@ -1,6 +1,6 @@
 //! The caller's end of the command channel.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -27,6 +27,12 @@ fn send_message(directory: &OwnedFd, message: &Message) -> Result<Status> {
     // SAFETY: the opcode states the size of `Frame`, to which FUSE limits its copies.
     unsafe { rustix::ioctl::ioctl(directory, Updater::<COMMAND_OPCODE, Frame>::new(&mut frame)) }?;
     Ok(decode_frame(&frame)?)
+}
+
+impl AsFd for CommandChannel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.directory.as_fd()
+    }
 }
 
 impl CommandChannel {

@@ -138,3 +138,31 @@ fn removal_lowers_the_link_count_of_a_split_parent() {
         assert_eq!(read_link_counts(), [42 - index; 2].map(|count| count.to_string()));
     }
 }
+
+#[test]
+fn tree_with_a_mount_point_is_refused() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir -p 'tree/a b' tree2 view; echo data > 'tree/a b/file'; ln -s . link");
+    let remove_after = |setup: &str| {
+        let script = format!("{setup}; stripefold tree remove link/tree 2>&1 || true");
+        run_cli_script(&a, &format!("unshare --mount bash -ec \"{script}\""))
+    };
+    for (setup, mountpoint) in [
+        ("mount -t tmpfs none 'tree/a b'", "tree/a b"),
+        ("mount --bind -o ro tree tree", "tree"),
+        ("mount --bind -o ro tree/*/file tree/*/file", "tree/a b/file"),
+        ("mount --bind tree view; mount -t tmpfs none 'view/a b'", "view/a b"),
+    ] {
+        let output = remove_after(setup);
+        let expected =
+            format!("{:?} is a mount point: Device or resource busy", a.join(mountpoint));
+        assert!(output.contains(&expected), "{setup}: {output}");
+        assert_eq!(fs::read(b.join("tree/a b/file")).unwrap(), b"data\n");
+    }
+    assert_eq!(remove_after("mount -t tmpfs none tree2"), "");
+    assert!(!b.join("tree").exists());
+}

@@ -3,6 +3,7 @@
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Inode, InodeId};
 
 use crate::striped::{LOCK_COUNT, Striped};
@@ -10,8 +11,8 @@ use crate::striped::{LOCK_COUNT, Striped};
 /// The kernel drops the pages of a file that is evicted from the table at its next open.
 const MAX_FILE_COUNT: usize = 1 << 18;
 
-#[derive(Clone, Copy, Default)]
-struct KernelFile {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct KernelFile {
     /// The size in the last reply.
     size: Option<u64>,
     /// The kernel's size is at least this. A reply can only lower it, because the kernel ignores
@@ -55,6 +56,18 @@ impl PageCacheVersions {
         let result = update(&mut file);
         table.insert(id, file);
         result
+    }
+
+    pub fn save_state(&self) -> Vec<(InodeId, KernelFile)> {
+        let mut files = Vec::new();
+        for table in self.0.lock_each() {
+            files.extend(table.iter().map(|(id, file)| (*id, *file)));
+        }
+        files
+    }
+
+    pub fn restore_state(&self, files: Vec<(InodeId, KernelFile)>) {
+        files.into_iter().for_each(|(id, saved)| self.update_file(id, |file| *file = saved));
     }
 
     pub fn record_size(&self, inode: &Inode) {

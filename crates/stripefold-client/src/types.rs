@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Entry, Inode, Name};
 
 use crate::Validity;
@@ -28,7 +29,7 @@ pub enum LookupReply {
 }
 
 /// An open file. Never 0, and never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileHandle(pub u64);
 
 /// An open directory. Never 0, and never reused.

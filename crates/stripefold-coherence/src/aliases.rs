@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{FileKind, Inode, InodeId};
 
 use crate::directory::Sequence;
@@ -25,6 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_DEPTH: usize = 4096;
 
 /// A directory inode of the kernel.
+#[derive(Clone, Serialize, Deserialize)]
 struct Dentry {
     id: KernelId,
     location: Location,
@@ -34,7 +36,7 @@ struct Dentry {
     lookup_count: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Aliases {
     /// Every directory that the kernel holds, except the root.
     dentries: FxHashMap<InodeId, Vec<Dentry>>,
@@ -45,6 +47,7 @@ pub struct Aliases {
 }
 
 /// A LOOKUP whose reply makes the kernel move a dentry. Only the thread's next requests show the result.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct MoveAttempt {
     id: KernelId,
     /// Where the dentry was hashed.

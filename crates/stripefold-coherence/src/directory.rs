@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Entry, InodeId, Name};
@@ -31,7 +32,7 @@ pub struct LeasedName {
     pub period: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HazardKind {
     /// The lease of the name has ended.
     Revoked,
@@ -46,13 +47,14 @@ pub enum HazardKind {
 }
 
 /// When a hazard ends if the kernel accepts no invalidation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     /// A reply is not known to be applied, so its timeout may not have started.
     AfterReply,
     At(Instant),
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Hazard {
     pub name: Name,
     pub kind: HazardKind,

@@ -3,11 +3,12 @@
 use std::io;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 /// The kernel's id of an inode. It equals the [`InodeId`], except for the alias of a moved directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KernelId(pub u64);
 
 impl From<InodeId> for KernelId {
@@ -50,7 +51,7 @@ pub trait Notifications: Send + Sync + 'static {
 }
 
 /// What the kernel does when a system call fails with `ESTALE`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SystemCall {
     /// Can hold a directory lock during a GETATTR, and is repeated once.
     Change,

@@ -8,6 +8,7 @@ mod aliases;
 mod changes;
 mod directory;
 mod gate;
+mod handover;
 mod kernel;
 mod replies;
 mod state;
@@ -22,6 +23,7 @@ use tokio::sync::Notify;
 
 pub use self::changes::{Change, ChangeOutcome};
 use self::directory::Sequence;
+pub use self::handover::SavedCoherence;
 pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};

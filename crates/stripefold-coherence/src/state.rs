@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::{InodeId, Name};
@@ -24,6 +25,7 @@ pub struct Holdings {
 }
 
 /// An entry with a timeout in a reply.
+#[derive(Clone)]
 pub struct SentEntry {
     pub name: Name,
     /// `None` for an absent name.
@@ -34,9 +36,10 @@ pub struct SentEntry {
 }
 
 /// The last reply to a thread, which that thread applies when it next runs.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SentReply {
     pub directory: Option<KernelId>,
+    #[serde(skip)]
     pub entries: Vec<SentEntry>,
     /// Set if the reply can revalidate a dentry: its inode, and each location that it has had since.
     pub revalidation: Option<(InodeId, Vec<Location>)>,
@@ -62,12 +65,13 @@ impl SentReply {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Thread {
     pub is_observable: bool,
     /// The arrival of its last request, or 0 if the reply to that request may have no timeout.
     pub request: Sequence,
     /// Alive until the reply to that request is written.
+    #[serde(skip)]
     pub pending_reply: Weak<()>,
     pub reply: SentReply,
     /// Set after `ESTALE`, until the call is known to have ended: its kind, if that was readable.
@@ -99,7 +103,7 @@ pub struct Actions {
 
 pub struct State {
     pub kernel: Arc<dyn Notifications>,
-    sequence: Sequence,
+    pub sequence: Sequence,
     pub directories: FxHashMap<KernelId, Directory>,
     pub leases: FxHashMap<LeaseId, Holdings>,
     pub threads: FxHashMap<ThreadId, Thread>,

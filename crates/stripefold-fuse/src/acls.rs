@@ -29,7 +29,7 @@ struct AclRecord {
 #[derive(Default)]
 pub struct ReportedAcls {
     /// The inodes that have had an ACL. For those without a record, the client answers.
-    filter: InodeFilter,
+    pub filter: InodeFilter,
     records: Mutex<FxHashMap<InodeId, AclRecord>>,
 }
 

@@ -1,7 +1,7 @@
 //! The state of a mount, and the requests that need more than one call of the client.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use fuser::{FileAttr, OpenAccMode, OpenFlags};
 use metrics::{Counter, counter};
@@ -21,6 +21,7 @@ use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
+use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
@@ -51,9 +52,10 @@ pub struct Adapter {
     pub operations: OperationMonitor,
     /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
     /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
-    setid_filter: InodeFilter,
+    pub setid_filter: InodeFilter,
     pub acls: ReportedAcls,
     pub overlay_directories: InodeFilter,
+    pub protocol: OnceLock<KernelProtocol>,
 }
 
 /// The mode after a write, truncation or change of owner, if that differs.
@@ -92,6 +94,7 @@ impl Adapter {
             setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
             overlay_directories: InodeFilter::default(),
+            protocol: OnceLock::new(),
         }
     }
 

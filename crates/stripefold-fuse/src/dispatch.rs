@@ -13,6 +13,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
 use crate::adapter::Adapter;
+use crate::admission::{Gate, Permit};
 use crate::procfs;
 use crate::response::{ErrorReply, Response};
 use crate::slow_operations::Opcode;
@@ -65,6 +66,10 @@ pub struct Call {
     /// The name that the reply resolves, if any.
     pub name: Option<Name>,
     pub change: Option<Change>,
+    /// `None` if the next process can repeat the request, so that a restart need not wait for it.
+    pub gate: Option<Gate>,
+    /// Set by a handler that has passed `gate` itself.
+    pub permit: Option<Permit>,
 }
 
 impl Call {
@@ -77,7 +82,37 @@ impl Call {
         let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
         let inode = adapter.coherence.get_inode_id(kernel_id);
         let (tracking, name, change) = Default::default();
-        Self { adapter: adapter.clone(), caller, opcode, inode, kernel_id, tracking, name, change }
+        let (gate, permit) = (Some(Gate::Calls), None);
+        Self {
+            adapter: adapter.clone(),
+            caller,
+            opcode,
+            inode,
+            kernel_id,
+            tracking,
+            name,
+            change,
+            gate,
+            permit,
+        }
+    }
+
+    pub fn with_gate(self, gate: Option<Gate>) -> Self {
+        Self { gate, ..self }
+    }
+
+    /// Keep the permit until the reply is sent.
+    async fn run_admitted<T>(&self, operation: impl Future<Output = T>) -> (T, Option<Permit>) {
+        let admission = self.adapter.invalidator.get_admission();
+        let mut permit = match self.gate.filter(|_| self.permit.is_none()) {
+            Some(gate) => Some(admission.acquire_permit(gate).await),
+            None => None,
+        };
+        let result = operation.await;
+        if self.gate.is_none() {
+            permit = Some(admission.acquire_permit(Gate::Transfers).await);
+        }
+        (result, permit)
     }
 
     /// Required before a reply with a timeout.
@@ -102,16 +137,17 @@ impl Call {
         }
         let task = async move {
             let mut is_registered = false;
-            let mut operation = pin!(operation);
-            let result = {
+            let operation = pin!(operation);
+            let mut operation = pin!(self.run_admitted(operation));
+            let (result, _permit) = {
                 let termination = pin!(async {
                     is_registered = true;
                     select(pin!(self.wait_for_fatal_signal()), pin!(self.report_if_slow(start)))
                         .await;
                 });
                 match select(operation.as_mut(), termination).await {
-                    Either::Left((result, _)) => Some(result),
-                    Either::Right(_) => None,
+                    Either::Left(((result, permit), _)) => (Some(result), permit),
+                    Either::Right(_) => (None, None),
                 }
             };
             if let Some((request, change)) = self.tracking.as_ref().zip(self.change.as_ref()) {
@@ -125,7 +161,7 @@ impl Call {
                 Some(Err(error)) => self.send_error(reply, &error),
                 None => {
                     reply.send_error(Errno::Interrupted);
-                    if let Ok(response) = operation.await {
+                    if let (Ok(response), _permit) = operation.await {
                         response.discard(&self.adapter);
                         self.invalidate_changes().await;
                     }

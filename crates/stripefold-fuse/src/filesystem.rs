@@ -13,14 +13,16 @@ use fuser::*;
 use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_coherence::Change;
-use stripefold_protocol::metadata::{FileLock, LockClass, NewInode, XattrCondition};
+use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, NewInode, XattrCondition};
 use stripefold_protocol::{InodeId, Name, SecurityXattr};
 
 use crate::adapter::Adapter;
+use crate::admission::Gate;
 use crate::commands::CommandServer;
 use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
+use crate::handover::KernelProtocol;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::root_binding::BOUND_ROOT_NODE;
 use crate::slow_operations::Opcode;
@@ -37,7 +39,7 @@ const MIN_READDIRPLUS_ENTRY_BYTES: usize = 160;
 /// ATOMIC_O_TRUNC is absent because `O_RDONLY | O_TRUNC` would truncate a running executable before
 /// the kernel checks for `ETXTBSY`. READDIRPLUS_AUTO is absent because a program that lists a whole
 /// directory before its first `stat` would get attributes for only the first entries.
-const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+pub const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_DO_READDIRPLUS)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
@@ -120,6 +122,11 @@ impl RequestHandler {
         self.0.coherence.get_inode_id(self.0.invalidator.to_kernel_id(inode))
     }
 
+    /// For a handler that changes state and answers at once.
+    fn run_immediate_change(&self, handler: impl FnOnce()) {
+        self.0.readers.run_handler(|| self.0.invalidator.get_admission().run_admitted(handler));
+    }
+
     fn make_node(
         &self,
         opcode: Opcode,
@@ -139,7 +146,8 @@ impl RequestHandler {
 
     fn change_lock(call: Call, handle: FileHandle, lock: FileLock, wait: bool, reply: ReplyEmpty) {
         let (caller, inode) = (call.caller, call.inode);
-        respond!(call, reply, |adapter| {
+        let is_repeatable = wait && lock.mode != LockMode::Unlocked;
+        respond!(call.with_gate((!is_repeatable).then_some(Gate::Calls)), reply, |adapter| {
             adapter.set_lock(caller, inode, to_handle(handle), lock, wait).await
         });
     }
@@ -168,6 +176,7 @@ impl RequestHandler {
 impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let offered = config.capabilities();
+        self.0.protocol.get_or_init(|| KernelProtocol::new(config));
         let _ = config.add_capabilities(CAPABILITIES & offered);
         // Concurrent parts of one direct write could reorder an append.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
@@ -207,7 +216,7 @@ impl Filesystem for RequestHandler {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let mut call = self.begin(Opcode::Getattr, request, inode);
+        let mut call = self.begin(Opcode::Getattr, request, inode).with_gate(None);
         let tracking = call.track_request();
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
@@ -335,7 +344,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        respond!(self.begin_copy(Opcode::Read, request, inode, length as usize), reply, |adapter| {
+        respond!(self.begin_copy(Opcode::Read, request, inode, length as usize).with_gate(Some(Gate::Transfers)), reply, |adapter| {
             // Only a direct read has an owner.
             match owner {
                 Some(_) => adapter.client.read(to_handle(handle), offset, length as usize).await,
@@ -348,11 +357,14 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
         write_flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
+        let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         let request = WriteRequest { inode, handle, offset, write_flags, open_flags };
+        // Only a direct write has an owner. Any other locks its pages.
+        let gate = if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) { Gate::Calls } else { Gate::Transfers };
+        (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        let result = self.0.write(request, data).now_or_never();
+        let result = call.permit.as_ref().and_then(|_| self.0.write(request, data).now_or_never());
         let data = if result.is_none() { data.to_vec() } else { Vec::new() };
         respond!(call, reply, |adapter| async {
             let direct_change = match result {
@@ -385,7 +397,7 @@ impl Filesystem for RequestHandler {
         _: Option<LockOwner>, _: bool, reply: ReplyEmpty,
     ) {
         self.0.opening_files.lock().remove(&to_id(inode));
-        respond!(self.begin(Opcode::Release, request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Release, request, inode).with_gate(Some(Gate::Transfers)), reply, |adapter| {
             adapter.client.release(to_handle(handle)).await
         });
     }
@@ -412,8 +424,10 @@ impl Filesystem for RequestHandler {
     }
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = self.0.client.open_directory(self.get_inode_id(inode));
-        self.0.readers.run_handler(|| reply.opened(FileHandle(handle.0), FopenFlags::empty()));
+        self.run_immediate_change(|| {
+            let handle = self.0.client.open_directory(self.get_inode_id(inode));
+            reply.opened(FileHandle(handle.0), FopenFlags::empty());
+        });
     }
 
     fn readdir(
@@ -444,9 +458,11 @@ impl Filesystem for RequestHandler {
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.0.commands.close_channel(handle.0);
-        self.0.client.release_directory(DirectoryHandle(handle.0));
-        self.0.readers.run_handler(|| reply.ok());
+        self.run_immediate_change(|| {
+            self.0.commands.close_channel(handle.0);
+            self.0.client.release_directory(DirectoryHandle(handle.0));
+            reply.ok();
+        });
     }
 
     fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -468,8 +484,10 @@ impl Filesystem for RequestHandler {
         _: u32, should_clear_setgid: bool, reply: ReplyEmpty,
     ) {
         if name == CommandServer::WRITE_PROOF_XATTR_NAME {
-            validate!(reply, self.0.commands.record_write_proof(self.get_inode_id(inode), value));
-            return self.0.readers.run_handler(|| reply.ok());
+            return self.run_immediate_change(|| {
+                validate!(reply, self.0.commands.record_write_proof(self.get_inode_id(inode), value));
+                reply.ok();
+            });
         }
         let condition = validate!(reply, to_xattr_condition(flags));
         let call = self.begin(Opcode::Setxattr, request, inode);

@@ -14,6 +14,7 @@ use stripefold_coherence::{KernelId, NameInvalidation, Notifications};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 
+use crate::admission::{Admission, Gate};
 use crate::root_binding::BOUND_ROOT_NODE;
 use crate::suspend;
 
@@ -30,6 +31,19 @@ struct State {
     root_node: INodeNo,
     notifier: OnceLock<Notifier>,
     has_short_timeouts: AtomicBool,
+    admission: Admission,
+}
+
+impl State {
+    /// `execve` would wait forever for a thread whose notification waits for a paused request.
+    async fn run_notification(
+        &self,
+        gate: Gate,
+        job: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let permit = self.admission.acquire_permit(gate).await;
+        self.runtime.run_blocking(move || (job(), permit).0).await
+    }
 }
 
 impl Invalidator {
@@ -40,6 +54,7 @@ impl Invalidator {
             root_node,
             notifier: OnceLock::new(),
             has_short_timeouts: false.into(),
+            admission: Admission::default(),
         }))
     }
 
@@ -58,6 +73,10 @@ impl Invalidator {
 
     fn to_node(&self, id: KernelId) -> INodeNo {
         if id == self.0.root.into() { self.0.root_node } else { INodeNo(id.0) }
+    }
+
+    pub fn get_admission(&self) -> &Admission {
+        &self.0.admission
     }
 
     pub fn connect(&self, notifier: Notifier) {
@@ -86,7 +105,7 @@ impl Invalidator {
         // A length of 0 extends to the end of the file.
         let length = i64::try_from(range.end).map_or(0, |end| end - offset);
         let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset, length);
-        self.0.runtime.run_blocking(job).await
+        self.0.run_notification(Gate::PageInvalidations, job).await
     }
 
     /// Drops the pages from `old_size` on, and only then raises the kernel's size. Any notification
@@ -106,7 +125,7 @@ impl Invalidator {
             notifier.store(inode, new_size - 1, &[last_byte])?;
             notifier.inval_inode(inode, new_size as i64 - 1, 1)
         };
-        self.0.runtime.run_blocking(job).await
+        self.0.run_notification(Gate::PageInvalidations, job).await
     }
 }
 
@@ -123,7 +142,7 @@ impl Notifications for Invalidator {
         directory: KernelId,
         names: Vec<(Name, NameInvalidation)>,
     ) -> BoxFuture<'static, io::Result<()>> {
-        let (state, runtime) = (self.0.clone(), self.0.runtime.clone());
+        let (state, runner) = (self.0.clone(), self.0.clone());
         let directory = self.to_node(directory);
         let invalidate = move |(name, invalidation): (Name, NameInvalidation)| {
             let (notifier, name) = (state.notifier.wait(), OsStr::from_bytes(name.as_bytes()));
@@ -133,7 +152,11 @@ impl Notifications for Invalidator {
             }
         };
         Box::pin(async move {
-            runtime.run_blocking(|| names.into_iter().try_for_each(invalidate)).await
+            runner
+                .run_notification(Gate::NameInvalidations, || {
+                    names.into_iter().try_for_each(invalidate)
+                })
+                .await
         })
     }
 

@@ -5,17 +5,20 @@ pub mod commands;
 
 mod acls;
 mod adapter;
+mod admission;
 mod convert;
 mod dispatch;
 mod exclusive_creates;
 mod file_data;
 mod filesystem;
+mod handover;
 mod inode_filter;
 mod invalidation;
 mod locks;
 mod mount;
 mod overlayfs;
 mod procfs;
+mod reader_suspension;
 mod readers;
 mod request_barrier;
 mod response;
@@ -23,4 +26,5 @@ mod root_binding;
 mod slow_operations;
 mod suspend;
 
+pub use handover::{Handover, Resumption, SavedMount};
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

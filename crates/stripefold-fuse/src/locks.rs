@@ -9,6 +9,7 @@ use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::admission::Gate;
 use crate::dispatch::Caller;
 use crate::request_barrier::RequestBarrier;
 
@@ -63,7 +64,8 @@ impl Adapter {
             let is_busy = || handles.iter().any(|handle| self.client.is_handle_busy(*handle));
             let was_busy = is_busy();
             let mut barrier = RequestBarrier::default();
-            while !barrier.has_passed(&self.readers) {
+            let is_paused = || self.invalidator.get_admission().has_waiters(Gate::Transfers);
+            while !barrier.has_passed(&self.readers) || is_paused() {
                 runtime.sleep(RELEASE_CHECK_INTERVAL).await;
             }
             if !was_busy && !is_busy() {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Config, INodeNo, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{Config, INodeNo, MountOption, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Fuse, FusedFuture};
@@ -15,9 +15,12 @@ use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
+use crate::handover::Handover;
 use crate::invalidation::Invalidator;
 use crate::procfs::ProcessTable;
-use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, TemporaryMountpoint, read_device};
+use crate::root_binding::{
+    BOUND_ROOT_NODE, FUSE_HELPER_NAMES, RootBinding, TemporaryMountpoint, read_device,
+};
 use crate::suspend::watch_for_resume;
 
 #[derive(Clone, Debug)]
@@ -68,7 +71,7 @@ impl Default for MountOptions {
 }
 
 impl MountOptions {
-    fn to_config(&self) -> Config {
+    pub(crate) fn to_config(&self) -> Config {
         let mut config = Config::default();
         config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
         config.n_threads = Some(self.thread_count.max(1));
@@ -88,18 +91,19 @@ impl MountOptions {
 
 /// A mounted file system. Dropping it unmounts.
 pub struct Mount {
-    unmounter: SessionUnmounter,
-    binding: Option<RootBinding>,
+    pub(crate) handover: Handover,
     session_result: Fuse<oneshot::Receiver<io::Result<()>>>,
 }
 
 impl Mount {
     /// Detaches the mount. Files that are open keep working until they are closed.
     pub fn unmount(&mut self) -> io::Result<()> {
-        match self.binding.take().filter(|_| !self.session_result.is_terminated()) {
-            Some(binding) => binding.detach_mount(),
-            None => self.unmounter.unmount(),
-        }
+        let binding = self.handover.binding.take().filter(|_| !self.session_result.is_terminated());
+        binding.map_or(Ok(()), RootBinding::detach_mount)
+    }
+
+    pub fn get_handover(&self) -> Handover {
+        self.handover.clone()
     }
 
     /// Completes when the kernel has closed the connection. Cancel-safe.
@@ -133,7 +137,7 @@ pub fn check_fuse_available() -> io::Result<()> {
     }
     let search_path = std::env::var_os("PATH").unwrap_or_default();
     let has_helper = std::env::split_paths(&search_path)
-        .any(|directory| ["fusermount3", "fusermount"].iter().any(|n| directory.join(n).exists()));
+        .any(|directory| FUSE_HELPER_NAMES.iter().any(|n| directory.join(n).exists()));
     if !has_helper && !rustix::process::geteuid().is_root() {
         let message = "fusermount3 is not in PATH; run `sudo apt install fuse3`, or run as root";
         return Err(io::Error::new(io::ErrorKind::NotFound, message));
@@ -152,12 +156,38 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
         Some(TemporaryMountpoint(path)) => (path.as_path(), BOUND_ROOT_NODE),
         None => (mountpoint, INodeNo::ROOT),
     };
+    let canonical_path =
+        mountpoint.canonicalize().map_err(|error| explain_mount_error(error, mountpoint))?;
+    let handler = create_handler(client, options, root_node)?;
+    let adapter = handler.0.clone();
+    let mut session = Session::new(handler, fuse_mountpoint, &options.to_config())
+        .map_err(|error| explain_mount_error(error, mountpoint))?;
+    let mut unmounter = session.unmount_callable();
+    let mut mount = serve_session(session, adapter)?;
+    let binding = temporary_mountpoint.map(|temporary_mountpoint| {
+        let binding = temporary_mountpoint.bind_root(mountpoint);
+        unmounter.unmount().and(binding).map_err(|error| explain_mount_error(error, mountpoint))
+    });
+    mount.handover.binding = Some(match binding {
+        Some(binding) => binding?,
+        None => RootBinding { device: read_device(&canonical_path)?, mountpoint: canonical_path },
+    });
+    if let Err(error) = raise_readahead(mountpoint) {
+        tracing::debug!(%error, "kernel readahead stays at its default");
+    }
+    Ok(mount)
+}
+
+pub(crate) fn create_handler(
+    client: Client,
+    options: &MountOptions,
+    root_node: INodeNo,
+) -> io::Result<RequestHandler> {
     let invalidator = Invalidator::new(client.get_runtime().clone(), options.root, root_node);
     if !ProcessTable::can_read_system_calls() {
         invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
     }
-    let adapter = Adapter::new(client, invalidator.clone(), options);
-    let readers = adapter.readers.clone();
+    let adapter = Adapter::new(client, invalidator, options);
     let handler = RequestHandler(Arc::new(adapter));
     crate::locks::MountFiles::register(&handler.0);
     let adapter = Arc::downgrade(&handler.0);
@@ -166,27 +196,24 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
             tracing::warn!(%error, "a step of the wall clock will not end the leases");
         }
     })?;
-    let mut session = Session::new(handler, fuse_mountpoint, &options.to_config())
-        .map_err(|error| explain_mount_error(error, mountpoint))?;
-    readers.start(session.as_fd().try_clone_to_owned()?)?;
-    invalidator.connect(session.notifier());
+    Ok(handler)
+}
 
-    let mut unmounter = session.unmount_callable();
+pub(crate) fn serve_session(
+    session: Session<RequestHandler>,
+    adapter: Arc<Adapter>,
+) -> io::Result<Mount> {
+    let (readers, device) = (adapter.readers.clone(), session.as_fd().try_clone_to_owned()?);
+    readers.start(device.try_clone()?)?;
+    adapter.invalidator.connect(session.notifier());
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();
         readers.close();
         drop(sender.send(result));
     })?;
-    let binding = temporary_mountpoint.map(|temporary_mountpoint| {
-        let binding = temporary_mountpoint.bind_root(mountpoint);
-        unmounter.unmount().and(binding).map_err(|error| explain_mount_error(error, mountpoint))
-    });
-    let binding = binding.transpose()?;
-    if let Err(error) = raise_readahead(mountpoint) {
-        tracing::debug!(%error, "kernel readahead stays at its default");
-    }
-    Ok(Mount { unmounter, binding, session_result: receiver.fuse() })
+    let handover = Handover { adapter, device: device.into(), binding: None };
+    Ok(Mount { handover, session_result: receiver.fuse() })
 }
 
 fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {

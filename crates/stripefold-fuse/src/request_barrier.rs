@@ -20,15 +20,22 @@ pub fn parse_thread_index(name: &str) -> Option<usize> {
     name.strip_prefix("fuser-")?.parse().ok()
 }
 
-/// Each reader thread, and whether it is sleeping. A thread that the kernel has given a request is not.
-fn list_thread_states() -> Vec<(usize, bool)> {
+pub struct ReaderStatus {
+    pub id: u32,
+    index: usize,
+    /// False for a thread that the kernel has given a request.
+    is_sleeping: bool,
+}
+
+pub fn list_reader_threads() -> impl Iterator<Item = ReaderStatus> {
     let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let states = tasks.filter_map(|task| {
+    tasks.filter_map(|task| {
         let status = fs::read_to_string(task.path().join("stat")).ok()?;
-        let (name, fields) = status.split_once('(')?.1.rsplit_once(") ")?;
-        Some((parse_thread_index(name)?, fields.starts_with('S')))
-    });
-    states.collect()
+        let (id, suffix) = status.split_once(" (")?;
+        let (name, fields) = suffix.rsplit_once(") ")?;
+        let (id, index) = (id.parse().ok()?, parse_thread_index(name)?);
+        Some(ReaderStatus { id, index, is_sleeping: fields.starts_with('S') })
+    })
 }
 
 impl RequestBarrier {
@@ -41,7 +48,8 @@ impl RequestBarrier {
         let (start, threads) = (self.threads).get_or_insert_with(|| {
             (Instant::now(), handler_counts.iter().copied().enumerate().collect())
         });
-        let states = list_thread_states();
+        let states =
+            Vec::from_iter(list_reader_threads().map(|thread| (thread.index, thread.is_sleeping)));
         threads.retain(|&(index, count)| {
             handler_counts[index] == count && !states.contains(&(index, true))
         });

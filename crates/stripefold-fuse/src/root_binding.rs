@@ -5,6 +5,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
@@ -12,6 +13,8 @@ use rustix::mount::UnmountFlags;
 
 /// The mounted directory, to which any name in the FUSE root then refers. No inode has number 0.
 pub const BOUND_ROOT_NODE: INodeNo = INodeNo(1 << 48);
+
+pub const FUSE_HELPER_NAMES: [&str; 2] = ["fusermount3", "fusermount"];
 
 /// Holds the FUSE root until the bind mount exists.
 pub struct TemporaryMountpoint(pub PathBuf);
@@ -38,18 +41,28 @@ impl Drop for TemporaryMountpoint {
     }
 }
 
+/// Where a mount is attached.
+#[derive(Clone)]
 pub struct RootBinding {
-    mountpoint: PathBuf,
-    device: (u32, u32),
+    pub mountpoint: PathBuf,
+    pub device: (u32, u32),
 }
 
 impl RootBinding {
     /// Leaves a mount alone that has replaced this one.
     pub fn detach_mount(self) -> io::Result<()> {
-        if read_device(&self.mountpoint).ok() == Some(self.device) {
-            rustix::mount::unmount(&self.mountpoint, UnmountFlags::DETACH)?;
+        if read_device(&self.mountpoint).ok() != Some(self.device) {
+            return Ok(());
         }
-        Ok(())
+        let result = rustix::mount::unmount(&self.mountpoint, UnmountFlags::DETACH);
+        let run_helper = |name: &&str| {
+            let status = Command::new(name).arg("-uz").arg(&self.mountpoint).status();
+            status.is_ok_and(|status| status.success())
+        };
+        if result == Err(rustix::io::Errno::PERM) && FUSE_HELPER_NAMES.iter().any(run_helper) {
+            return Ok(());
+        }
+        Ok(result?)
     }
 }
 

@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, RemoteHandle, select};
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, Result, Timestamp};
 
 /// A point on a process's monotonic clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Instant(pub Duration);
 
 impl Add<Duration> for Instant {

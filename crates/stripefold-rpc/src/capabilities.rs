@@ -27,7 +27,7 @@ pub struct Capability {
 type Key = (u64, u64, u64);
 
 /// Drops what was neither received nor used during a whole generation.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Generations {
     current: BTreeMap<Key, u64>,
     previous: BTreeMap<Key, u64>,
@@ -41,6 +41,9 @@ pub struct CapabilityTable {
     /// Signals that the capabilities received so far last for only one more generation, unless used.
     pub generation_ended: Notify,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedCapabilities([Generations; 2]);
 
 fn hash_domain(domain: &Domain) -> u64 {
     xxh3_64(&encode(domain))
@@ -78,6 +81,14 @@ impl CapabilityTable {
             })
         });
         capability.inspect(|capability| self.insert_capability(*capability))
+    }
+
+    pub fn save_state(&self) -> SavedCapabilities {
+        SavedCapabilities([&self.reservations, &self.contents].map(|table| table.lock().clone()))
+    }
+
+    pub fn restore_state(&self, saved: SavedCapabilities) {
+        [*self.reservations.lock(), *self.contents.lock()] = saved.0;
     }
 
     /// One for each access of `request`.

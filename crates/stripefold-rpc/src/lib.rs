@@ -31,7 +31,7 @@ mod tls;
 
 pub use authorizer::{Authorizer, NamespaceGuard};
 pub use call_statistics::{CallStatistics, SlowCall};
-pub use capabilities::{Capability, CapabilityTable};
+pub use capabilities::{Capability, CapabilityTable, SavedCapabilities};
 pub use client::RpcClient;
 pub use clock::ClusterClock;
 pub use cluster::ClusterClient;

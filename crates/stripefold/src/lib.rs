@@ -31,6 +31,7 @@ mod interrupt;
 mod log_filter;
 mod mount;
 mod mount_helper;
+mod mount_restart;
 mod node;
 mod submounts;
 mod usage;
@@ -57,6 +58,8 @@ pub enum Command {
     Storage(node::NodeArguments),
     /// Mount the file system and serve it until it is unmounted
     Mount(mount::MountArguments),
+    /// Replace the process of a mount with the installed binary, while its files stay open
+    RestartMount(mount_restart::RestartArguments),
     /// Own a directory tree on a mount, so that its small changes do not wait
     #[command(subcommand)]
     Tree(tree::TreeCommand),
@@ -92,6 +95,7 @@ impl Command {
             Self::Metadata(arguments) => arguments.run(NodeKind::Metadata),
             Self::Storage(arguments) => arguments.run(NodeKind::Storage),
             Self::Mount(arguments) => arguments.run(),
+            Self::RestartMount(arguments) => arguments.run(),
             Self::Tree(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Status(arguments) => arguments.run(),

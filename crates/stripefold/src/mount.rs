@@ -1,6 +1,7 @@
 //! `stripefold mount`.
 
 use std::num::NonZeroUsize;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -8,12 +9,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use stripefold_client::{Client, LookupReply};
-use stripefold_fuse::MountOptions;
+use stripefold_fuse::{MountOptions, Resumption};
+use stripefold_platform::Backoff;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
 use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until_signal};
 use crate::disk_cache::open_disk_cache;
+use crate::mount_restart::{
+    ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, read_state,
+};
 
 #[derive(clap::Args)]
 pub struct MountArguments {
@@ -69,11 +74,29 @@ pub struct MountArguments {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     slow_operation_threshold: Option<Duration>,
     #[command(flatten)]
+    restart: RestartOptions,
+    #[command(flatten)]
     daemon: DaemonOptions,
 }
 
 impl MountArguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        let mut inherited = self.restart.take_inherited_mount()?;
+        // The running process has the port.
+        self.daemon.metrics_address.take_if(|_| self.restart.is_check);
+        let result = self.serve_mount(&mut inherited);
+        if let (Err(error), Some(inherited), None) = (&result, inherited, &self.restart.failure) {
+            inherited.return_to_previous_binary(error)?;
+        }
+        result
+    }
+
+    /// Takes `inherited` when it starts to use its state.
+    fn serve_mount(&self, inherited: &mut Option<InheritedMount>) -> Result<()> {
+        let invocation = match inherited {
+            Some(inherited) => inherited.invocation.clone(),
+            None => Invocation::from_current_process()?,
+        };
         let mut config = self.cluster.load_config()?;
         let settings = &mut config.settings;
         if let Some(directory) = &self.disk_cache_directory {
@@ -82,13 +105,25 @@ impl MountArguments {
         settings.disk_cache_size = self.disk_cache_size.unwrap_or(settings.disk_cache_size);
         settings.validate().map_err(anyhow::Error::msg)?;
         let network = self.cluster.create_reloading_network(&[Role::Client, Role::Admin])?;
-        stripefold_fuse::check_fuse_available()?;
+        let credentials = self.cluster.load_credentials(&[Role::Client, Role::Admin])?;
+        let identity = (config.cluster_id, credentials.get_identity().certificate_id);
         let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
-        ensure!(
-            self.mountpoint.metadata().with_context(describe_failure)?.is_dir(),
-            "{}: not a directory",
-            describe_failure()
-        );
+        let state = match inherited {
+            Some(inherited) => Some(inherited.state.try_clone()?),
+            None if self.restart.is_check => {
+                Some(std::io::stdin().as_fd().try_clone_to_owned()?.into())
+            }
+            None => None,
+        };
+        let saved = state.map(|state| read_state(&state, identity)).transpose()?;
+        if saved.is_none() {
+            stripefold_fuse::check_fuse_available()?;
+            ensure!(
+                self.mountpoint.metadata().with_context(describe_failure)?.is_dir(),
+                "{}: not a directory",
+                describe_failure()
+            );
+        }
         let defaults = MountOptions::default();
         let mut options = MountOptions {
             source: self.source.clone().unwrap_or_else(|| config.cluster_id.to_string()),
@@ -107,8 +142,18 @@ impl MountArguments {
                 .unwrap_or(defaults.slow_operation_threshold),
         };
         self.daemon.run_daemon("mount", async |runtime| {
-            let client = Client::connect(runtime, network, config)
-                .await
+            let mut backoff = Backoff::FOREGROUND;
+            let client = loop {
+                match Client::connect(runtime.clone(), network.clone(), config.clone()).await {
+                    // An exit would fail the open files, and the previous binary needs the cluster too.
+                    Err(error) if inherited.is_some() => {
+                        tracing::warn!(%error, "cannot reach the cluster")
+                    }
+                    result => break result,
+                }
+                backoff.wait(&runtime).await;
+            };
+            let client = client
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
             let (system, mountpoint) =
                 (rustix::system::uname(), std::path::absolute(&self.mountpoint)?);
@@ -117,22 +162,44 @@ impl MountArguments {
                 std::process::id(),
                 mountpoint.as_os_str().as_bytes(),
             );
-            options.root =
-                find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
-                    format!(
-                        "cannot find subdirectory {:?} of inode {}",
-                        self.subdirectory, options.root
-                    )
-                })?;
-            if let Some(directory) = &client.get_cluster().get_settings().disk_cache_directory {
-                open_disk_cache(&client, directory, &self.mountpoint).await;
+            let prepare_session =
+                |saved| Resumption::prepare_session(client.clone(), saved, &options);
+            let resumption = saved.map(prepare_session).transpose()?;
+            if self.restart.is_check {
+                print_line!("{ACCEPTANCE_MESSAGE}");
+                return Ok(());
             }
-            let mut mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
-                .with_context(describe_failure)?;
-            if self.should_start_session {
-                rustix::process::setsid().context("cannot start a session")?;
-            }
+            let open_cache = async || {
+                if let Some(directory) = &client.get_cluster().get_settings().disk_cache_directory {
+                    open_disk_cache(&client, directory, &self.mountpoint).await;
+                }
+            };
+            let mut mount = if let Some((resumption, inherited)) = resumption.zip(inherited.take())
+            {
+                let (device, failure) = (inherited.device.as_fd(), self.restart.failure.clone());
+                let mount = resumption.resume_mount(device, failure)?;
+                // Not earlier, because it resolves the mountpoint.
+                open_cache().await;
+                mount
+            } else {
+                options.root =
+                    find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
+                        format!(
+                            "cannot find subdirectory {:?} of inode {}",
+                            self.subdirectory, options.root
+                        )
+                    })?;
+                open_cache().await;
+                let mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
+                    .with_context(describe_failure)?;
+                if self.should_start_session {
+                    rustix::process::setsid().context("cannot start a session")?;
+                }
+                mount
+            };
+            let restarts = invocation.serve_restarts(mount.get_handover(), identity);
             let result = tokio::select! {
+                never = restarts => match never {},
                 result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
                 result = serve_until_signal() => {
                     result.and_then(|()| mount.unmount().context("cannot unmount"))

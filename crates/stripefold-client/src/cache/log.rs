@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     ApplyLog, LoggedChange, LoggedOperation, MAX_LOG_LENGTH, SessionHandle,
@@ -23,7 +24,7 @@ const RESEND_DELAY: Duration = Duration::from_millis(200);
 const PIPELINED_BATCH_LENGTH: u64 = MAX_LOG_LENGTH as u64 / 4;
 
 /// A position in the log. The operations before it are either all confirmed or reported as lost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LogMark {
     pub shard: ShardId,
     epoch: u64,
@@ -80,6 +81,11 @@ pub(super) struct OperationLog {
 }
 
 impl OperationLog {
+    /// An empty log that continues at `end`.
+    pub fn from_position(epoch: u64, end: u64) -> Self {
+        Self { loss_count: epoch - 1, start: end, sent_end: end, ..Self::default() }
+    }
+
     pub fn get_epoch(&self) -> u64 {
         self.loss_count + 1
     }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, InodeId, Result};
 
 /// Beyond this count a loss replaces the records of earlier ones.
@@ -18,10 +19,16 @@ pub(crate) struct Losses {
     create_ids: Mutex<FxHashSet<InodeId>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Records {
     is_unreported: bool,
     ids: FxHashSet<InodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedLosses {
+    records: Records,
+    create_ids: FxHashSet<InodeId>,
 }
 
 impl Losses {
@@ -46,6 +53,18 @@ impl Losses {
     /// Fails once after the loss of a create that concerns `id`.
     pub fn report_lost_create(&self, id: InodeId) -> Result<()> {
         if self.create_ids.lock().remove(&id) { Err(create_loss_error()) } else { Ok(()) }
+    }
+
+    pub fn save_state(&self) -> SavedLosses {
+        SavedLosses {
+            records: self.records.lock().clone(),
+            create_ids: self.create_ids.lock().clone(),
+        }
+    }
+
+    pub fn restore_state(&self, SavedLosses { records, create_ids }: SavedLosses) {
+        self.has_records.store(records.is_unreported || !records.ids.is_empty(), Ordering::SeqCst);
+        (*self.records.lock(), *self.create_ids.lock()) = (records, create_ids);
     }
 
     /// True if [`Self::report_loss`] would fail for `id`.

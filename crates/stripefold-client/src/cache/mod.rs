@@ -4,6 +4,7 @@
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
 mod directory_attributes;
+mod handover;
 mod inodes;
 mod kernel;
 mod leases;
@@ -29,12 +30,14 @@ use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
 use self::directory_attributes::DirectoryState;
+pub(crate) use self::handover::SavedCache;
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
 use self::log::OperationLog;
 pub(crate) use self::log::{DEFERRAL_PERIOD, DeferredCreate, LogMark, RequestMarks};
 use self::losses::Losses;
+pub(crate) use self::losses::SavedLosses;
 pub use self::losses::create_loss_error;
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::Grant;
 use stripefold_protocol::{InodeId, SessionId};
 
@@ -13,7 +14,7 @@ const MAX_ANCESTOR_COUNT: usize = 256;
 /// Includes those whose request has had no answer. Only a grant proves the ownership.
 pub(super) type OwnedTrees = BTreeMap<InodeId, Ownership>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Ownership {
     session: SessionId,
     /// The epoch of the log when the session got the tree.

@@ -13,7 +13,18 @@ use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
 
 const MAX_COOKIE: u64 = i64::MAX as u64;
 
-pub(super) struct DirectoryStream {
+pub(super) struct OpenDirectory {
+    pub id: InodeId,
+    stream: tokio::sync::Mutex<DirectoryStream>,
+}
+
+impl OpenDirectory {
+    pub fn new(id: InodeId) -> Self {
+        Self { id, stream: DirectoryStream::new(id).into() }
+    }
+}
+
+struct DirectoryStream {
     directory: InodeId,
     /// The cookie that `entries` follow, or `None` before the first read.
     start_cookie: Option<u64>,
@@ -61,7 +72,7 @@ impl DirectoryStream {
 
 impl Client {
     pub fn open_directory(&self, directory: InodeId) -> DirectoryHandle {
-        DirectoryHandle(self.0.directory_handles.insert(DirectoryStream::new(directory).into()))
+        DirectoryHandle(self.0.directory_handles.insert(OpenDirectory::new(directory)))
     }
 
     /// Fails with `NotFound` unless an entry of `directory` refers to `inode`.
@@ -93,8 +104,8 @@ impl Client {
         cookie: u64,
         max_count: usize,
     ) -> Result<Vec<DirectoryEntry>> {
-        let stream = self.0.directory_handles.get(handle.0)?;
-        let mut stream = stream.lock().await;
+        let directory = self.0.directory_handles.get(handle.0)?;
+        let mut stream = directory.stream.lock().await;
         let mut index = stream.seek_to_cookie(cookie);
         while index == stream.entries.len() && self.read_next_page(&mut stream).await? {
             index = 0;

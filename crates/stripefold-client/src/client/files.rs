@@ -24,10 +24,10 @@ use crate::{AllocateMode, FileHandle, OpenOptions, OpenReply, SeekTarget};
 pub(super) struct OpenHandle {
     pub file: OpenFile,
     pub inode: Arc<OpenInode>,
-    is_writable: bool,
+    pub is_writable: bool,
     pub is_mappable: AtomicBool,
     /// The `data_version` of an open whose reply told the kernel to drop its pages.
-    unconfirmed_version: Mutex<Option<u64>>,
+    pub unconfirmed_version: Mutex<Option<u64>>,
 }
 
 /// What the handles of one inode share.
@@ -56,7 +56,7 @@ impl OpenInodes {
         all
     }
 
-    fn add_handle(
+    pub fn add_handle(
         &self,
         inode: &Inode,
         min_kernel_size: u64,

@@ -5,6 +5,7 @@ mod capture;
 mod directories;
 mod files;
 mod growth;
+mod handover;
 mod images;
 mod import;
 mod locks;
@@ -31,8 +32,9 @@ use stripefold_protocol::clients::MAX_IDENTITY_TEXT_LENGTH;
 use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result};
 use stripefold_rpc::ClusterClient;
 
-use self::directories::DirectoryStream;
+use self::directories::OpenDirectory;
 use self::files::{OpenHandle, OpenInodes};
+pub use self::handover::SavedClient;
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::statistics::RecentStatistics;
@@ -56,7 +58,7 @@ struct ClientState {
     files: Files,
     locks: Arc<Locks>,
     file_handles: HandleTable<OpenHandle>,
-    directory_handles: HandleTable<tokio::sync::Mutex<DirectoryStream>>,
+    directory_handles: HandleTable<OpenDirectory>,
     open_inodes: Arc<OpenInodes>,
     import_memory: Arc<tokio::sync::Semaphore>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
@@ -191,6 +193,10 @@ impl<T> HandleTable<T> {
         let id = self.last_id.fetch_add(1, Ordering::Relaxed) + 1;
         self.values.lock(id).insert(id, Arc::new(value));
         id
+    }
+
+    fn list_entries(&self) -> Vec<(u64, Arc<T>)> {
+        self.values.lock_each().flat_map(|part| part.clone()).collect()
     }
 
     fn get(&self, id: u64) -> Result<Arc<T>> {

@@ -25,7 +25,7 @@ pub(super) struct Pin {
     /// Keeps the session from being closed as idle.
     _session: Option<Arc<Session>>,
     open_time: Instant,
-    is_required: AtomicBool,
+    pub is_required: AtomicBool,
 }
 
 impl Pin {
@@ -51,8 +51,6 @@ impl Drop for Pin {
 #[derive(Default)]
 struct ShardPins {
     session: Option<Arc<Session>>,
-    /// Each inode that is or may be pinned, and whether that is certain.
-    inodes: BTreeMap<InodeId, bool>,
 }
 
 pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<OpenInodes>) {
@@ -63,7 +61,16 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
         runtime.sleep(MIN_CHECK_INTERVAL).await;
         let interval = retention / CHECKS_PER_RETENTION;
         drop(runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await);
-        shards.retain(|_, pins| !pins.try_lock().is_ok_and(|pins| pins.inodes.is_empty()));
+        let _restoration = metadata.restoration.lock();
+        let has_pins = |session: &Arc<Session>| !session.pinned_inodes.lock().is_empty();
+        shards.retain(|_, pins| {
+            pins.try_lock().map_or(true, |pins| pins.session.iter().any(has_pins))
+        });
+        // A session can have pins from the previous process of the mount.
+        for session in metadata.iterate_sessions().filter(has_pins) {
+            let entry = shards.entry(session.get_handle().shard);
+            entry.or_insert_with(|| Arc::new(ShardPins { session: Some(session) }.into()));
+        }
         // Read first, so that the list has every inode that was open at a request.
         let mut requests = list_pin_requests(&metadata);
         let mut required: BTreeMap<_, BTreeSet<_>> =
@@ -113,26 +120,26 @@ impl ShardPins {
         shard: ShardId,
         required: BTreeSet<InodeId>,
     ) -> Result<()> {
-        if self.session.take_if(|session| session.is_expired()).is_some() {
-            self.inodes.clear();
-        }
-        let is_pinned = |inode: &InodeId| self.inodes.get(inode) == Some(&true);
+        self.session.take_if(|session| session.is_expired());
+        let pins = self.session.as_ref().map(|session| session.pinned_inodes.lock().clone());
+        let pins = pins.unwrap_or_default();
+        let is_pinned = |inode: &InodeId| pins.get(inode) == Some(&true);
         let missing: Vec<_> = required.iter().copied().filter(|inode| !is_pinned(inode)).collect();
         let surplus: Vec<_> =
-            self.inodes.keys().copied().filter(|inode| !required.contains(inode)).collect();
+            pins.keys().copied().filter(|inode| !required.contains(inode)).collect();
         for (inodes, is_pinned) in [(missing, true), (surplus, false)] {
             for batch in inodes.chunks(MAX_BATCH_LENGTH) {
                 let session = match &self.session {
                     Some(session) => session,
                     None => self.session.insert(metadata.get_session(shard).await?),
                 };
-                self.inodes.extend(batch.iter().map(|inode| (*inode, false)));
+                session.pinned_inodes.lock().extend(batch.iter().map(|inode| (*inode, false)));
                 let operation = Operation::SetPinned { inodes: batch.to_vec(), is_pinned };
                 metadata.mutate_in_session(session, operation, Vec::new()).await?;
                 for &inode in batch {
                     match is_pinned {
-                        true => self.inodes.insert(inode, true),
-                        false => self.inodes.remove(&inode),
+                        true => session.pinned_inodes.lock().insert(inode, true),
+                        false => session.pinned_inodes.lock().remove(&inode),
                     };
                 }
             }

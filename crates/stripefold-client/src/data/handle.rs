@@ -21,7 +21,7 @@ use crate::{AllocateMode, SeekTarget};
 pub(crate) struct OpenFile {
     pub(super) file: Arc<File>,
     /// The file's `failure_count` at the open or the last `fsync`.
-    seen_failure_count: AtomicU64,
+    pub(super) seen_failure_count: AtomicU64,
 }
 
 impl OpenFile {

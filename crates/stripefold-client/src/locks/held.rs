@@ -1,10 +1,11 @@
 //! The locks that the owners on this client hold on one inode.
 
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{FileLock, LockMode};
 
 use crate::FileHandle;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct HeldLock {
     pub lock: FileLock,
     /// The handle through which it was taken.

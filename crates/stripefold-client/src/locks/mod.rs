@@ -4,6 +4,7 @@
 //! lost its locks therefore cannot write (fencing).
 
 mod acquisition;
+mod handover;
 mod held;
 mod recalls;
 mod state;
@@ -20,6 +21,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{Errno, Error, InodeId, Request, Result};
 
+pub(crate) use self::handover::SavedLocks;
 pub(crate) use self::held::HeldLock;
 use self::held::{has_same_owner, replace_range};
 use self::state::LockState;
@@ -45,6 +47,8 @@ pub(crate) struct Locks {
     /// An entry lasts while a request or its reply can refer to it, so its grant never goes back.
     inodes: Striped<FxHashMap<InodeId, Weak<InodeLocks>>>,
     polled_sessions: Mutex<BTreeSet<SessionHandle>>,
+    /// No grant shrinks while this is held for writing.
+    pub return_gate: Arc<tokio::sync::RwLock<()>>,
 }
 
 pub(crate) struct InodeLocks {
@@ -57,8 +61,8 @@ pub(crate) struct InodeLocks {
 
 impl Locks {
     pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
-        let (kernel, inodes, polled_sessions) = Default::default();
-        Arc::new(Self { metadata, files, kernel, inodes, polled_sessions })
+        let (kernel, inodes, polled_sessions, return_gate) = Default::default();
+        Arc::new(Self { metadata, files, kernel, inodes, polled_sessions, return_gate })
     }
 
     /// `None` if the inode has no locks and no grant.

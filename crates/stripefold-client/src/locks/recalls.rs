@@ -111,6 +111,7 @@ impl InodeLocks {
     /// as long as the session lives, because nothing else would free the rest.
     async fn return_grant(self: &Arc<Self>, mut min_index: u64) {
         let _returning = self.returning.lock().await;
+        let _permit = self.locks.return_gate.read().await;
         let (metadata, mut backoff) = (&self.locks.metadata, Backoff::FOREGROUND);
         // The shard can have applied a failed attempt, so the known grant is no longer usable.
         let mut is_in_doubt = false;

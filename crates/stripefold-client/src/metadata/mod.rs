@@ -37,7 +37,7 @@ pub(crate) use self::capture::CapturedTree;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
-pub(crate) use self::session::{Session, StripeReservation};
+pub(crate) use self::session::{SavedMetadata, Session, StripeReservation};
 use self::walks::Walks;
 pub(crate) use self::walks::list_subdirectories;
 use crate::KernelCache;
@@ -68,6 +68,8 @@ pub(crate) struct Metadata {
     /// Set once a shard has lost changes that this client has seen, or has evicted it.
     fatal_error: OnceLock<Error>,
     pub pins_outdated: Notify,
+    /// Held while restored sessions have pins whose files are not open yet.
+    pub restoration: Mutex<()>,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
     stopped: Shared<oneshot::Receiver<()>>,
 }
@@ -125,6 +127,7 @@ impl Metadata {
             quotas: Default::default(),
             fatal_error: OnceLock::new(),
             pins_outdated: Notify::new(),
+            restoration: Mutex::new(()),
             stop_sender: Mutex::new(Some(stop_sender)),
             stopped: stopped.shared(),
         });

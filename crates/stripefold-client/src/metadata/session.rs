@@ -1,6 +1,8 @@
 //! One lazily opened session per shard, with its sequence numbers and stripe ids.
 
-use std::collections::BTreeSet;
+mod handover;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,8 +13,9 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
 };
-use stripefold_protocol::{Error, Result, ShardId, StripeId};
+use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId};
 
+pub(crate) use self::handover::SavedMetadata;
 use super::Metadata;
 use crate::space::{Grant, StagingCredit};
 
@@ -48,6 +51,8 @@ pub(crate) struct Session {
     /// The shard's latest `access_index`, and the index up to which the cache has the access times.
     pub access_index: AtomicU64,
     pub fetched_access_index: AtomicU64,
+    /// Each inode that is or may be pinned, and whether that is certain.
+    pub pinned_inodes: Mutex<BTreeMap<InodeId, bool>>,
     is_expired: AtomicBool,
     state: Mutex<SessionState>,
 }
@@ -59,6 +64,8 @@ struct SessionState {
     term_end: Instant,
     next_renewal_time: Instant,
     last_mutation_time: Instant,
+    /// The next process of the mount may use the following mutation numbers.
+    is_paused: bool,
 }
 
 /// Consecutive numbers, and those of them that are still in use.
@@ -109,6 +116,21 @@ pub(super) struct MutationNumbers {
 }
 
 impl Session {
+    fn new(terms: SessionTerms, state: SessionState) -> Arc<Self> {
+        Arc::new(Self {
+            terms,
+            grant: Grant::new(terms.granted_bytes),
+            staging_credit: StagingCredit::new(terms.staging_credit_bytes),
+            pin_request: 0.into(),
+            fulfilled_pin_request: 0.into(),
+            access_index: 0.into(),
+            fetched_access_index: 0.into(),
+            pinned_inodes: Mutex::default(),
+            is_expired: false.into(),
+            state: Mutex::new(state),
+        })
+    }
+
     pub fn get_handle(&self) -> SessionHandle {
         self.terms.session
     }
@@ -155,12 +177,13 @@ impl Session {
         term_end
     }
 
-    /// Returns `None` while the sequence window is full.
+    /// Returns `None` while the sequence window is full, or the session is paused.
     pub(super) fn begin_mutation(&self, now: Instant) -> Option<MutationNumbers> {
         let mut state = self.state.lock();
         let completed_below = state.mutations.get_watermark();
         state.last_mutation_time = now;
-        (state.mutations.next - completed_below < MAX_SEQUENCE_WINDOW).then(|| MutationNumbers {
+        let has_room = state.mutations.next - completed_below < MAX_SEQUENCE_WINDOW;
+        (has_room && !state.is_paused).then(|| MutationNumbers {
             sequence: state.mutations.allocate(),
             completed_below,
             stripe_watermark: state.stripes.get_watermark(),
@@ -248,17 +271,7 @@ impl Metadata {
         let stripes = Sequences { next, ..Sequences::default() };
         let state =
             SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
-        let session = Arc::new(Session {
-            terms,
-            grant: Grant::new(terms.granted_bytes),
-            staging_credit: StagingCredit::new(terms.staging_credit_bytes),
-            pin_request: 0.into(),
-            fulfilled_pin_request: 0.into(),
-            access_index: 0.into(),
-            fetched_access_index: 0.into(),
-            is_expired: false.into(),
-            state: Mutex::new(state),
-        });
+        let session = Session::new(terms, state);
         let term_end = session.record_renewal(request_time);
         // Clients that start together would otherwise always renew together.
         session.state.lock().next_renewal_time =

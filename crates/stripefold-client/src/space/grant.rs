@@ -31,6 +31,11 @@ impl Grant {
         let state = State { granted_bytes, limit: granted_bytes, ..State::default() };
         Self { state: Mutex::new(state), renewal: Arc::default() }
     }
+
+    pub fn get_remaining_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.limit.saturating_sub(state.used_bytes)
+    }
 }
 
 pub(super) struct GrantShare {

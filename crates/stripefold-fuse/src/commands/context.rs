@@ -16,6 +16,8 @@ use crate::adapter::Adapter;
 pub struct CommandContext {
     pub client: Client,
     pub credentials: UserCredentials,
+    /// The caller administers the machine, or is the unprivileged user who has mounted.
+    pub is_operator: bool,
     /// The directory on which the caller has opened the channel.
     pub directory: InodeId,
     pub(super) adapter: Arc<Adapter>,

@@ -8,6 +8,7 @@ mod import;
 mod messages;
 mod ownership;
 mod removal;
+mod restart;
 mod server;
 mod snapshots;
 mod usage;
@@ -22,7 +23,8 @@ pub use self::import::ImportTree;
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
-pub(crate) use self::server::CommandServer;
+pub use self::restart::RestartMount;
+pub(crate) use self::server::{CommandServer, SavedChannel};
 pub use self::snapshots::{CreateSnapshot, DeleteSnapshot, ListSnapshots, SetSnapshotSchedule};
 pub use self::usage::{ReportUsage, SetQuota};
 
@@ -50,6 +52,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<SetSnapshotSchedule>();
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
+    server.register_command::<RestartMount>();
     server.register_command::<CloneTree>();
     server.register_command::<ReportUsage>();
     server.register_command::<SetQuota>();

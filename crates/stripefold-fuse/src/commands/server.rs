@@ -9,13 +9,15 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefold_coherence::KernelId;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::{Errno, InodeId, Result, UserCredentials, decode, encode};
-use tokio::sync::{Semaphore, mpsc, watch};
+use stripefold_protocol::{Capability, Errno, InodeId, Result, UserCredentials, decode, encode};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::messages::*;
-use super::{CommandContext, MountCommand};
+use super::restart::RestartRequests;
+use super::{CommandContext, MountCommand, RestartMount};
 use crate::adapter::Adapter;
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -31,6 +33,24 @@ pub struct CommandServer {
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
     command_permits: Semaphore,
+    pub restarts: RestartRequests,
+    /// Ends the pending polls, which would delay a restart.
+    pub pause_started: Notify,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedChannel {
+    handle: u64,
+    directory: InodeId,
+    token: DirectoryToken,
+    is_writable: bool,
+    command: Option<SavedCommand>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedCommand {
+    /// Only a running restart has none.
+    unsent_output: Option<Bytes>,
 }
 
 struct Channel {
@@ -45,6 +65,17 @@ struct RunningCommand {
     progress: watch::Receiver<Progress>,
     completion: oneshot::Receiver<Bytes>,
     unsent_output: Option<Bytes>,
+    is_restart: bool,
+}
+
+impl RunningCommand {
+    /// `None` while the command runs.
+    fn find_output(&mut self) -> Option<Bytes> {
+        if self.unsent_output.is_none() {
+            self.unsent_output = self.completion.try_recv().ok()?;
+        }
+        self.unsent_output.clone()
+    }
 }
 
 impl CommandServer {
@@ -52,9 +83,9 @@ impl CommandServer {
     pub const WRITE_PROOF_XATTR_NAME: &str = WRITE_PROOF_XATTR_NAME;
 
     pub fn new() -> Self {
-        let (handlers, channels) = Default::default();
+        let (handlers, channels, restarts, pause_started) = Default::default();
         let command_permits = Semaphore::new(MAX_RUNNING_COMMANDS);
-        let mut server = Self { handlers, channels, command_permits };
+        let mut server = Self { handlers, channels, command_permits, restarts, pause_started };
         super::register_commands(&mut server);
         server
     }
@@ -82,6 +113,55 @@ impl CommandServer {
         let channel = self.find_channel(token).filter(|channel| channel.directory == directory);
         channel.ok_or(Errno::InvalidArgument)?.is_writable.store(true, Relaxed);
         Ok(())
+    }
+
+    /// True if no command but one restart is running. Exact only while no ioctl is.
+    pub fn is_only_restarting(&self) -> bool {
+        let is_running =
+            |command: &mut RunningCommand| !command.is_restart && command.find_output().is_none();
+        let is_busy = |channel: &Arc<Channel>| {
+            channel
+                .command
+                .try_lock()
+                .is_ok_and(|mut command| command.as_mut().is_some_and(is_running))
+        };
+        !self.channels.lock().values().any(is_busy)
+            && self.command_permits.available_permits() + 1 >= MAX_RUNNING_COMMANDS
+    }
+
+    pub fn save_state(&self) -> Vec<SavedChannel> {
+        let save_channel = |(&handle, channel): (&u64, &Arc<Channel>)| SavedChannel {
+            handle,
+            directory: channel.directory,
+            token: channel.token,
+            is_writable: channel.is_writable.load(Relaxed),
+            command: channel.command.try_lock().ok().and_then(|mut command| {
+                Some(SavedCommand { unsent_output: command.as_mut()?.find_output() })
+            }),
+        };
+        self.channels.lock().iter().map(save_channel).collect()
+    }
+
+    /// Ends the restart command, with `failure` if there is one.
+    pub fn restore_state(&self, channels: Vec<SavedChannel>, failure: Option<String>) {
+        let restart_output =
+            Bytes::from(encode(&failure.map_or(Ok(env!("CARGO_PKG_VERSION")), Err)));
+        for SavedChannel { handle, directory, token, is_writable, command } in channels {
+            let command = command.map(|command| RunningCommand {
+                input: Some(mpsc::channel(1).0),
+                progress: watch::channel(Progress::default()).1,
+                completion: oneshot::channel().1,
+                unsent_output: command.unsent_output.or(Some(restart_output.clone())),
+                is_restart: false,
+            });
+            let channel = Channel {
+                directory,
+                token,
+                is_writable: is_writable.into(),
+                command: command.into(),
+            };
+            self.channels.lock().insert(handle, channel.into());
+        }
     }
 
     pub fn close_channel(&self, handle: u64) {
@@ -138,7 +218,10 @@ impl Adapter {
         let (input, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_CHUNKS);
         let (progress_sender, progress) = watch::channel(Progress::default());
         let (completion_sender, completion) = oneshot::channel();
+        let (is_restart, owner) = (name == RestartMount::NAME, rustix::process::geteuid());
         let context = CommandContext {
+            is_operator: credentials.has_capability(Capability::SysAdmin)
+                || !owner.is_root() && credentials.uid == owner.as_raw(),
             client: self.client.clone(),
             credentials: self.client.get_scope().map_credentials(credentials),
             directory: channel.directory,
@@ -166,7 +249,7 @@ impl Adapter {
             let encode_error = |error| encode(&Err::<(), _>(format!("{error:#}")));
             drop(completion_sender.send(execution.await.unwrap_or_else(encode_error).into()));
         });
-        RunningCommand { input: Some(input), progress, completion, unsent_output: None }
+        RunningCommand { input: Some(input), progress, completion, unsent_output: None, is_restart }
     }
 
     async fn poll_command(&self, command: &mut RunningCommand) -> Result<Status> {
@@ -178,9 +261,12 @@ impl Adapter {
             Some(output) => output,
             output => {
                 let runtime = self.client.get_runtime();
-                match runtime.run_with_timeout(POLL_TIMEOUT, &mut command.completion).await {
-                    Ok(result) => output.insert(result.map_err(|_| Errno::Io)?),
-                    Err(_) => return Ok(Status::Running(*command.progress.borrow())),
+                let pause = self.commands.pause_started.notified();
+                tokio::select! {
+                    result = &mut command.completion => output.insert(result.map_err(|_| Errno::Io)?),
+                    _ = runtime.run_with_timeout(POLL_TIMEOUT, pause) => {
+                        return Ok(Status::Running(*command.progress.borrow()));
+                    }
                 }
             }
         };

@@ -38,7 +38,7 @@ fn pjdfstest_passes_every_case_that_passes_locally() {
 }
 
 /// Runs fsx with several seeds at once, and compares each resulting file between the mounts.
-fn run_fsx(cluster: &TestCluster, seed_count: usize, total_operation_count: usize) {
+pub fn run_fsx(cluster: &TestCluster, seed_count: usize, total_operation_count: usize) {
     let artifact_directory = crate::harness::create_directory();
     let mounts = cluster.get_mounts();
     let run_seed = |seed: usize| {

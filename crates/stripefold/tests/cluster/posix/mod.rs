@@ -18,6 +18,7 @@ mod mappings;
 mod moved_directories;
 mod outages;
 mod owned_trees;
+mod restarts;
 mod shared_mapping;
 mod signals;
 pub mod snapshots;

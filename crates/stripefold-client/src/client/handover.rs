@@ -1,0 +1,140 @@
+//! Passes a client to the next process of its mount. See docs/design/mount-restart.md.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Error, InodeId, Result};
+use stripefold_rpc::{CapabilityTable, SavedCapabilities};
+
+use super::directories::OpenDirectory;
+use super::files::OpenHandle;
+use super::{Client, Permissions};
+use crate::data::SavedFile;
+use crate::locks::SavedLocks;
+use crate::metadata::SavedMetadata;
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedClient {
+    locks: Vec<SavedLocks>,
+    files: Vec<SavedHandle>,
+    directories: Vec<(u64, InodeId)>,
+    last_file_handle: u64,
+    last_directory_handle: u64,
+    last_failure: Option<Error>,
+    metadata: SavedMetadata,
+    capabilities: Option<SavedCapabilities>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedHandle {
+    id: u64,
+    file: SavedFile,
+    is_writable: bool,
+    is_mappable: bool,
+    unconfirmed_version: Option<u64>,
+    padding_start: u64,
+    has_readers: bool,
+    permissions: Permissions,
+}
+
+impl Client {
+    /// Unlike [`Self::sync_all`], leaves earlier losses to the calls that must report them.
+    pub async fn commit_changes(&self) -> Result<()> {
+        self.0.files.flush_all().await?;
+        self.0.metadata.wait_for_marks(&self.0.metadata.list_end_marks()).await
+    }
+
+    pub async fn flush_disk_cache(&self) {
+        self.0.files.flush_disk_cache().await;
+    }
+
+    /// Waits for the running returns of lock grants, and delays others until the result is dropped.
+    pub async fn pause_lock_returns(&self) -> impl Send + use<> {
+        self.0.locks.return_gate.clone().write_owned().await
+    }
+
+    /// Delays all mutations until the result is dropped.
+    pub fn pause_mutations(&self) -> Result<impl Send + use<>> {
+        self.0.metadata.pause_mutations()
+    }
+
+    /// The result can be restored only if no call is running, all changes are committed, and lock
+    /// returns and mutations stay paused until this process ends.
+    pub fn save_state(&self) -> SavedClient {
+        let save_handle = |(id, handle): (u64, Arc<OpenHandle>)| SavedHandle {
+            id,
+            file: handle.file.save_state(),
+            is_writable: handle.is_writable,
+            is_mappable: handle.is_mappable.load(SeqCst),
+            padding_start: handle.inode.padding.get_start(),
+            has_readers: self.find_padding(handle.inode.id).is_some(),
+            unconfirmed_version: *handle.unconfirmed_version.lock(),
+            permissions: *handle.inode.mappings.permissions.lock(),
+        };
+        let (files, directories) = (&self.0.file_handles, &self.0.directory_handles);
+        // A lock waiter can still add a fence, a session and a capability, so these follow the locks.
+        SavedClient {
+            locks: self.0.locks.save_state(),
+            files: files.list_entries().into_iter().map(save_handle).collect(),
+            directories: directories
+                .list_entries()
+                .iter()
+                .map(|(id, open)| (*id, open.id))
+                .collect(),
+            last_file_handle: files.last_id.load(SeqCst),
+            last_directory_handle: directories.last_id.load(SeqCst),
+            last_failure: self.0.files.get_failure(),
+            metadata: self.0.metadata.save_state(),
+            capabilities: self
+                .get_cluster()
+                .get_rpc()
+                .get_capabilities()
+                .map(CapabilityTable::save_state),
+        }
+    }
+
+    /// Call it before any other use of a new client.
+    pub fn restore_state(&self, saved: SavedClient) {
+        let table = self.get_cluster().get_rpc().get_capabilities();
+        if let Some((table, capabilities)) = table.zip(saved.capabilities) {
+            table.restore_state(capabilities);
+        }
+        let _restoration = self.0.metadata.restoration.lock();
+        self.0.metadata.restore_state(saved.metadata);
+        self.0.files.set_failure(saved.last_failure);
+        self.0.file_handles.last_id.store(saved.last_file_handle, SeqCst);
+        self.0.directory_handles.last_id.store(saved.last_directory_handle, SeqCst);
+        for (id, directory) in saved.directories {
+            self.0
+                .directory_handles
+                .values
+                .lock(id)
+                .insert(id, OpenDirectory::new(directory).into());
+        }
+        saved.files.into_iter().for_each(|handle| self.restore_handle(handle));
+        self.0.locks.restore_state(saved.locks);
+        self.0.metadata.pins_outdated.notify_one();
+    }
+
+    fn restore_handle(&self, saved: SavedHandle) {
+        let file = self.0.files.restore_file(saved.file);
+        let attributes = file.get_overlaid_inode().0;
+        let inode =
+            self.0.open_inodes.add_handle(&attributes, saved.padding_start, &self.0.metadata);
+        inode.pin.is_required.store(true, SeqCst);
+        inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
+        *inode.mappings.permissions.lock() = saved.permissions;
+        if saved.has_readers {
+            inode.padding.record_reader();
+        }
+        let handle = OpenHandle {
+            file,
+            inode,
+            is_writable: saved.is_writable,
+            is_mappable: saved.is_mappable.into(),
+            unconfirmed_version: saved.unconfirmed_version.into(),
+        };
+        self.0.file_handles.values.lock(saved.id).insert(saved.id, handle.into());
+    }
+}

@@ -1,0 +1,54 @@
+//! The locks that pass to the next process of a mount. The kernel sends waiting requests again.
+
+use std::sync::{Arc, Weak};
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::InodeId;
+use stripefold_protocol::metadata::{FileLock, LockGrant, SessionTerms};
+
+use super::{HeldLock, Locks};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedLocks {
+    inode: InodeId,
+    session: Option<SessionTerms>,
+    grant: LockGrant,
+    held: Vec<HeldLock>,
+    claims: Vec<FileLock>,
+    is_fenced: bool,
+}
+
+impl Locks {
+    pub fn save_state(&self) -> Vec<SavedLocks> {
+        let mut inodes = Vec::new();
+        for part in self.inodes.lock_each() {
+            inodes.extend(part.values().filter_map(Weak::upgrade));
+        }
+        let saved = inodes.iter().map(|inode| {
+            let state = inode.state.lock();
+            SavedLocks {
+                inode: inode.id,
+                session: state.session.as_ref().map(|session| *session.get_terms()),
+                grant: state.grant.clone(),
+                held: state.held.clone(),
+                claims: state.claims.clone(),
+                is_fenced: state.is_fenced,
+            }
+        });
+        saved.collect()
+    }
+
+    pub fn restore_state(self: &Arc<Self>, inodes: Vec<SavedLocks>) {
+        for saved in inodes {
+            let session = saved.session.map(|terms| self.metadata.resolve_saved_session(terms));
+            self.get_inode(saved.inode).update(|state| {
+                (state.session, state.grant, state.held) = (session, saved.grant, saved.held);
+                (state.claims, state.is_fenced) = (saved.claims, saved.is_fenced);
+            });
+        }
+        // A waiter of the previous process can have received a grant in any session.
+        self.metadata
+            .iterate_sessions()
+            .for_each(|session| self.start_polling(session.get_handle()));
+    }
+}

@@ -1,0 +1,236 @@
+//! Passes the kernel's connection to the next process of a mount. See docs/design/mount-restart.md.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fuser::{INodeNo, InitFlags, KernelConfig, Session, Version};
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use stripefold_client::{Client, SavedClient};
+use stripefold_coherence::SavedCoherence;
+use stripefold_protocol::InodeId;
+
+use crate::adapter::Adapter;
+use crate::admission::Gate;
+use crate::commands::SavedChannel;
+use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
+use crate::mount::{Mount, MountOptions, create_handler, serve_session};
+use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
+
+/// Limits the attempts to find a moment at which no request or command is running.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A running request can depend on a paused one. The gates then open, and the timeout doubles.
+const MIN_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_DRAIN_TIMEOUT: Duration = Duration::from_millis(800);
+const FUSE_INIT_OPCODE: u32 = 26;
+
+/// The result of INIT, which the kernel sends only once.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KernelProtocol {
+    version: (u32, u32),
+    offered_flags: u64,
+    requested_flags: u64,
+}
+
+impl KernelProtocol {
+    pub fn new(config: &KernelConfig) -> Self {
+        let (Version(major, minor), offered_flags) =
+            (config.kernel_abi(), config.capabilities().bits());
+        Self {
+            version: (major, minor),
+            offered_flags,
+            requested_flags: CAPABILITIES.bits() & offered_flags,
+        }
+    }
+
+    /// `fuse_in_header` and `fuse_init_in`.
+    fn encode_init_request(self) -> Vec<u8> {
+        let mut words = [0; 26];
+        (words[0], words[1]) = (size_of_val(&words) as u32, FUSE_INIT_OPCODE);
+        // fuser hides the flag that announces the upper 32 bits.
+        let flags = self.offered_flags | InitFlags::FUSE_INIT_EXT.bits();
+        let ((major, minor), readahead) = (self.version, MAX_REQUEST_BYTES);
+        words[10..15].copy_from_slice(&[
+            major,
+            minor,
+            readahead,
+            flags as u32,
+            (flags >> 32) as u32,
+        ]);
+        words.into_iter().flat_map(u32::to_ne_bytes).collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedMount {
+    protocol: KernelProtocol,
+    root: InodeId,
+    is_root_bound: bool,
+    binding: Option<(OsString, (u32, u32))>,
+    client: SavedClient,
+    coherence: SavedCoherence,
+    channels: Vec<SavedChannel>,
+    opening_files: FxHashMap<InodeId, u32>,
+    setid_filter: Vec<(u16, u64)>,
+    acl_filter: Vec<(u16, u64)>,
+    overlay_filter: Vec<(u16, u64)>,
+}
+
+/// The steps of a restart in the running process.
+#[derive(Clone)]
+pub struct Handover {
+    pub(crate) adapter: Arc<Adapter>,
+    pub(crate) device: Arc<OwnedFd>,
+    pub(crate) binding: Option<RootBinding>,
+}
+
+struct LeaseSuspension(Client);
+
+impl Drop for LeaseSuspension {
+    fn drop(&mut self) {
+        self.0.suspend_leases(Duration::ZERO);
+    }
+}
+
+impl Handover {
+    pub fn get_device(&self) -> BorrowedFd<'_> {
+        self.device.as_fd()
+    }
+
+    /// Returns the channel for the error of a restart that has failed. Cancel-safe.
+    pub async fn wait_for_restart_command(&self) -> oneshot::Sender<anyhow::Error> {
+        self.adapter.commands.restarts.receive_request().await
+    }
+
+    /// Ends all running work and commits all changes. Requests wait until the result is dropped.
+    pub async fn pause_mount(&self) -> Result<impl Sized + use<>> {
+        let Adapter { client, commands, .. } = &*self.adapter;
+        let runtime = client.get_runtime();
+        let (deadline, mut drain_timeout) = (runtime.now() + PAUSE_TIMEOUT, MIN_DRAIN_TIMEOUT);
+        client.flush_disk_cache().await;
+        loop {
+            let mut obstacle = "another command on the mount is still running";
+            if commands.is_only_restarting() {
+                client.commit_changes().await.context("cannot commit the open files")?;
+                let suspension = LeaseSuspension(client.clone());
+                client.suspend_leases(Duration::MAX);
+                match runtime.run_with_timeout(drain_timeout, self.close_gates()).await {
+                    Ok(gates) if commands.is_only_restarting() => {
+                        client.commit_changes().await.context("cannot commit the open files")?;
+                        return Ok((client.pause_mutations()?, gates, suspension));
+                    }
+                    Ok(_) => {}
+                    Err(_) => obstacle = "requests are still waiting for the cluster",
+                }
+            }
+            ensure!(runtime.now() < deadline, "after {PAUSE_TIMEOUT:?}, {obstacle}");
+            tracing::info!(obstacle, "delaying the restart");
+            runtime.sleep(drain_timeout).await;
+            drain_timeout = MAX_DRAIN_TIMEOUT.min(2 * drain_timeout);
+        }
+    }
+
+    async fn close_gates(&self) -> impl Sized + use<> {
+        let Adapter { client, commands, invalidator, .. } = &*self.adapter;
+        let admission = invalidator.get_admission();
+        let end_polls = async { commands.pause_started.notify_waiters() };
+        (
+            admission.close_gate(Gate::NameInvalidations).await,
+            futures::future::join(admission.close_gate(Gate::Calls), end_polls).await,
+            client.pause_lock_returns().await,
+            admission.close_gate(Gate::PageInvalidations).await,
+            admission.close_gate(Gate::Transfers).await,
+        )
+    }
+
+    /// The last step before `execve`. Take no lock until the result is dropped.
+    pub fn suspend_readers(&self) -> Result<impl Sized + use<>> {
+        crate::reader_suspension::suspend_readers(self.adapter.readers.get_handler_counts().len())
+    }
+
+    /// Only the state of a paused mount can be resumed.
+    pub fn save_state(&self) -> SavedMount {
+        let adapter = &self.adapter;
+        SavedMount {
+            protocol: *adapter.protocol.wait(),
+            root: InodeId(adapter.invalidator.to_kernel_id(INodeNo::ROOT).0),
+            is_root_bound: adapter.invalidator.is_root_bound(),
+            binding: self
+                .binding
+                .clone()
+                .map(|binding| (binding.mountpoint.into(), binding.device)),
+            client: adapter.client.save_state(),
+            coherence: adapter.coherence.save_state(),
+            channels: adapter.commands.save_state(),
+            opening_files: adapter.opening_files.lock().clone(),
+            setid_filter: adapter.setid_filter.save_state(),
+            acl_filter: adapter.acls.filter.save_state(),
+            overlay_filter: adapter.overlay_directories.save_state(),
+        }
+    }
+}
+
+/// The steps of a restart in the next process.
+pub struct Resumption {
+    saved: SavedMount,
+    adapter: Arc<Adapter>,
+    session: Session<RequestHandler>,
+}
+
+impl Resumption {
+    /// Has no effect on the kernel or the cluster. `client` must be unused.
+    pub fn prepare_session(
+        client: Client,
+        saved: SavedMount,
+        options: &MountOptions,
+    ) -> Result<Self> {
+        let options = MountOptions { root: saved.root, ..options.clone() };
+        let root_node = if saved.is_root_bound { BOUND_ROOT_NODE } else { INodeNo::ROOT };
+        let (handler, config) = (create_handler(client, &options, root_node)?, options.to_config());
+        let adapter = handler.0.clone();
+        // fuser begins each session with INIT, so it gets a copy through a socket.
+        let (socket, peer) = UnixDatagram::pair()?;
+        peer.send(&saved.protocol.encode_init_request())?;
+        let session = Session::from_fd(handler, socket.into(), config.acl, config)?;
+        let [required_flags, active_flags] =
+            [adapter.protocol.wait(), &saved.protocol].map(|protocol| protocol.requested_flags);
+        ensure!(
+            required_flags == active_flags,
+            "it needs the FUSE flags {required_flags:#x} instead of {active_flags:#x}; unmount and mount again"
+        );
+        let refusal = "a kernel before 6.9 cannot resend requests; unmount and mount again";
+        session.notifier().resend().context(refusal)?;
+        Ok(Self { saved, adapter, session })
+    }
+
+    /// Serves the connection `device`. The restart command gets `failure`.
+    pub fn resume_mount(self, device: BorrowedFd, failure: Option<String>) -> io::Result<Mount> {
+        let Self { saved, adapter, session } = self;
+        // SAFETY: both descriptors are open, and the session keeps owning its number.
+        if unsafe { libc::dup3(device.as_raw_fd(), session.as_fd().as_raw_fd(), libc::O_CLOEXEC) }
+            < 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        adapter.invalidator.connect(session.notifier());
+        adapter.client.restore_state(saved.client);
+        adapter.coherence.restore_state(saved.coherence);
+        adapter.commands.restore_state(saved.channels, failure);
+        *adapter.opening_files.lock() = saved.opening_files;
+        adapter.setid_filter.restore_state(saved.setid_filter);
+        adapter.acls.filter.restore_state(saved.acl_filter);
+        adapter.overlay_directories.restore_state(saved.overlay_filter);
+        // Before the first read, or a request of this process would arrive twice.
+        session.notifier().resend()?;
+        let mut mount = serve_session(session, adapter)?;
+        mount.handover.binding =
+            saved.binding.map(|(path, device)| RootBinding { mountpoint: path.into(), device });
+        Ok(mount)
+    }
+}

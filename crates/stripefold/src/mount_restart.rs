@@ -1,0 +1,222 @@
+//! `stripefold restart-mount`, and the `execve` that it causes. See docs/design/mount-restart.md.
+
+use std::convert::Infallible;
+use std::ffi::{CString, OsString};
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Seek};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, ensure};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
+use rustix::io::{FdFlags, dup, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+use stripefold_fuse::commands::{CommandChannel, RestartMount};
+use stripefold_fuse::{Handover, SavedMount};
+use stripefold_protocol::ClusterId;
+
+/// Raise it when the meaning of a saved field changes. Fields are matched by name.
+const STATE_VERSION: u32 = 1;
+/// What a binary prints after `--check-restart`.
+pub const ACCEPTANCE_MESSAGE: &str = "can resume the mount";
+const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct RestartArguments {
+    /// Any directory of the mount
+    path: PathBuf,
+}
+
+impl RestartArguments {
+    pub fn run(self) -> Result<()> {
+        let Self { path } = self;
+        let result = CommandChannel::open_directory(&path)?.run_command(&RestartMount, drop);
+        let version = result.with_context(|| format!("cannot restart the mount of {path:?}"))?;
+        print_line!("restarted the mount of {path:?} with version {version}");
+        Ok(())
+    }
+}
+
+/// What one process of a mount passes to the next. Other versions use these flags too.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct RestartOptions {
+    /// Check that the state on standard input can be resumed, and exit
+    #[arg(long = "check-restart", hide = true)]
+    pub is_check: bool,
+    /// The descriptors of the state, the FUSE connection and the previous binary
+    #[arg(long = "resume", hide = true, value_delimiter = ',')]
+    descriptors: Vec<RawFd>,
+    /// Why the installed binary has returned the mount to this one
+    #[arg(long = "restart-failure", hide = true)]
+    pub failure: Option<String>,
+}
+
+/// How the first process of a mount was started.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Invocation {
+    executable: OsString,
+    arguments: Vec<OsString>,
+}
+
+/// Sessions and capabilities belong to one certificate of one cluster.
+pub type MountIdentity = (ClusterId, u64);
+
+/// The descriptors that the previous process has left open.
+pub struct InheritedMount {
+    /// An [`Invocation`], [`STATE_VERSION`], a [`MountIdentity`] and a [`SavedMount`], in CBOR.
+    pub state: File,
+    pub device: OwnedFd,
+    previous_executable: OwnedFd,
+    pub invocation: Invocation,
+}
+
+impl RestartOptions {
+    /// Call it at most once, before the process opens a file.
+    pub fn take_inherited_mount(&self) -> Result<Option<InheritedMount>> {
+        let take_descriptor = |number: RawFd| {
+            let is_unique = self.descriptors.iter().filter(|other| **other == number).count() == 1;
+            let is_open = Path::new(&format!("/proc/self/fd/{number}")).is_symlink();
+            ensure!(number > 2 && is_unique && is_open, "descriptor {number} was not inherited");
+            // SAFETY: the descriptor is open, and nothing else in this process owns it.
+            let descriptor = unsafe { OwnedFd::from_raw_fd(number) };
+            fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
+            Ok(descriptor)
+        };
+        let [state, device, executable] = self.descriptors[..] else {
+            ensure!(self.descriptors.is_empty(), "--resume needs 3 descriptors");
+            return Ok(None);
+        };
+        let mut state = File::from(take_descriptor(state)?);
+        state.rewind()?;
+        Ok(Some(InheritedMount {
+            invocation: ciborium::from_reader(BufReader::new(&state))?,
+            state,
+            device: take_descriptor(device)?,
+            previous_executable: take_descriptor(executable)?,
+        }))
+    }
+}
+
+impl InheritedMount {
+    /// Call it only while this process has not used the saved state.
+    pub fn return_to_previous_binary(&self, error: &Error) -> Result<Infallible> {
+        let path = format!("/proc/self/fd/{}", self.previous_executable.as_raw_fd());
+        let descriptors =
+            [self.state.as_fd(), self.device.as_fd(), self.previous_executable.as_fd()];
+        let flag = format!("--restart-failure={}: {error:#}", self.invocation.describe_failure());
+        self.invocation.execute_binary(path.into(), descriptors, Some(flag))
+    }
+}
+
+pub fn read_state(mut file: &File, identity: MountIdentity) -> Result<SavedMount> {
+    file.rewind()?;
+    let mut reader = BufReader::new(file);
+    let _: Invocation = ciborium::from_reader(&mut reader)?;
+    let version: u32 = ciborium::from_reader(&mut reader)?;
+    ensure!(
+        version == STATE_VERSION,
+        "it reads state version {STATE_VERSION}, not {version}; unmount and mount again"
+    );
+    let saved_identity: MountIdentity = ciborium::from_reader(&mut reader)?;
+    let [saved, configured] = [saved_identity, identity].map(|(cluster, certificate)| {
+        format!("certificate {certificate:016x} of cluster {cluster}")
+    });
+    ensure!(saved == configured, "the mount uses {saved}, but its files now name {configured}");
+    ciborium::from_reader(reader).context("cannot decode the mount's state")
+}
+
+impl Invocation {
+    /// Call it at the start: the path of a binary that was replaced ends in " (deleted)".
+    pub fn from_current_process() -> Result<Self> {
+        let executable = std::env::current_exe().context("cannot find the own binary")?.into();
+        Ok(Self { executable, arguments: std::env::args_os().collect() })
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("the previous binary keeps serving, because {:?} cannot take over", self.executable)
+    }
+
+    /// Runs each restart that is requested. A successful one does not return.
+    pub async fn serve_restarts(&self, handover: Handover, identity: MountIdentity) -> Infallible {
+        loop {
+            let reply = handover.wait_for_restart_command().await;
+            let Err(error) =
+                self.restart_mount(&handover, identity).await.context(self.describe_failure());
+            tracing::warn!("{error:#}");
+            drop(reply.send(error));
+        }
+    }
+
+    async fn restart_mount(
+        &self,
+        handover: &Handover,
+        identity: MountIdentity,
+    ) -> Result<Infallible> {
+        self.check_binary(self.write_state(handover, identity)?).await?;
+        let executable =
+            rustix::fs::open("/proc/self/exe", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        tracing::info!(executable = ?self.executable, "restarting");
+        let _pause = handover.pause_mount().await?;
+        let state = self.write_state(handover, identity)?;
+        let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
+        let _suspension = handover.suspend_readers()?;
+        self.execute_binary(self.executable.clone(), descriptors, None)
+    }
+
+    fn write_state(&self, handover: &Handover, identity: MountIdentity) -> Result<File> {
+        let mut writer =
+            BufWriter::new(File::from(memfd_create("mount-state", MemfdFlags::CLOEXEC)?));
+        ciborium::into_writer(self, &mut writer)?;
+        ciborium::into_writer(&STATE_VERSION, &mut writer)?;
+        ciborium::into_writer(&identity, &mut writer)?;
+        ciborium::into_writer(&handover.save_state(), &mut writer)?;
+        Ok(writer.into_inner()?)
+    }
+
+    /// Lets a child process parse the arguments and `state`, and reach the cluster.
+    async fn check_binary(&self, state: File) -> Result<()> {
+        let mut command = tokio::process::Command::new(&self.executable);
+        command.args(&self.insert_flags(["--check-restart".to_owned()])[1..]);
+        let output =
+            tokio::time::timeout(CHECK_TIMEOUT, command.stdin(state).kill_on_drop(true).output());
+        let output =
+            output.await.with_context(|| format!("its check took over {CHECK_TIMEOUT:?}"))??;
+        ensure!(
+            output.status.success() && output.stdout.trim_ascii() == ACCEPTANCE_MESSAGE.as_bytes(),
+            "it did not accept the mount's state ({}): {}",
+            output.status,
+            String::from_utf8_lossy(output.stderr.trim_ascii())
+        );
+        Ok(())
+    }
+
+    /// The original arguments, with `flags` after the subcommand.
+    fn insert_flags(&self, flags: impl IntoIterator<Item = String>) -> Vec<OsString> {
+        let mut arguments = self.arguments.clone();
+        arguments.splice(2..2, flags.into_iter().map(OsString::from));
+        arguments
+    }
+
+    fn execute_binary(
+        &self,
+        path: OsString,
+        descriptors: [BorrowedFd; 3],
+        flag: Option<String>,
+    ) -> Result<Infallible> {
+        // A duplicate stays open across `execve`.
+        let duplicates = descriptors.into_iter().map(dup).collect::<Result<Vec<_>, _>>()?;
+        let numbers =
+            Vec::from_iter(duplicates.iter().map(|duplicate| duplicate.as_raw_fd().to_string()));
+        let arguments =
+            self.insert_flags(flag.into_iter().chain([format!("--resume={}", numbers.join(","))]));
+        let arguments = arguments.into_iter().map(|argument| CString::new(argument.into_vec()));
+        // `Command::exec` would leave SIGPIPE fatal after a failure.
+        Ok(nix::unistd::execv(
+            &CString::new(path.into_vec())?,
+            &arguments.collect::<Result<Vec<_>, _>>()?,
+        )?)
+    }
+}

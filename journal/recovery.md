@@ -19,3 +19,16 @@ A group that lost all its disks lost the file system. Cold copies of data direct
 - A rolled-back shard called every stripe without a record dead, although a clone in another shard could use it. It also reused transaction numbers, for which other shards had recorded results.
 - Writing the backup's map from the request handler raced with the founding loop for the same temporary file. The handler now only offers the map.
 - Owned trees gave `EBUSY` after a recovery, which ends every mount. The repair now ends ownership.
+
+## Measurements
+
+One run of a debug build with 3 metadata and 6 storage nodes on one machine at load 18 to 29, with 303,000 inodes:
+
+| Command | Time | Peak memory |
+|---|---|---|
+| `backup create` (48 MiB) | 1.8 s | 42 MiB |
+| `backup restore` over the same state | 15.9 s | 47 MiB |
+| `repair` | 9.3 s | 422 MiB |
+
+A client that rewrote one file in a loop had a maximum latency of 19 ms during the backup, and of 10 to 18 ms in the other seconds.
+The repair's memory rules out billions of inodes; it needs sorted runs on disk for that.

@@ -134,9 +134,10 @@ impl SavedState {
         match self {
             Self::Backup(file) => {
                 cluster.get_world().sleep(2 * cluster.get_settings().garbage_retention).await;
-                if cluster.get_world().generate_bool(0.5) {
-                    erase_metadata_disks(nodes);
-                }
+                let (world, mut lost_nodes) = (cluster.get_world(), nodes.to_vec());
+                let loss_probability = *world.choose_item(&[0.0, 0.7, 1.0]);
+                lost_nodes.retain(|_| world.generate_bool(loss_probability));
+                erase_metadata_disks(&lost_nodes);
                 restore_backup(admin, Cursor::new(file), true).await.expect("[recovery] restore");
             }
             Self::Disks(disks) => {

@@ -175,3 +175,25 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
         fixture.write_files(&fixture.start_mount().await.unwrap(), 20..23).await;
     });
 }
+
+#[test]
+fn shard_without_any_replica_is_restored_beside_a_running_controller() {
+    run_scenario(async |fixture| {
+        (0..7).for_each(|_| _ = fixture.cluster.add_node(NodeKind::Metadata));
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        let (_, file) = fixture.create_backup().await;
+        fixture.delete_files(0..10).await;
+        let map = fixture.cluster.get_admin().get_map();
+        let (controller, shards) = map.raft_groups.split_first().unwrap();
+        let spares_controller = |ids: &&Vec<NodeId>| {
+            2 * ids.iter().filter(|id| controller.contains(id)).count() < controller.len()
+        };
+        let lost_ids = shards.iter().find(spares_controller).unwrap();
+        let mut nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+        nodes.retain(|node| lost_ids.contains(&fixture.cluster.find_node_id(node).unwrap()));
+        erase_metadata_disks(&nodes);
+        fixture.restore_backup(&file).await.unwrap();
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(0..10).await;
+    });
+}

@@ -49,3 +49,8 @@ Seeds 11 to 15 (200 cases per role) and 21 to 24 (150) passed 3,051 cases. Seed 
 | `disk_records` | A log record, store value or record file with a valid checksum, or raw segment bytes; then a restart and reads | | 6,200 | 9,400 |
 
 The libFuzzer figures are from 8 minutes per target (6.5 for `disk_records`) on a busy machine. No process exceeded 110 MiB. The network targets found no failure. The seeded inputs of `disk_records` found five panics on inconsistent records with valid checksums, which are fixed; expect a longer search to find more of that kind.
+
+## The procedures of 0.1.0
+
+The procedures that [operations.md](../docs/operations.md) had then ran from the package on 14 virtual machines (commit `496aefe`), with no client error under load. The
+units, `/etc/fstab`, automount and a reboot ran under systemd 252 in one Debian 12 machine.

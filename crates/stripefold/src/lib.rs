@@ -60,7 +60,7 @@ pub enum Command {
     Mount(mount::MountArguments),
     /// Replace the process of a mount with the installed binary, while its files stay open
     RestartMount(mount_restart::RestartArguments),
-    /// Own a directory tree on a mount, so that its small changes do not wait
+    /// Clone, import, remove, own or measure a directory tree on a mount
     #[command(subcommand)]
     Tree(tree::TreeCommand),
     /// Create, list, delete and schedule read-only snapshots of directories on a mount

@@ -2,7 +2,8 @@
 //!
 //! While the leader is unknown or suspected, the waiting calls take turns to send their request to
 //! the next replica. The rate of these probes is limited per group, so it does not grow with the
-//! number of calls, and the first answer that names a leader releases all of them.
+//! number of calls, and the first answer that names a leader releases all of them. The rate falls
+//! during a search, because the probes of all clients can keep overloaded replicas from electing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use crate::client_connection::PING_DELAY;
 use crate::quorum::TicketBackoff;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -27,9 +28,16 @@ pub(crate) struct LeaderRoute {
     leader: Mutex<Option<NodeId>>,
     /// Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     leader_change: Notify,
-    /// The earliest time of the next probe, and the number of probes so far.
-    probes: Mutex<(Instant, usize)>,
+    probes: Mutex<Probes>,
     pub ticket_backoff: TicketBackoff,
+}
+
+#[derive(Default)]
+struct Probes {
+    /// The first probe since the last answer of a leader.
+    search_start: Option<Instant>,
+    next_time: Instant,
+    count: usize,
 }
 
 impl LeaderRoute {
@@ -53,11 +61,10 @@ impl LeaderRoute {
     fn claim_probe(
         &self,
         now: Instant,
-        interval: Duration,
         replicas: &[NodeId],
         is_eligible: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let (next_time, probe_count) = &mut *self.probes.lock();
+        let Probes { search_start, next_time, count: probe_count } = &mut *self.probes.lock();
         if now < *next_time {
             return None;
         }
@@ -66,7 +73,9 @@ impl LeaderRoute {
             replicas[*probe_count % replicas.len()]
         });
         let replica = candidates.find(|replica| is_eligible(*replica))?;
-        *next_time = now + interval;
+        search_start.take_if(|_| now - *next_time > 2 * MAX_PROBE_INTERVAL);
+        let interval = (now - *search_start.get_or_insert(now)) / 2;
+        *next_time = now + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
         Some(replica)
     }
 }
@@ -153,11 +162,11 @@ impl ClusterClient {
                 retry_times.set(node, Some(now));
                 used_relay = relay;
             }
-            let probe_interval = ((now - start) / 32).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+            let check_interval = ((now - start) / 8).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
             let target = leader.filter(|node| retry_times.is_due(*node, now)).or_else(|| {
                 let map = is_searching.then(|| self.get_map())?;
                 let is_eligible = |node| retry_times.is_due(node, now);
-                route.claim_probe(now, probe_interval, map.get_replicas(group), is_eligible)
+                route.claim_probe(now, map.get_replicas(group), is_eligible)
             });
             if let Some(node) = target {
                 retry_times.set(node, None);
@@ -168,7 +177,7 @@ impl ClusterClient {
 
             let will_search = is_searching
                 || address.is_some_and(|address| self.get_rpc().is_already_suspected(&address));
-            let check_time = now + if will_search { probe_interval } else { PING_DELAY };
+            let check_time = now + if will_search { check_interval } else { PING_DELAY };
             let retry_time = leader.and_then(|node| retry_times.get(node)).unwrap_or(check_time);
             let wake_time = check_time.min(retry_time).min(deadline);
             let (node, result) = tokio::select! {
@@ -182,13 +191,15 @@ impl ClusterClient {
                     self.update_route(&route, node, &error);
                     // The delay of a search stays short, so that a new leader is used at once.
                     let max_delay =
-                        if error == Error::Busy { MAX_RETRY_DELAY } else { probe_interval };
+                        if error == Error::Busy { MAX_RETRY_DELAY } else { check_interval };
                     let delay = runtime.add_jitter(backoff.record_failure().min(max_delay));
                     retry_times.set(node, Some(runtime.now() + delay));
                     last_error = Some(error);
                 }
                 result => {
                     route.set_leader(node);
+                    let probes = &mut *route.probes.lock();
+                    *probes = Probes { count: probes.count, ..Probes::default() };
                     return result;
                 }
             }

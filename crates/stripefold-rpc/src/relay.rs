@@ -14,10 +14,13 @@ use stripefold_protocol::{
 };
 
 use crate::client_connection::PING_DELAY;
+use crate::leader::MAX_PROBE_INTERVAL;
 use crate::{ClusterClient, Router};
 
 /// After this time the direct link is tried again.
 const RELAY_DURATION: Duration = Duration::from_secs(10);
+/// A long search asks the same follower only every few probes.
+const MAX_REPORT_GAP: Duration = MAX_PROBE_INTERVAL.saturating_mul(5);
 /// Longer than any long poll.
 const DELEGATION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -91,7 +94,7 @@ impl ClusterClient {
         let reports = relays.0.entry(leader).or_insert_with(first_report);
         // A link that is still broken when its relay ends gets a new one at once.
         let last_evidence = reports.relay.map_or(reports.last_time, |(_, end_time)| end_time);
-        if now - last_evidence > min_duration {
+        if now - last_evidence > min_duration.max(MAX_REPORT_GAP) {
             *reports = first_report();
         }
         reports.last_time = now;

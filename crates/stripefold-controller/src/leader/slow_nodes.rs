@@ -27,6 +27,8 @@ const MIN_SAMPLE_COUNT: usize = 5;
 /// A node with more requests than this multiple of the median has a hot shard or file, which would be
 /// as slow on another node.
 const MAX_REQUEST_FACTOR: usize = 3;
+/// Lets the backlog of the last leadership transfers pass.
+const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
 /// An excluded node has no samples, so it returns after a time. That time doubles whenever the node
 /// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
@@ -84,8 +86,8 @@ impl SlowNodes {
             classes.entry(*class).or_default().entry(*node).or_default().push((*latency, period));
         }
         classes.retain(|_, nodes| is_representative(map, nodes));
-        for (id, latency) in classes.into_values().flat_map(find_slow_nodes) {
-            self.exclude_node(map, id, latency, now);
+        for slow_node in classes.into_values().flat_map(find_slow_nodes) {
+            self.exclude_node(map, slow_node, now);
         }
         self.exclusions
             .iter()
@@ -94,7 +96,8 @@ impl SlowNodes {
             .collect()
     }
 
-    fn exclude_node(&mut self, map: &ClusterMap, id: NodeId, latency: Duration, now: Instant) {
+    fn exclude_node(&mut self, map: &ClusterMap, slow_node: SlowNode, now: Instant) {
+        let SlowNode { id, latency, has_extra_load } = slow_node;
         let Some(node) = map.nodes.get(&id).filter(|node| node.is_up) else { return };
         let duration = match self.exclusions.get(&id) {
             Some(previous) if now < previous.end => return,
@@ -103,7 +106,7 @@ impl SlowNodes {
         };
         let peers = map.nodes.values().filter(|peer| peer.kind == node.kind && peer.is_up);
         let limit = match node.kind {
-            NodeKind::Metadata => peers.clone().count().div_ceil(4),
+            NodeKind::Metadata => peers.clone().count().div_ceil(6),
             // A smaller cluster would have to write narrower stripes.
             NodeKind::Storage => peers.clone().count() / 8,
         };
@@ -112,6 +115,14 @@ impl SlowNodes {
                 self.exclusions.get(&peer.id).filter(|exclusion| now < exclusion.end)?;
             Some((exclusion.latency, peer.id))
         });
+        // The new leaders of an excluded node's shards would otherwise be excluded in turn.
+        let is_blocking = |(_, peer): (_, NodeId)| {
+            let Exclusion { end, duration, .. } = self.exclusions[&peer];
+            has_extra_load || end - now > duration - METADATA_EXCLUSION_SPACING
+        };
+        if node.kind == NodeKind::Metadata && excluded_peers.clone().any(is_blocking) {
+            return;
+        }
         if excluded_peers.clone().count() >= limit {
             // A slightly slow node must not keep a much slower one in service.
             let fastest = excluded_peers.min().filter(|fastest| fastest.0 < latency / 2);
@@ -130,8 +141,15 @@ fn is_representative(map: &ClusterMap, nodes: &BTreeMap<NodeId, NodeSamples>) ->
     sampled_count == 0 || 2 * sampled_count > tier.count()
 }
 
-/// Returns each slow node with the median latency of its late requests.
-fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<(NodeId, Duration)> {
+struct SlowNode {
+    id: NodeId,
+    /// The median of its late requests.
+    latency: Duration,
+    /// It has more requests than the median node, beyond what chance explains.
+    has_extra_load: bool,
+}
+
+fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<SlowNode> {
     nodes.retain(|_, samples| samples.len() >= MIN_SAMPLE_COUNT);
     if nodes.len() < 3 {
         return Vec::new();
@@ -140,7 +158,7 @@ fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<(NodeId, Dur
     let typical_p90 =
         compute_median(nodes.values().map(|samples| samples[samples.len() * 9 / 10].0));
     let threshold = typical_p90.saturating_mul(LATE_FACTOR).max(MIN_LATE_LATENCY);
-    let max_count = MAX_REQUEST_FACTOR * compute_median(nodes.values().map(Vec::len));
+    let median_count = compute_median(nodes.values().map(Vec::len));
     let judge_node = |(id, samples): (NodeId, NodeSamples)| {
         let late_samples = &samples[samples.partition_point(|(latency, _)| *latency < threshold)..];
         let is_period_late = |period: &u32| {
@@ -150,11 +168,16 @@ fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<(NodeId, Dur
             count(late_samples) * REQUESTS_PER_LATE_REQUEST >= count(&samples)
         };
         let periods: BTreeSet<_> = late_samples.iter().map(|(_, period)| *period).collect();
-        let is_slow = samples.len() <= max_count
+        let is_slow = samples.len() <= MAX_REQUEST_FACTOR * median_count
             && late_samples.len()
                 >= MIN_SAMPLE_COUNT.max(samples.len() / REQUESTS_PER_LATE_REQUEST)
             && periods.into_iter().filter(is_period_late).count() >= MIN_LATE_PERIOD_COUNT;
-        is_slow.then(|| (id, late_samples[late_samples.len() / 2].0))
+        let has_extra_load = samples.len() > median_count * 9 / 8 + 3 * median_count.isqrt();
+        is_slow.then(|| SlowNode {
+            id,
+            latency: late_samples[late_samples.len() / 2].0,
+            has_extra_load,
+        })
     };
     nodes.into_iter().filter_map(judge_node).collect()
 }
@@ -205,9 +228,9 @@ mod tests {
 
     #[test]
     fn exclusion_of_a_node_that_stays_slow_doubles() {
-        let exclusions = list_exclusions(4 * 420 + 7, |_| vec![NORMAL, NORMAL, SLOW]);
+        let exclusions = list_exclusions(4 * 430, |_| vec![NORMAL, NORMAL, SLOW]);
         let runs = exclusions.chunk_by(|left, right| left == right).filter(|run| run[0] == [2]);
-        assert_eq!(Vec::from_iter(runs.map(|run| run.len() / 4)), [60, 120, 240]);
+        assert_eq!(Vec::from_iter(runs.take(3).map(|run| run.len() / 4)), [60, 120, 240]);
     }
 
     #[test]
@@ -220,13 +243,21 @@ mod tests {
     }
 
     #[test]
-    fn only_the_slowest_node_in_four_is_excluded() {
+    fn only_the_slowest_node_in_six_is_excluded() {
         let get_loads = |period| {
-            let last = if period < 10 { NORMAL } else { (10, 2000) };
+            let last = if period < 20 { NORMAL } else { (10, 2000) };
             [vec![NORMAL; 5], vec![(10, 300), SLOW, last]].concat()
         };
-        let exclusions = list_exclusions(20, get_loads);
-        assert_eq!((&exclusions[9][..], &exclusions[19][..]), (&[5, 6][..], &[6, 7][..]));
+        let exclusions = list_exclusions(40, get_loads);
+        assert_eq!((&exclusions[19][..], &exclusions[39][..]), (&[5, 6][..], &[6, 7][..]));
+    }
+
+    #[test]
+    fn a_node_that_has_received_the_load_of_an_excluded_one_stays() {
+        let get_loads = |period| {
+            [vec![NORMAL; 6], vec![SLOW, if period < 4 { NORMAL } else { (20, 400) }]].concat()
+        };
+        assert_eq!(list_exclusions(40, get_loads)[39], [6]);
     }
 
     #[test]

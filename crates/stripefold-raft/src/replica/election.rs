@@ -15,8 +15,15 @@ use crate::message::{
 };
 use crate::node::{MAX_LEASE, Node};
 
+/// Each lost contact doubles the election timeout for this long, up to 8 times. In a congested group
+/// every election adds to the congestion.
+const UNSTABLE_DURATION: Duration = Duration::from_secs(10);
+const MAX_CONTACT_LOSS_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct ElectionState {
+    contact_loss_count: u32,
+    unstable_until: Instant,
     campaign_time: Instant,
     /// The leader can serve reads until then, so this replica neither votes nor campaigns.
     lease_end: Instant,
@@ -34,6 +41,19 @@ pub(super) struct ElectionState {
 }
 
 impl ElectionState {
+    fn count_contact_losses(&self, now: Instant) -> u32 {
+        if now < self.unstable_until { self.contact_loss_count } else { 0 }
+    }
+
+    pub fn record_contact_loss(&mut self, now: Instant) {
+        self.contact_loss_count = MAX_CONTACT_LOSS_COUNT.min(self.count_contact_losses(now) + 1);
+        self.unstable_until = now + UNSTABLE_DURATION;
+    }
+
+    pub fn get_timeout(&self, node: &Node, now: Instant) -> Duration {
+        node.timing.election_timeout * (1 << self.count_contact_losses(now))
+    }
+
     /// No announcement changes the time afterwards.
     fn postpone_campaign(&mut self, time: Instant) {
         (self.campaign_time, self.first_turn, self.is_announcement_due) = (time, None, false);
@@ -107,6 +127,7 @@ impl Replica {
         if !std::mem::take(&mut self.election.is_announcement_due) {
             return;
         }
+        self.election.record_contact_loss(node.runtime.now());
         self.election.first_turn = Some(first_turn);
         self.election.campaign_time = first_turn + self.get_campaign_delay(node);
         let body = Body::AnnounceLog(self.describe_log());
@@ -137,7 +158,8 @@ impl Replica {
         if term > self.raft.term || self.raft.leader_id != leader.0 {
             self.raft.become_follower(term, leader.0);
         }
-        let (now, timeout) = (node.runtime.now(), node.timing.election_timeout);
+        let now = node.runtime.now();
+        let timeout = self.election.get_timeout(node, now);
         self.election.contact_end = now + timeout * 3 / 4;
         self.election.campaign_time = now + timeout + self.get_campaign_delay(node);
         self.election.election_count = 0;

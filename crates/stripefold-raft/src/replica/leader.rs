@@ -100,7 +100,7 @@ impl Replica {
             self.leader = Some(LeaderState {
                 term,
                 first_index: self.raft.raft_log.last_index(),
-                grace_end: node.runtime.now() + node.timing.election_timeout,
+                grace_end: node.runtime.now() + self.election.get_timeout(node, node.runtime.now()),
                 ..Default::default()
             });
             self.update_followers(node);
@@ -254,7 +254,8 @@ impl Replica {
         if !is_ready || leader.transfer_deadline.is_some() {
             return Err(Error::Busy);
         }
-        leader.transfer_deadline = Some(node.runtime.now() + node.timing.election_timeout);
+        leader.transfer_deadline =
+            Some(node.runtime.now() + self.election.get_timeout(node, node.runtime.now()));
         self.step_local_message(MessageType::MsgTransferLeader, target);
         Ok(())
     }
@@ -294,7 +295,7 @@ impl Replica {
     }
 
     pub(super) fn check_leader_health(&mut self, node: &Node, now: Instant, is_late: bool) {
-        let timeout = node.timing.election_timeout;
+        let timeout = self.election.get_timeout(node, now);
         let last_contact = self.get_quorum_value(Some(now), |follower| follower.answer_time);
         let Some(leader) = &mut self.leader else { return };
         if is_late {
@@ -304,6 +305,7 @@ impl Replica {
             return;
         }
         if last_contact.is_none_or(|time| now - time > timeout) {
+            self.election.record_contact_loss(now);
             self.step_down(node, self.raft.term, "no quorum");
         } else if leader.transfer_deadline.is_some_and(|deadline| now >= deadline) {
             self.step_down(node, self.raft.term, "leadership transfer timed out");
@@ -313,7 +315,7 @@ impl Replica {
             .into_iter()
             .chain(node.log_window.get_stall_start())
             .min()
-            && now - start > timeout * STALLED_LOG_FACTOR
+            && now - start > node.timing.election_timeout * STALLED_LOG_FACTOR
         {
             let last_index = Some(self.raft.raft_log.last_index());
             let has_whole_log = |id: &&NodeId| {

@@ -45,7 +45,7 @@ rebuild traffic of six nodes. Earlier ratios of 1.3 to 1.8 at 40 MiB came from 7
 
 The default was 40 MiB for as long as a slow source held every rebuild below it. Once rebuilds hedged, a machine per
 node gave a ratio of 3 too: the machines saturated at 21 MB/s, so the floor never throttled. These runs used commit `c087f1f`
-without link-time optimization, and the method of [the current figures](../docs/scale.md#rebuild):
+without link-time optimization, and the method of [the later runs](scale-runs.md#rebuild):
 
 | `min_rebuild_rate` | Rate, mean | Rate, first half | p99 before, during | Ratio |
 |---|---|---|---|---|
@@ -154,3 +154,22 @@ So the spacing gains about a tenth, and staying at the floor the rest.
 - The test with 20,000 stripes in flight paused all storage nodes and counted nothing. A client stops sending to
   silent nodes, so its writes waited unsent. With paused metadata nodes and an asserted count, it found a race: after
   a lapsed lease term, a commit failed with `EIO` if another call had just cleared the leader hint.
+
+## Partial sums and repair-efficient codes
+
+Neither is built. On 19 survivors with one core each, at 8+3, a rebuild restored 6.0 MB/s per node at 94% CPU, or 157 ms per MB. Our own user time, with
+decoding, checksums and TLS, was 17 ms of that. Plain TCP among the same machines moved 103 MB/s in each direction, or 9.7 ms per MB.
+
+So 8 transferred bytes and our own time predict 95 ms, or 10.5 MB/s. The model is optimistic by a factor of 1.7; the rest is probably the disk, hedges and smaller packets.
+The lower gain below assumes that only the plain transfers shrink, and the upper one that everything does.
+
+| Scheme | Bytes moved per restored byte | Modelled gain | Cost |
+|---|---|---|---|
+| Partial sums along the sources | 8 | None | A chain of 8 nodes waits for its slowest |
+| Piggybacked Reed-Solomon | 6.5 | 1.1 to 1.2 times | A second codec |
+| Local parities, 8+2+2 | 4.7 | 1.3 to 1.7 times | 9% more disks |
+| Clay code with 10 sources | 3.3 | 1.4 to 2.4 times | 81 pieces per fragment, and no spare source to hedge to |
+
+Partial sums relieve one receiver. But every survivor is a source and a decoder already, so each link carries 8 bytes per restored byte either way.
+A code pays only where the network is the limit. The goal of 25 MB/s needs 1.6 Gbit/s per node, a sixth of a 10 Gbit/s link, and a stripe with one data fragment
+is simply copied. With 1 Gbit/s per node the limit is about 15 MB/s, and a Clay code would be the next step.

@@ -1,6 +1,6 @@
 # What stopped the cluster from scaling
 
-Setup and current figures: [docs/scale.md](../docs/scale.md). Each figure here is one run on VMs whose
+Setup and figures: [scale-runs.md](scale-runs.md). Each figure here is one run on VMs whose
 speed varies, so only large differences mean anything.
 
 ## Handshakes
@@ -100,7 +100,7 @@ one of 8 nodes with 8 cores, under 500 clients that created inline files.
 The shared applier was our own doing: with equal followers, a leader's shards are 24 apart, a multiple of 8. Neither handover was kept. The first
 fired only after 13 and 26 s, because the queue is before the commit. The second also fired on a uniformly saturated tier, dozens of times in 30 s,
 and cost 11% of the unlinks. A leader cannot tell from its own queue that it is slower than others. So the controller now compares the leaders'
-commit latencies and changes the preferred leader ([figures](../docs/scale.md#a-slow-metadata-node)). Its first rule was too cautious:
+commit latencies and changes the preferred leader ([figures](scale-runs.md#a-slow-metadata-node)). Its first rule was too cautious:
 
 | Rule | What happened |
 |---|---|

@@ -1,0 +1,84 @@
+# Failovers and slow nodes with many clients
+
+Current figures: [docs/scale.md](../docs/scale.md). Each figure here is one run on VMs.
+
+## The time after an election
+
+2,000 clients made 9,600 creates/s on 8 metadata nodes, with temporary log lines for each step of an election and each attempt of a slow call.
+The simulator charges nothing for packets, so it could not show this.
+
+| Milliseconds after a SIGKILL | First shard | Second shard |
+|---|---|---|
+| First campaign | 187 | 181, refused for its shorter log; the next at 236 |
+| Elected | 217 | 270 |
+| Serving | 245 | 319 |
+| State copied for the executor | 263 | 327 |
+| First commit | 294 | 410 |
+
+The longest create took 901 ms. We had suspected the copy, which took 2 to 20 ms. But up to 800 ms after the kill, mutations of the new leader's *other*
+shard still took 370 ms in one attempt. The whole machine was queueing: each client sent `FindLeader` to four replicas, and then renewals and polls for each moved shard.
+A planned transfer committed again after 66 to 209 ms, and stalled clients for 600.
+
+| Change | Why |
+|---|---|
+| Followers announce their logs while they wait for the lease to end | The first candidate lost in three of four traced elections. Letting every follower with a longer log campaign at once would split votes |
+| A pre-vote that arrives early is held | The voters' leases end at different times |
+| `election_timeout` 350 instead of 500 ms | 500 ms left no room for the election within 600. Idle heartbeats cost 43% more |
+| Renewals keep their schedule; only sessions with leases poll | Removes the burst. A client without leases can lose up to 260 ms once, by finding a silent leader itself |
+| No early replies for single calls to a shard with many sessions | `WaitForAcknowledgement` was 76,700 of 139,000 requests/s |
+
+They were measured only together: 901 to 277 ms for a kill, 1,016 to 507 ms for a pause, and 592 to 147 ms for the rebalancing. The killed node's return still
+took 432 ms (604 before); it had been declared out and received snapshots.
+
+### A livelock that the simulator could not find
+
+A pre-vote of the former leader ends a follower's contact "now". The code read the clock twice, so the follower still counted as bound, held the request, and its
+timer replayed it without end. The simulator's clock stands still within a poll. On 1,000 machines a shard had no leader for 36 s with all five nodes alive, two nodes
+spun and fell silent, and 392 of 586 compiles failed with `EIO`. The time is now passed in. No test covers it; a simulated clock that advances at each reading would.
+
+One mount's first timeouts began before that shard lost its leader, while hot storage nodes missed heartbeats and the network reported missing links. We did not
+find their cause. The second attempt spread the starts over 30 s, so it does not show that this is fixed.
+
+## Slow nodes
+
+The controller compared the leaders' own commit latencies. That saw no packet loss (p99 140 to 220 ms instead of 90, longest 1.7 s, for all 8 s of the fault), left a delay of 80 ms in place for its 6 s,
+and knew nothing of storage nodes.
+
+| Option | Result |
+|---|---|
+| Each client judges by itself | Not built. One of 2,000 clients sends a node about two requests per second |
+| Samples travel in renewals | Not built. They come every 1.25 s and go to the slow node |
+| Clients report to the controller, which paces them | Chosen. On VMs, 0.8 s from a delay to the exclusion, and 1.2 s to the new leaders |
+
+Simulated, with 40 mounts and 250 creates/s (`tail_latency.rs`), the normal p99 is 22 ms. With 10% retransmissions or 80 ms of delay on a metadata node it is 296 to 410 ms for 2 s, then 18 to 21 ms.
+A slow metadata disk changes nothing, since any quorum commits. A hedge cancels its slow request, so late fragment requests are reported with an estimate.
+
+At the start of a storm, the exclusion followed the one hot shard from node to node. It now needs samples of most of the tier.
+At full size the limit of four exclusions was often used up by machines that were slow by themselves: a node with packet loss was not excluded in one run, and after 1.2 s in the other.
+
+## A congestion collapse
+
+At 50,000 creates/s on 24 nodes, the tier had 16 to 82 elections per 10 s, and one shard went through 46 terms in 50 s. Mutations timed out. Three loops fed each other:
+
+| Loop | Damping |
+|---|---|
+| Searching clients probed up to 100 times per second each, and Raft shares the machine's packet queue | The interval grows by half per probe, up to 500 ms |
+| A heartbeat that queued for 350 ms caused an election | Each lost contact doubles the timeout for 10 s |
+| An excluded node's shards raised two others' load by half, and those were excluded next | No further exclusion of a node with extra load, 3 s between exclusions, and one node in six instead of four |
+
+Afterwards a saturating closed loop had 11 elections per 10 s and no error, but stalls of 14 s. That is another load, so the gain is not established.
+The peak of 57,200/s is well below the earlier 101,100/s. We do not know how much of that is due to these machines, the shorter timeout, the exclusions or other changes.
+Not tried: more shards per node, so that a failover adds less than half; admission control per node; fewer renewals (38,000/s); no exclusions in a saturated tier.
+
+## The start of a storm
+
+The four new directories share their parent's shard. For 3 s it got 13 `GetInodes`, 5 `AcquireLeases` and 3 `Lookup` per new client, and then came 32,000 `OpenSession`.
+Concurrent creates now wait for the directory's lease instead of each reading its inode. The longest create went from 7.2, 7.7 and 9.4 s to 6.0 s, at a 13% lower rate, so the gain is uncertain.
+2,000 clients with even three requests each exceed 300 ms on one such machine. Followers would have to answer.
+
+## Mistakes in the method
+
+- The client machines' results of both full-size runs were too large for one download, and we released the machines before checking. One generator's first run survived.
+  A second peak run, one with files of 512 bytes and the idle p99 of that cluster were lost too. The idle p99 is from 242 creates of one client on the preceding cluster.
+- The first run's metadata node with a delay had been excluded already, so that fault shows nothing.
+- Rehearsals had no leader that stepped down, which is what exposed the livelock.

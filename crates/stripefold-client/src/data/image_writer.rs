@@ -11,8 +11,6 @@ use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageI
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, ShardId, Stripe, StripeId};
 
-use super::placement::SpaceClass;
-use super::stripe_writer::store_data;
 use super::{Context, Files};
 use crate::metadata::{Session, StripeReservation};
 
@@ -64,8 +62,7 @@ impl ImageWriter {
     async fn write_chunk(&self, data: Bytes) -> Result<Vec<ExtentData>> {
         let (context, deadline) = (&self.context, self.context.compute_deadline());
         let stored = loop {
-            let class = SpaceClass::Unreserved;
-            let stored = store_data(context, &self.session, &data, deadline, class).await?;
+            let stored = context.store_in_any_space(&self.session, &data, deadline, false).await?;
             if stored.is_committable(&context.nodes, &self.session) {
                 break stored;
             }

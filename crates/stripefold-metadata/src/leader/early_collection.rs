@@ -84,13 +84,20 @@ impl Leader {
     /// Returns true once the garbage that exists now is deleted, and false if that takes longer.
     pub async fn collect_garbage_early(&self) -> Result<bool> {
         self.confirm_leadership().await?;
-        let Some(index) = self.request_collection() else { return Ok(true) };
+        let has_pending_releases = || self.read(|reader| reader.has_pending_releases());
+        let (is_releasing, index) = (has_pending_releases()?, self.request_collection());
+        if is_releasing {
+            // Another shard can answer before it gets that garbage, so the caller has to ask again.
+            self.runtime.sleep(COLLECTION_WAIT).await;
+            return Ok(false);
+        }
+        let Some(index) = index else { return Ok(true) };
         let collection = &self.early_collection;
         let deadline = self.runtime.now() + COLLECTION_WAIT;
         loop {
             let completed = collection.completed.notified();
             if collection.state.lock().collected_index >= index {
-                return Ok(true);
+                return Ok(!has_pending_releases()?);
             }
             if self.runtime.run_until(deadline, completed).await.is_err() {
                 return Ok(false);

@@ -1,12 +1,16 @@
 //! Queues of unlinked inodes and unreferenced stripes, and the pins that delay them.
 
+use std::ops::Bound;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
 use stripefold_protocol::{Error, InodeId, Result, SessionId, Stripe, encode};
 
+use super::images::ImageWorkflow;
 use super::keys::{Prefix, build_inode_key, build_key, build_xattrs_key, parse_key};
 use super::stripes::ReferenceChanges;
+use super::workflows::Workflow;
 use super::{Applier, Reader};
 
 /// A queue is ordered by the log index at which its items were added.
@@ -58,6 +62,23 @@ impl GarbageQueue {
 impl Reader<'_> {
     pub fn has_garbage(&self) -> bool {
         self.state.header.garbage_count > 0
+    }
+
+    /// True while the deletion of a tree or the release of an image can add garbage to any shard.
+    pub fn has_pending_releases(&self) -> Result<bool> {
+        let has_items = |queue: GarbageQueue| {
+            self.store.has_keys(&queue.build_key(0, &[]), &queue.build_key(u64::MAX, &[]))
+        };
+        let is_release = |workflow: &Workflow| {
+            matches!(workflow, Workflow::DropLinks(_) | Workflow::Image(ImageWorkflow::Notify(_)))
+        };
+        let mut transactions = self.state.transactions.values();
+        Ok(self.state.list_detached_directories(Bound::Unbounded).next().is_some()
+            || transactions.any(|transaction| is_release(transaction.get_workflow()))
+            || self.has_garbage()
+                && !self.state.needs_repair()
+                && (has_items(GarbageQueue::UnusedImages)?
+                    || has_items(GarbageQueue::ReleasedHolds)?))
     }
 
     /// Returns the first items that were added at an index in `start_index..end_index`.

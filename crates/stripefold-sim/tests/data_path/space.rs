@@ -6,8 +6,10 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use stripefold_client::{AllocateMode, OpenOptions};
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Errno, InodeId, NodeKind, RaftGroupId, Settings};
-use stripefold_sim::{SimulatedMount, create_location, generate_content};
+use stripefold_protocol::{
+    Errno, InodeId, NodeKind, RaftGroupId, Settings, ShardId, UserCredentials,
+};
+use stripefold_sim::{FileModel, SimulatedMount, TreeModel, create_location, generate_content};
 
 use crate::fixture::*;
 
@@ -79,6 +81,24 @@ fn write_is_refused_quickly_and_works_again_right_after_a_deletion() {
         }
         fixture.writer.write(handle, 0, &data).await.unwrap();
         close_file(&fixture.writer, handle).await.unwrap();
+    });
+}
+
+#[test]
+fn imports_wait_for_the_space_of_removed_trees() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let location = create_location(InodeId::ROOT, "tree");
+        // Twice the capacity, within `garbage_retention`.
+        for id in 1..=10 {
+            let file = FileModel { id, content: generate_content(id, 8 * MIB).into() };
+            let model = TreeModel([("/file".into(), Some(file))].into());
+            let writer = mount.client.begin_image(ShardId(0)).await.unwrap();
+            let tree = model.write_image(&writer, MIB as u64).await.unwrap();
+            mount.attach_image(&location, tree, Default::default()).await.unwrap();
+            drop(writer);
+            mount.remove_tree(&location, &UserCredentials::ROOT).await.unwrap();
+        }
     });
 }
 

@@ -67,7 +67,7 @@ a conflict finds nothing either. Linux 7.3 no longer drops unlocks at close, but
 That is 11% of a no-op build and 40% of the warm reads, for a case in which a lock is held until the original
 descriptor is closed. That is still a wrong result, so every handle now gets FLUSH, and the `/proc` code is gone.
 `--skip-read-only-flush` gives the speed of `NOFLUSH` to mounts whose programs do not unlock through a second descriptor.
-On a quiet machine with 64 threads, FLUSH later cost 30% of the warm reads and nothing measurable in a build ([figures](../docs/performance.md#results)).
+On a quiet machine with 64 threads, FLUSH later cost 30% of the warm reads and nothing measurable in a build ([figures](first-release-performance.md#results)).
 
 ## Direct writes on older kernels
 

@@ -58,11 +58,11 @@ pub struct Adapter {
     pub protocol: OnceLock<KernelProtocol>,
 }
 
-/// The mode after a write, truncation or change of owner, if that differs.
-fn compute_unprivileged_mode(inode: &Inode) -> Option<u16> {
-    let is_group_executable = inode.mode & 0o010 != 0;
-    let mode = inode.mode & !if is_group_executable { 0o6000 } else { 0o4000 };
-    (mode != inode.mode && inode.kind != FileKind::Directory).then_some(mode)
+/// A request's thread id, with its user and group id unless the mount is id-mapped.
+pub type CallerIds = (u32, Option<(u32, u32)>);
+
+fn has_setid_bits(inode: &Inode) -> bool {
+    inode.mode & 0o6000 != 0 && inode.kind != FileKind::Directory
 }
 
 fn get_required_access(flags: OpenFlags) -> u16 {
@@ -101,21 +101,32 @@ impl Adapter {
     /// All attributes that the kernel receives pass through here.
     pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
         self.acls.record_inode(inode, false);
-        if compute_unprivileged_mode(inode).is_some() {
+        if has_setid_bits(inode) {
             self.setid_filter.insert(inode.id);
         }
         to_attributes(inode)
     }
 
-    async fn fetch_unprivileged_mode(&self, inode: InodeId) -> Result<Option<u16>> {
+    /// The mode after a write, truncation or change of owner, if that differs.
+    async fn fetch_unprivileged_mode(&self, (thread_id, ids): CallerIds, inode: InodeId) -> Result<Option<u16>> {
         if !self.setid_filter.may_contain(inode) {
             return Ok(None);
         }
-        Ok(compute_unprivileged_mode(&self.client.get_attributes(inode).await?.inode))
+        let inode = self.client.get_attributes(inode).await?.inode;
+        if !has_setid_bits(&inode) {
+            return Ok(None);
+        }
+        let is_outside_group = |(uid, gid)| {
+            let user = self.processes.read_credentials(thread_id, uid, gid);
+            user.is_in_group(inode.gid) == Some(false) && !user.has_capability(Capability::Fsetid)
+        };
+        let clears_setgid = inode.mode & 0o010 != 0 || ids.is_some_and(is_outside_group);
+        let mode = inode.mode & !if clears_setgid { 0o6000 } else { 0o4000 };
+        Ok((mode != inode.mode).then_some(mode))
     }
 
-    pub async fn clear_setid_bits(&self, inode: InodeId) -> Result<()> {
-        if let mode @ Some(_) = self.fetch_unprivileged_mode(inode).await? {
+    pub async fn clear_setid_bits(&self, caller: CallerIds, inode: InodeId) -> Result<()> {
+        if let mode @ Some(_) = self.fetch_unprivileged_mode(caller, inode).await? {
             let changes = AttributeChanges { mode, ..Default::default() };
             self.client.set_attributes(inode, None, changes).await?;
             self.invalidator.drop_attributes(inode)?;
@@ -137,7 +148,7 @@ impl Adapter {
 
     pub async fn set_attributes(
         &self,
-        (thread_id, ids): (u32, Option<(u32, u32)>),
+        (thread_id, ids): CallerIds,
         inode: InodeId,
         size: Option<u64>,
         mut changes: AttributeChanges,
@@ -145,7 +156,7 @@ impl Adapter {
     ) -> Result<AttributeReply> {
         let is_empty = size.is_none() && changes == AttributeChanges::default();
         if (should_clear_setid || is_empty) && changes.mode.is_none() {
-            changes.mode = self.fetch_unprivileged_mode(inode).await?;
+            changes.mode = self.fetch_unprivileged_mode((thread_id, ids), inode).await?;
         }
         // `chown(-1, -1)` sends no fields, and the kernel checks no permission for it. The same
         // request precedes a change of data that removes setid bits or only a file capability.

@@ -16,6 +16,7 @@ use crate::response::OpenedFile;
 /// A WRITE request without its bytes.
 #[derive(Clone, Copy)]
 pub struct WriteRequest {
+    pub caller: crate::adapter::CallerIds,
     pub inode: InodeId,
     pub handle: FileHandle,
     pub offset: u64,
@@ -93,7 +94,7 @@ impl Adapter {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            self.clear_setid_bits(inode).await?;
+            self.clear_setid_bits(request.caller, inode).await?;
         }
         let write = async {
             match request.is_append() {

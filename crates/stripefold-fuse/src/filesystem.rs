@@ -236,7 +236,7 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, fields: SetAttr, _: Option<FileHandle>,
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
-        let (changes, caller) = (to_attribute_changes(&fields), (request.pid(), request.uid().zip(request.gid())));
+        let (changes, caller) = (to_attribute_changes(&fields), get_caller_ids(request));
         let id = self.get_inode_id(inode);
         respond!(self.begin(Opcode::Setattr, request, inode), reply, |adapter| {
             let update = adapter.set_attributes(caller, id, fields.size, changes, should_clear_setid);
@@ -359,7 +359,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
-        let request = WriteRequest { inode, handle, offset, write_flags, open_flags };
+        let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags };
         // Only a direct write has an owner. Any other locks its pages.
         let gate = if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
@@ -578,7 +578,7 @@ impl Filesystem for RequestHandler {
         }
         let (call, source) = (self.begin(Opcode::CopyFileRange, request, inode), (to_handle(source), source_offset));
         let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::empty());
-        let target = WriteRequest { inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
+        let target = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
         respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
     }
 
@@ -596,4 +596,8 @@ impl Filesystem for RequestHandler {
             adapter.handle_command_frame(adapter.invalidator.to_kernel_id(inode), handle.0, &frame, read_credentials).await
         });
     }
+}
+
+fn get_caller_ids(request: &Request) -> crate::adapter::CallerIds {
+    (request.pid(), request.uid().zip(request.gid()))
 }

@@ -90,6 +90,20 @@ fn setuid_survives_root_writes_and_a_chown_by_another_user() {
 }
 
 #[test]
+fn setgid_without_group_execute_survives_only_changes_by_the_group_or_root() {
+    let changes = [
+        "echo a >> f",
+        "run_as 1001 1002 sh -c 'echo a >> f'",
+        "run_as 1001 1001 sh -c 'echo a >> f'",
+        "run_as 1001 1001 sh -c 'echo a 1<> f'",
+        "run_as 1001 1001 truncate -s 1 f",
+    ];
+    let mut steps = vec!["echo content > f; chgrp 1002 f"];
+    steps.extend(changes.into_iter().flat_map(|change| ["chmod 2666 f", change]));
+    compare_steps(&steps, "stat -c %a f");
+}
+
+#[test]
 fn getxattr_without_a_stat_shows_the_acl_of_another_mount() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -108,7 +108,11 @@ impl Adapter {
     }
 
     /// The mode after a write, truncation or change of owner, if that differs.
-    async fn fetch_unprivileged_mode(&self, (thread_id, ids): CallerIds, inode: InodeId) -> Result<Option<u16>> {
+    async fn fetch_unprivileged_mode(
+        &self,
+        (thread_id, ids): CallerIds,
+        inode: InodeId,
+    ) -> Result<Option<u16>> {
         if !self.setid_filter.may_contain(inode) {
             return Ok(None);
         }

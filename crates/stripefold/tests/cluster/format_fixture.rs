@@ -20,6 +20,7 @@ use stripefold_protocol::FORMAT_VERSION;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
+use crate::posix::support::run_cli_script;
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// Lists the directories in `crash` in which a `mkdir` had finished, and then the others.
@@ -30,6 +31,22 @@ const LOCK_PORT: u16 = 19_999;
 const SPLIT_ENTRY_COUNT: usize = 60;
 const SPARSE_OFFSET: usize = 20 << 20;
 const MODIFICATION_TIME: Duration = Duration::new(1_700_000_000, 123_456_789);
+
+/// Features of format 2. Only the snapshot and its clones keep the data of the source.
+const WRITE_WORKSPACES: &str = "mkdir -p jobs/source/directory; cd jobs
+    seq 100000 > source/directory/numbers
+    stripefold quota set . --inodes 1000
+    snapshot=$(stripefold snapshot create source fixture)
+    for name in lazy edited; do stripefold tree clone $snapshot $name; done
+    cp edited/directory/numbers copy
+    echo 100001 >> edited/directory/numbers
+    stripefold tree remove source";
+const CHECK_WORKSPACES: &str = "cd jobs
+    for path in copy {lazy,../.snapshots/fixture.*/jobs/source}/directory/numbers; do
+        seq 100000 | cmp - $path
+    done
+    seq 100001 | cmp - edited/directory/numbers
+    stat -f -c %c .";
 
 /// An offset and a length.
 type Write = (usize, usize);
@@ -99,8 +116,8 @@ fn check_tree(root: &Path) {
     assert_eq!((getxattr(link, "user.fixture", &mut value), &value), (Ok(6), b"\0value"));
     assert_eq!(root.join("symlink").read_link().unwrap(), Path::new("nested/directory"));
     assert!(root.join("fifo").metadata().unwrap().file_type().is_fifo());
-    let names =
-        root.read_dir().unwrap().filter(|entry| entry.as_ref().unwrap().file_name() != "crash");
+    let names = root.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    let names = names.filter(|name| name != "crash" && name != "jobs" && name != ".snapshots");
     assert_eq!(names.count(), FILES.len() + 4);
     assert_eq!(root.join("split").read_dir().unwrap().count(), SPLIT_ENTRY_COUNT);
     for index in 0..SPLIT_ENTRY_COUNT {
@@ -213,7 +230,11 @@ fn write_format_fixture() {
     write_tree(&cluster.get_mountpoint(0));
     wait_until("the directory is split", || is_split(&cluster));
     check_tree(&cluster.get_mountpoint(0));
+    run_cli_script(&cluster.get_mountpoint(0), WRITE_WORKSPACES);
     write_bulk_attributes(&cluster.get_mountpoint(0));
+    // A `mkdir` crosses shards only in a directory that another client has made.
+    cluster.local.stop_all().unwrap();
+    cluster.start_stopped_processes();
     cluster.wait_for_health(Health::Ok);
     crash_during_operations(&cluster);
     let archive = format!("{ARCHIVE_DIRECTORY}/format-v{FORMAT_VERSION}-crashed.tar.xz");
@@ -279,4 +300,12 @@ fn format_version_1_is_readable_after_a_crash_and_a_second_start() {
     restored.start_and_check();
     restored.cluster.local.kill_all().unwrap();
     restored.start_and_check();
+}
+
+#[test]
+fn format_version_2_is_readable_after_a_crash() {
+    let restored = RestoredCluster::extract_archive("format-v2-crashed");
+    restored.start_and_check();
+    let inode_quota = run_cli_script(&restored.cluster.get_mountpoint(0), CHECK_WORKSPACES);
+    assert_eq!(inode_quota.trim(), "1000");
 }

@@ -34,7 +34,7 @@ took 432 ms (604 before); it had been declared out and received snapshots.
 
 A pre-vote of the former leader ends a follower's contact "now". The code read the clock twice, so the follower still counted as bound, held the request, and its
 timer replayed it without end. The simulator's clock stands still within a poll. On 1,000 machines a shard had no leader for 36 s with all five nodes alive, two nodes
-spun and fell silent, and 392 of 586 compiles failed with `EIO`. The time is now passed in. No test covers it; a simulated clock that advances at each reading would.
+spun and fell silent, and 392 of 586 compiles failed with `EIO`. The time is now passed in. Its regression test uses a clock that advances at each reading.
 
 One mount's first timeouts began before that shard lost its leader, while hot storage nodes missed heartbeats and the network reported missing links. We did not
 find their cause. The second attempt spread the starts over 30 s, so it does not show that this is fixed.

@@ -32,6 +32,13 @@ impl StateMachine for Discard {
     }
 }
 
+/// The receiver is node 1.
+pub(crate) fn create_request<T>(sender: NodeId, body: T) -> Envelope<T> {
+    let sender_counter = LogCounter { incarnation: 0, at_start: 0, current: 0 };
+    let header = Header { sender, receiver: NodeId(1), sender_counter, receiver_counter: None };
+    Envelope { header, body: Some(body) }
+}
+
 /// Draws values near the replica's state, so that they pass the first checks.
 struct Generator<'a> {
     world: &'a World,
@@ -109,14 +116,9 @@ impl Generator<'_> {
     where
         Envelope<T>: Request,
     {
-        let header = Header {
-            sender: self.generate_node(),
-            receiver: NodeId(1),
-            sender_counter: LogCounter { incarnation: 0, at_start: 0, current: 0 },
-            receiver_counter: None,
-        };
+        let request = create_request(self.generate_node(), body);
         let timeout = Duration::from_micros(self.world.generate_in_range(1..2000));
-        let _ = rpc.call(address, &Envelope { header, body: Some(body) }, timeout).await;
+        let _ = rpc.call(address, &request, timeout).await;
     }
 }
 

@@ -8,6 +8,8 @@ mod apply;
 mod cache_misses;
 mod checkpoint;
 mod comparison;
+#[cfg(test)]
+mod election_tests;
 mod entry;
 mod entry_log;
 mod executor;

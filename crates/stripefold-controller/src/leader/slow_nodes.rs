@@ -229,8 +229,10 @@ mod tests {
     #[test]
     fn exclusion_of_a_node_that_stays_slow_doubles() {
         let exclusions = list_exclusions(4 * 430, |_| vec![NORMAL, NORMAL, SLOW]);
-        let runs = exclusions.chunk_by(|left, right| left == right).filter(|run| run[0] == [2]);
-        assert_eq!(Vec::from_iter(runs.take(3).map(|run| run.len() / 4)), [60, 120, 240]);
+        let (excluded_runs, detection_runs): (Vec<_>, Vec<_>) =
+            exclusions.chunk_by(|left, right| left == right).take(6).partition(|run| run[0] == [2]);
+        assert_eq!(Vec::from_iter(excluded_runs.iter().map(|run| run.len() / 4)), [60, 120, 240]);
+        assert_eq!(Vec::from_iter(detection_runs.iter().map(|run| run.len())), [2, 3, 3]);
     }
 
     #[test]

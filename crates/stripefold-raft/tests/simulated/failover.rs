@@ -143,9 +143,9 @@ fn idle_groups_cost_no_syncs_and_little_traffic() {
         let (sync_count, sent_bytes) = measure();
         world.sleep(Duration::from_secs(10)).await;
         assert_eq!(measure().0, sync_count);
-        let round_count = 10_000 / (Settings::default().election_timeout / 5).as_millis() as u64;
-        let round_bytes = (measure().1 - sent_bytes) / round_count;
-        assert!(round_bytes < 2000, "{round_bytes} bytes per round of heartbeats");
+        // The limit is per second, so that a shorter default heartbeat interval cannot raise it.
+        let bytes_per_second = (measure().1 - sent_bytes) / 10;
+        assert!(bytes_per_second < 25_000, "{bytes_per_second} bytes per second");
     });
 }
 

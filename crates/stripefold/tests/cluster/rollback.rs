@@ -115,7 +115,11 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     check_files(&cluster, "old", 0);
     check_files(&cluster, "new", 2);
     let mut fsck = cluster.create_command(&["admin", "fsck"]);
-    assert!(run_failing_command(&mut fsck).contains("admin repair"));
+    // The repair would hide any other damage.
+    let report = run_failing_command(&mut fsck);
+    let shard_count = report.matches("admin repair").count();
+    let expected_summary = format!("\n{shard_count} namespace errors, 0 unreadable files");
+    assert!(shard_count > 0 && report.contains(&expected_summary), "{report}");
     run_command(&mut cluster.create_command(&["admin", "repair"]));
     run_command(&mut fsck);
     restart_mount(&cluster);

@@ -16,6 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 ///
 /// To replay a seed with logs: STRIPEFOLD_SIM_LOG=debug stripefold-sim --seed SEED
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]

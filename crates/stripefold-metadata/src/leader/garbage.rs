@@ -135,7 +135,9 @@ impl Collector {
         let request = collection.find_request();
         let (applied_index, has_garbage) = leader
             .read(|reader| (reader.index, reader.has_garbage() && !reader.state.needs_repair()));
-        let old_index = self.retention_clock.advance(leader.runtime.now(), applied_index);
+        // The creator of an unlinked file cannot pin it before the reply to its create.
+        let replied_index = leader.find_delayed_reply_index().unwrap_or(applied_index);
+        let old_index = self.retention_clock.advance(leader.runtime.now(), replied_index);
         let settled_index = self.unlink_clock.advance(leader.runtime.now(), applied_index);
         let inode_index = old_index.max(leader.update_pinned_index());
         // A reader that misses an overwritten stripe fetches the extents again.

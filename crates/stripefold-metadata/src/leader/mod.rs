@@ -30,7 +30,7 @@ mod tree_reads;
 mod usage;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -93,6 +93,8 @@ pub struct Leader {
     quota_ledgers: Mutex<quotas::QuotaLedgers>,
     usage_round_due: Notify,
     early_collection: EarlyCollection,
+    /// The log index of each reply that waits for a revocation.
+    delayed_replies: Mutex<Vec<Weak<u64>>>,
     early_replies: EarlyReplies,
     packing: Packing,
     image_reader: Arc<ImageReader>,
@@ -138,6 +140,7 @@ impl Leader {
             quota_ledgers: Mutex::default(),
             usage_round_due: Notify::new(),
             early_collection: EarlyCollection::default(),
+            delayed_replies: Mutex::default(),
             early_replies: EarlyReplies::default(),
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),

@@ -314,11 +314,22 @@ impl Leader {
         keys: &[LeaseKey],
         cache: CacheId,
     ) -> Result<()> {
-        let last_index = self.read(|reader| reader.index);
+        let last_index = self.read(|reader| {
+            keys.iter().any(|key| reader.state.leases.has_revocations(*key)).then_some(reader.index)
+        });
+        let Some(last_index) = last_index.map(Arc::new) else { return Ok(()) };
+        self.delayed_replies.lock().push(Arc::downgrade(&last_index));
         for key in keys {
-            self.wait_for_key(*key, last_index, Some(cache)).await?;
+            self.wait_for_key(*key, *last_index, Some(cache)).await?;
         }
         Ok(())
+    }
+
+    /// The lowest log index at which a reply has started to wait for revocations, and still waits.
+    pub(super) fn find_delayed_reply_index(&self) -> Option<u64> {
+        let mut replies = self.delayed_replies.lock();
+        replies.retain(|index| index.strong_count() > 0);
+        replies.iter().filter_map(|index| Some(*index.upgrade()?)).min()
     }
 
     /// Returns entries of `directory` once no cache hides them, or else after `mark_hidden`.

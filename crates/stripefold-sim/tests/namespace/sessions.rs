@@ -182,3 +182,21 @@ fn sync_of_the_mount_commits_every_file_and_reports_a_loss_once() {
         a.client.sync_all().await.unwrap();
     });
 }
+
+#[test]
+fn file_that_is_unlinked_during_a_delayed_create_stays_usable() {
+    let configure = |settings: &mut Settings| settings.garbage_retention = LEASE_TERM / 5;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let (location, holder) = (create_location(ROOT, "file"), cluster.add_mount("holder").await);
+        scenario.warm_name(&holder.client, &location).await;
+        holder.machine.pause();
+        let unlink = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            b.client.unlink(ROOT, &location.1).await.unwrap();
+        };
+        let write = scenario.measure_duration(a.write_file(&location, b"content"));
+        let ((result, duration), ()) = futures::join!(write, unlink);
+        assert!(result.is_ok() && duration > LEASE_TERM / 2, "{result:?} after {duration:?}");
+    });
+}

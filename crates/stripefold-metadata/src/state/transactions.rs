@@ -137,7 +137,13 @@ impl Execution<'_, '_> {
     fn run_workflow(&mut self) -> WorkflowResult {
         match self.transaction.workflow.clone().run(self) {
             Err(Stop::Failed(error)) => {
-                let undo_steps = take(&mut self.undo_steps);
+                let (unfreeze_steps, undo_steps): (Vec<_>, _) = take(&mut self.undo_steps)
+                    .into_iter()
+                    .partition(|(_, step)| matches!(step, Step::UnfreezeTrees(_)));
+                // After the unlock of the tree's entry, they could lift the next removal's fences.
+                if !unfreeze_steps.is_empty() {
+                    self.run_steps(unfreeze_steps)?;
+                }
                 match self.run_steps(undo_steps) {
                     Ok(_) | Err(Stop::Failed(_)) => Err(Stop::Failed(error)),
                     Err(stop) => Err(stop),

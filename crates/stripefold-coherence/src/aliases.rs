@@ -13,7 +13,7 @@ use stripefold_protocol::{FileKind, Inode, InodeId};
 
 use crate::directory::Sequence;
 use crate::state::State;
-use crate::{Coherence, KernelId, Location, ReplyKind, Request, SystemCall};
+use crate::{Coherence, KernelId, Location, ReplyKind, Request, SystemCall, ThreadId};
 
 /// The upper 16 bits of an inode id are its shard, and no cluster has this one.
 const FIRST_ALIAS: u64 = 0xffff << 48;
@@ -298,6 +298,15 @@ impl State {
         self.aliases.inodes_by_alias.insert(id, inode);
         self.aliases.add_dentry(inode, id, target);
         id
+    }
+
+    /// Such a move can have failed, and used up the one repetition of the call of `thread`.
+    pub fn has_unconfirmed_move(&mut self, thread: ThreadId) -> bool {
+        let attempt = self.threads.get(&thread).and_then(|thread| thread.move_attempt.as_ref());
+        attempt.is_some_and(|attempt| {
+            let dentry = self.aliases.find_dentry(attempt.id);
+            dentry.is_some_and(|dentry| dentry.attempt == Some(attempt.request))
+        })
     }
 
     /// `request` is a GETATTR of `id`. Directly after a move, it shows that the path walk has continued.

@@ -98,7 +98,7 @@ fn snapshot_exposes_nothing_that_its_source_or_an_ancestor_hid() {
 }
 
 #[test]
-fn cluster_runs_a_schedule() {
+fn schedule_runs_on_the_metadata_nodes() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli_script(&a, "mkdir tree; stripefold snapshot schedule tree often --every 1s --keep 1");

@@ -84,6 +84,11 @@ impl Compactor<'_> {
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
             self.is_reclaiming = self.drain_levels(draining)?;
+            if !self.is_reclaiming
+                && self.engine.get_view().estimate_garbage_fraction()? >= START_GARBAGE_FRACTION
+            {
+                self.engine.merge_all_tables()?;
+            }
             return Ok(());
         }
         match self.engine.compact_tables(normal) {

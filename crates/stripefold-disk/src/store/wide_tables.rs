@@ -10,7 +10,10 @@ use lsm_tree::AbstractTree;
 use lsm_tree::compaction::{Leveled, MoveDown, PullDown};
 
 use super::engine::{Engine, MAX_COMPACTION_TABLE_COUNT};
+use super::tree::{GARBAGE_WATERMARK, convert_error};
 
+/// A merge of all tables delays the other compactions, and thereby writes.
+const MAX_FULL_MERGE_BYTES: u64 = 256 << 20;
 const LAST_LEVEL: u8 = 6;
 /// The mean number of tables in the last level that a part spans, if the disk has space for them.
 const TARGET_SPAN: u64 = 16;
@@ -44,6 +47,16 @@ impl Engine {
         self.compact_tables(strategy)?;
         self.collect_upper_levels()?;
         Ok(true)
+    }
+
+    /// For garbage that no smaller step reaches. Does nothing if the tree is too large.
+    pub fn merge_all_tables(&self) -> io::Result<()> {
+        let max_bytes = MAX_FULL_MERGE_BYTES.min(self.measure_disk_space()?.available_bytes / 4);
+        if self.get_view().get_disk_bytes() > max_bytes {
+            return Ok(());
+        }
+        let merge = || self.tree.major_compact(self.get_table_bytes(), GARBAGE_WATERMARK);
+        self.change_tables(|| merge().map_err(convert_error))
     }
 
     fn measure_level(&self, level: u8) -> u64 {

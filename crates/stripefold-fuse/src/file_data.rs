@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
+use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
     get_permissions,
@@ -85,8 +86,19 @@ impl Adapter {
         Ok(OpenedFile { handle: reply.handle, flags })
     }
 
-    /// Pass the result to [`Self::finish_write`]. A future that is dropped while it is pending can
-    /// be repeated.
+    /// Like [`Self::write`], which has to follow if this returns `None`.
+    pub fn try_write(
+        &self,
+        request: WriteRequest,
+        data: &[u8],
+    ) -> Option<Result<Option<DirectChange>>> {
+        // A cancelled change of the mode takes effect without invalidating the kernel's attributes.
+        let can_change_mode = request.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+            && self.setid_filter.may_contain(request.inode);
+        if can_change_mode { None } else { self.write(request, data).now_or_never() }
+    }
+
+    /// Pass the result to [`Self::finish_write`].
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
         let WriteRequest { inode, handle, offset, write_flags, .. } = request;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {

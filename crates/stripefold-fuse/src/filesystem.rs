@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::*;
-use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
 use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, NewInode, XattrCondition};
@@ -364,7 +363,7 @@ impl Filesystem for RequestHandler {
         let gate = if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        let result = call.permit.as_ref().and_then(|_| self.0.write(request, data).now_or_never());
+        let result = call.permit.as_ref().and_then(|_| self.0.try_write(request, data));
         let data = if result.is_none() { data.to_vec() } else { Vec::new() };
         respond!(call, reply, |adapter| async {
             let direct_change = match result {

@@ -110,6 +110,8 @@ pub struct Directory {
     /// The thread and arrival of the last request that got an attribute timeout since then. The
     /// thread is 0 if the reply to an earlier one can be unapplied too.
     pub attribute_request: Option<(ThreadId, Sequence)>,
+    /// The last reply with an attribute timeout.
+    pub attribute_grant: Sequence,
     /// No name gets a timeout before this time.
     pub uncached_until: Instant,
 }

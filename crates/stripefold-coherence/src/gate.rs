@@ -102,11 +102,7 @@ impl Coherence {
     /// it. If `is_overdue`, it also fails when in doubt.
     fn release_lock(&self, thread: ThreadId, id: KernelId, is_overdue: bool) -> Result<()> {
         let system_call = self.0.threads.read_system_call(thread);
-        let is_first_attempt = {
-            let mut state = self.0.state.lock();
-            state.threads.get(&thread).is_some_and(|thread| !thread.is_repeating(system_call))
-                && !state.has_unconfirmed_move(thread)
-        };
+        let is_first_attempt = self.is_first_attempt(thread, system_call);
         let is_released = match system_call {
             Some(SystemCall::Other) => false,
             Some(SystemCall::Bind) | None => is_overdue,

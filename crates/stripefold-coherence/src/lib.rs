@@ -12,6 +12,7 @@ mod handover;
 mod kernel;
 mod replies;
 mod state;
+mod system_calls;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub use self::handover::SavedCoherence;
 pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
+pub use self::system_calls::PermissionCheck;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -178,6 +178,7 @@ impl State {
             }
             let thread = if self.has_unapplied_attributes(id) { 0 } else { request.thread };
             self.ensure_directory(id).attribute_request = Some((thread, request.arrival));
+            self.ensure_directory(id).attribute_grant = self.create_sequence();
         }
         for lease in validity.list_leases() {
             self.leases.entry(lease).or_default().inodes.insert(id);

@@ -350,9 +350,7 @@ impl State {
             || directory.is_purging
             || directory.change_count > 0
             || directory.change_end >= self.previous_period_start
-            || directory
-                .attribute_request
-                .is_some_and(|(_, arrival)| arrival >= self.previous_period_start)
+            || directory.attribute_grant >= self.previous_period_start
             || now < directory.uncached_until;
         if !is_in_use {
             self.directories.remove(&id);

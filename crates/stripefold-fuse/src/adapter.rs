@@ -21,11 +21,13 @@ use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, Interrupts};
+use crate::early_creates::EarlyCreates;
 use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
 use crate::readers::Readers;
+use crate::rename_lookups::RenameLookups;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
 
@@ -47,6 +49,8 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
+    pub early_creates: EarlyCreates,
+    pub rename_lookups: RenameLookups,
     pub request_count: Counter,
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
@@ -88,6 +92,8 @@ impl Adapter {
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
+            early_creates: EarlyCreates::default(),
+            rename_lookups: RenameLookups::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
@@ -139,8 +145,12 @@ impl Adapter {
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
+        self.early_creates.wait_for_inode(inode).await?;
         self.acls.record_getattr(inode);
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
+        if is_within_open {
+            self.detect_early_create_support(caller.thread_id);
+        }
         match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
             None => {
@@ -183,9 +193,13 @@ impl Adapter {
         self.client.set_attributes(inode, size, changes).await
     }
 
-    pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {
-        let directory = self.coherence.get_inode_id(location.0);
-        let reply = self.client.lookup(directory, &location.1).await?;
+    pub async fn lookup(
+        &self,
+        caller: CallerIds,
+        request: &Request,
+        location: Location,
+    ) -> Result<LookupReply> {
+        let reply = self.resolve_name(caller, request, &location).await?;
         if let LookupReply::Found(entry) = &reply {
             self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
             self.announce_growth(entry.attributes.inode.id).await;

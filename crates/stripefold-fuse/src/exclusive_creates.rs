@@ -3,26 +3,42 @@
 //! The kernel sends it under the directory lock. "Absent" is always a safe answer to it, because the
 //! shard checks the name when it executes the CREATE. See journal/shared-directories.md.
 
-use stripefold_client::LookupReply;
-use stripefold_protocol::{Errno, Error, InodeId, Name, UserCredentials, WRITE_ACCESS};
+use std::sync::Arc;
 
-use crate::adapter::Adapter;
+use stripefold_client::LookupReply;
+use stripefold_protocol::{
+    Errno, Error, Inode, InodeId, Name, Result, UserCredentials, WRITE_ACCESS,
+};
+
+use crate::adapter::{Adapter, CallerIds};
 
 impl Adapter {
-    /// True only if the kernel would follow an absent `name` with a CREATE that has `O_EXCL`.
-    pub fn can_skip_lookup(
+    /// Answers "absent" if the kernel would follow that with a CREATE that has `O_EXCL`.
+    pub async fn lookup_unless_creating(
         &self,
-        request: &fuser::Request,
+        caller: CallerIds,
         directory: InodeId,
         name: &Name,
-    ) -> bool {
-        let Some(parent) = self.client.find_unleasable_parent(directory, name) else {
-            return false;
-        };
-        let Some((uid, gid)) = request.uid().zip(request.gid()) else { return false };
+    ) -> Result<LookupReply> {
+        if self.find_writable_parent(caller, directory, name).is_some()
+            && self.processes.is_creating_exclusively(caller.0)
+        {
+            return Ok(LookupReply::Absent(Default::default()));
+        }
+        self.client.lookup(directory, name).await
+    }
+
+    /// The inode of `directory`, if it has no lease, `name` is not known to exist, and the caller
+    /// may write to it.
+    pub fn find_writable_parent(
+        &self,
+        (_, ids): CallerIds,
+        directory: InodeId,
+        name: &Name,
+    ) -> Option<Arc<Inode>> {
+        let (parent, (uid, gid)) = self.client.find_unleasable_parent(directory, name).zip(ids)?;
         let user = UserCredentials { uid, gid, groups: None, capabilities: 0 };
-        user.check_access(&parent.get_access_rules(), WRITE_ACCESS).is_ok()
-            && self.processes.is_creating_exclusively(request.pid())
+        user.check_access(&parent.get_access_rules(), WRITE_ACCESS).is_ok().then_some(parent)
     }
 
     /// Gives `EEXIST` its precedence over other refusals. The lookup also records the entry, so that

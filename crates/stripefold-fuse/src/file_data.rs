@@ -70,6 +70,15 @@ impl Adapter {
         if open_flags.acc_mode() == OpenAccMode::O_RDWR {
             self.client.allow_mapping(reply.handle)?;
         }
+        let flags = self.choose_open_flags(open_flags, reply.is_page_cache_current);
+        Ok(OpenedFile { handle: reply.handle, flags })
+    }
+
+    pub fn choose_open_flags(
+        &self,
+        open_flags: OpenFlags,
+        is_page_cache_current: bool,
+    ) -> FopenFlags {
         // The page cache would split an append at a page boundary, and hold it at an offset that
         // another mount can take. For other write-only handles it only adds a copy.
         let is_direct = match open_flags.acc_mode() {
@@ -81,9 +90,9 @@ impl Adapter {
         // Without coherence, `finish_write` drops only the pages that were read after this open.
         let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);
         let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, reply.is_page_cache_current && can_keep_pages);
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_page_cache_current && can_keep_pages);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        Ok(OpenedFile { handle: reply.handle, flags })
+        flags
     }
 
     /// Like [`Self::write`], which has to follow if this returns `None`.

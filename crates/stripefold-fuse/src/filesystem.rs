@@ -204,10 +204,8 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(Opcode::Lookup, request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));
-        if self.0.can_skip_lookup(request, call.inode, &location.1) {
-            return call.run(reply, async { Ok(client::LookupReply::Absent(Default::default())) });
-        }
-        respond!(call, reply, |adapter| adapter.lookup(&tracking, location).await);
+        let caller = get_caller_ids(request);
+        respond!(call, reply, |adapter| adapter.lookup(caller, &tracking, location).await);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -220,6 +218,7 @@ impl Filesystem for RequestHandler {
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
+            adapter.record_getattr(caller.thread_id, &tracking, kernel_id);
             let attributes = adapter.get_attributes(caller, inode);
             // With a handle, the kernel needs only the size.
             let attributes = match handle {
@@ -307,7 +306,7 @@ impl Filesystem for RequestHandler {
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         respond!(call, reply, |adapter| {
-            adapter.client.rename(parent, &name, new_parent, &new_name, mode).await
+            adapter.rename([(parent, &name), (new_parent, &new_name)], mode).await
         });
     }
 
@@ -317,8 +316,15 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
-        let (call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
+        let (mut call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
         let caller = call.caller;
+        self.0.rename_lookups.record_create(caller.thread_id, (call.kernel_id, name.clone()));
+        if let Some((response, commit)) = call.begin_early_create(&inode, flags) {
+            return respond!(call, reply, |adapter| {
+                adapter.client.get_runtime().spawn_inline(commit);
+                Ok(response)
+            });
+        }
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
     }
 
@@ -397,7 +403,8 @@ impl Filesystem for RequestHandler {
     ) {
         self.0.opening_files.lock().remove(&to_id(inode));
         respond!(self.begin(Opcode::Release, request, inode).with_gate(Some(Gate::Transfers)), reply, |adapter| {
-            adapter.client.release(to_handle(handle)).await
+            let is_open = adapter.early_creates.release_handle(to_handle(handle)).await;
+            if is_open { adapter.client.release(to_handle(handle)).await } else { Ok(()) }
         });
     }
 
@@ -515,6 +522,8 @@ impl Filesystem for RequestHandler {
         }
         let (thread_id, id, name) = (request.pid(), self.get_inode_id(inode), name.to_owned());
         respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
+            // A security module can ask for the label of a new file.
+            adapter.early_creates.wait_for_inode(id).await?;
             let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });

@@ -120,7 +120,9 @@ impl DiskSpaces {
                 (changes.iter().map(estimate_change_bytes).sum(), true)
             }
             Operation::SetXattr { value: Some(value), .. } => (value.len(), false),
-            Operation::Create { inode, .. } => (inode.symlink_target.len(), false),
+            Operation::Create { inode, .. } | Operation::CreateReserved { inode, .. } => {
+                (inode.symlink_target.len(), false)
+            }
             _ => (0, false),
         };
         if !is_granted || self.limits.read().is_exhausted {

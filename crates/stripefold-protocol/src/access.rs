@@ -161,6 +161,11 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         | Operation::MakeDirectory { directory, inode, .. } => {
             list_creation_accesses(*directory, inode)
         }
+        Operation::CreateReserved { directory, inode, id, .. } => {
+            let mut accesses = list_creation_accesses(*directory, inode);
+            accesses.push(Inode(*id, Inspect));
+            accesses
+        }
         Operation::Link { directory, target, .. } => {
             vec![Inode(*directory, Write), Inode(target.inode, Write)]
         }

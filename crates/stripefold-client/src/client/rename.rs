@@ -13,8 +13,20 @@ impl Client {
         source_name: &Name,
         target_directory: InodeId,
         target_name: &Name,
-        mut mode: RenameMode,
+        mode: RenameMode,
     ) -> Result<()> {
+        let names = [(source_directory, source_name), (target_directory, target_name)];
+        self.replace_name(names, mode).await.map(drop)
+    }
+
+    /// Renames the first of `names` to the second. Returns the inode that it has replaced, unless a
+    /// write lease covers that.
+    pub async fn replace_name(
+        &self,
+        names: [(InodeId, &Name); 2],
+        mut mode: RenameMode,
+    ) -> Result<Option<InodeId>> {
+        let [(source_directory, source_name), (target_directory, target_name)] = names;
         if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
             let whiteout = NewInode::new(FileKind::CharacterDevice, 0, *uid, *gid);
             let whiteout =
@@ -30,7 +42,6 @@ impl Client {
         OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
             .await
             .transpose()?;
-        let names = [(source_directory, source_name), (target_directory, target_name)];
         self.check_renamed_names(names).await?;
         let can_raise_usage =
             source_directory != target_directory || matches!(mode, RenameMode::Whiteout { .. });
@@ -38,7 +49,7 @@ impl Client {
         let _quota_charge = OptionFuture::from(reservation).await.transpose()?;
         metadata.record_usage_release();
         if metadata.log_rename(names, mode).is_some() {
-            return Ok(());
+            return Ok(None);
         }
         let create_operation = || {
             Operation::Rename(Rename {
@@ -50,6 +61,9 @@ impl Client {
                 mode,
             })
         };
-        self.mutate_name(source_directory, source_name, create_operation).await.map(drop)
+        let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
+        let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
+        let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
+        Ok(effects.inodes.iter().map(|inode| inode.id).find(|id| !named_ids.contains(id)))
     }
 }

@@ -12,6 +12,7 @@ use super::Leader;
 pub(super) fn find_routing_name(operation: &Operation) -> Option<(InodeId, Name)> {
     match operation {
         Operation::Create { directory, name, .. }
+        | Operation::CreateReserved { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
         | Operation::Link { directory, name, .. }
         | Operation::Unlink { directory, name }

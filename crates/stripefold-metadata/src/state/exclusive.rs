@@ -137,10 +137,22 @@ impl Applier<'_> {
         &mut self,
         file: ReservedFile,
     ) -> Result<(NameState, Inode)> {
-        let ReservedFile { directory, name, id, inode, time } = file;
+        let state = self.get_reader().read_unlocked_name(file.directory, file.name.clone())?;
+        self.build_reserved_inode(&state, file).map(|inode| (state, inode))
+    }
+
+    /// Creates `file` without a write lease.
+    pub(super) fn create_reserved_file(&mut self, file: ReservedFile) -> Result<()> {
+        let state = self.read_changeable_name(file.directory, file.name.clone())?;
+        let inode = self.build_reserved_inode(&state, file)?;
+        let entry = self.insert_inode(inode);
+        self.write_name(state, Some(entry), false)
+    }
+
+    fn build_reserved_inode(&mut self, state: &NameState, file: ReservedFile) -> Result<Inode> {
+        let ReservedFile { directory, id, inode, time, .. } = file;
         let reader = self.get_reader();
         inode.validate()?;
-        let state = reader.read_unlocked_name(directory, name)?;
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
         }
@@ -155,7 +167,7 @@ impl Applier<'_> {
             )));
         }
         self.entry_time = time.map_or(self.time, |time| time.min(self.time));
-        Ok((state, inode.into_inode(id, directory, self.index, self.entry_time)))
+        Ok(inode.into_inode(id, directory, self.index, self.entry_time))
     }
 
     pub(super) fn create_and_commit(

@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use stripefold_protocol::image::ImageChange;
-use stripefold_protocol::metadata::{FileChange, Operation, check_name_not_reserved};
+use stripefold_protocol::metadata::{FileChange, Operation, ReservedFile, check_name_not_reserved};
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
 use super::workflows::Workflow;
@@ -13,6 +13,7 @@ use super::{Applier, Outcome, Progress, separate_fatal_error};
 pub fn needs_space(operation: &Operation) -> bool {
     match operation {
         Operation::Create { .. }
+        | Operation::CreateReserved { .. }
         | Operation::CreateAndCommit { .. }
         | Operation::CreateUnlinked { .. }
         | Operation::MakeDirectory { .. }
@@ -57,6 +58,9 @@ impl Applier<'_> {
             }
             Operation::Create { directory, name, inode } => {
                 self.create_local_inode(directory, name, inode)?;
+            }
+            Operation::CreateReserved { directory, name, inode, id } => {
+                self.create_reserved_file(ReservedFile { directory, name, id, inode, time: None })?
             }
             Operation::MakeDirectory { directory, name, inode, is_write_lease_requested } => {
                 if inode.kind != FileKind::Directory {

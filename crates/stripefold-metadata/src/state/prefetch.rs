@@ -35,6 +35,7 @@ impl Prefetch {
     pub fn list_for_operation(operation: &Operation) -> Vec<Self> {
         match operation {
             Operation::Create { directory, name, .. }
+            | Operation::CreateReserved { directory, name, .. }
             | Operation::MakeDirectory { directory, name, .. }
             | Operation::Link { directory, name, .. }
             | Operation::AttachImage { directory, name, .. }

@@ -147,6 +147,13 @@ pub enum Operation {
     /// Fails with `Stale` if a stripe has lost its references, and with `NotSupported` if the bytes
     /// have to be copied instead.
     ShareExtents(Box<SharedExtents>),
+    /// Like `Create`, for a file whose number is from [`super::ReserveInodeNumbers`].
+    CreateReserved {
+        directory: InodeId,
+        name: Name,
+        inode: NewInode,
+        id: InodeId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

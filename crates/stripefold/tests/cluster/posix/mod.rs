@@ -19,6 +19,7 @@ mod moved_directories;
 mod outages;
 mod owned_trees;
 mod restarts;
+mod shared_directories;
 mod shared_mapping;
 mod signals;
 pub mod snapshots;

@@ -1,0 +1,166 @@
+//! Changes that wait for their shard outside the kernel's directory lock.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Barrier;
+use std::thread;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+use super::support::*;
+use crate::harness::{TestCluster, get_mount_isolation, wait_until};
+
+const THREAD_COUNT: usize = 6;
+const MIN_ROUND_COUNT: usize = 10;
+
+/// Runs `action` at once on threads that alternate between `directories`.
+fn run_on_all_threads<T: Send>(
+    directories: &[PathBuf; 2],
+    action: impl Fn(&Path, usize) -> T + Sync,
+) -> Vec<T> {
+    let (barrier, action) = (&Barrier::new(THREAD_COUNT), &action);
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(|index| {
+            scope.spawn(move || {
+                barrier.wait();
+                action(&directories[index % 2], index)
+            })
+        }));
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Repeats `run_round` in a directory that both mounts keep changing, until the first mount has
+/// counted each of `metrics` several times.
+fn run_rounds(cluster: &TestCluster, metrics: &[&str], run_round: impl Fn(&[PathBuf; 2], usize)) {
+    let directories = cluster.get_mounts().map(|mount| mount.join("shared"));
+    fs::create_dir_all(&directories[0]).unwrap();
+    let can_read_threads = rustix::process::geteuid().is_root() && get_mount_isolation().is_none();
+    let change_directory = |index: usize, _| {
+        let path = directories[index].join(format!("symlink-{index}"));
+        std::os::unix::fs::symlink("target", &path).unwrap();
+        fs::remove_file(path).unwrap();
+    };
+    let mut round_count = 0;
+    repeat_during(2, change_directory, || {
+        wait_until(&format!("the mount has counted {metrics:?}"), || {
+            (round_count..round_count + MIN_ROUND_COUNT)
+                .for_each(|round| run_round(&directories, round));
+            round_count += MIN_ROUND_COUNT;
+            let is_counted =
+                |name| cluster.read_metric("mount-0", &format!("stripefold_{name}")) >= 10.0;
+            !can_read_threads || metrics.iter().all(is_counted)
+        })
+    });
+}
+
+#[track_caller]
+fn assert_one_winner(results: Vec<io::Result<()>>, expected_errno: i32) {
+    assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
+    for result in results.into_iter().filter(Result::is_err) {
+        assert_errno(result, expected_errno);
+    }
+}
+
+#[test]
+fn early_creates_have_one_winner_before_and_after_a_split() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=48").start();
+    run_rounds(&cluster, &["fuse_early_creates"], |directories, round| {
+        let results = run_on_all_threads(directories, |directory, index| {
+            let lock_result = File::create_new(directory.join(format!("lock-{round}")));
+            let log_path = directory.join(format!("log-{round}"));
+            let mut log = File::options().append(true).create(true).open(log_path).unwrap();
+            log.write_all(b"x").unwrap();
+            close_file(log).unwrap();
+            let name = format!("file-{round}-{index}");
+            let file = File::create_new(directory.join(&name)).unwrap();
+            let remote_attributes = fs::metadata(directories[1 - index % 2].join(name)).unwrap();
+            assert_eq!(remote_attributes.ino(), file.metadata().unwrap().ino());
+            lock_result.and_then(close_file)
+        });
+        assert_one_winner(results, libc::EEXIST);
+        let log = fs::read(directories[0].join(format!("log-{round}"))).unwrap();
+        assert_eq!(log, [b'x'; THREAD_COUNT]);
+    });
+    // A failed create that is never released would block this.
+    run_cli_script(
+        Path::new("/"),
+        &format!("stripefold restart-mount {:?}", cluster.get_mountpoint(0)),
+    );
+}
+
+#[test]
+fn prefetched_source_of_a_rename_shows_the_changes_before_the_call() {
+    let cluster = TestCluster::configure().start();
+    run_rounds(&cluster, &["fuse_prefetched_lookups"], |directories @ [a, b], round| {
+        let [source, target] = ["source", "target"].map(|prefix| format!("{prefix}-{round}"));
+        let rename =
+            |directory: &Path| fs::rename(directory.join(&source), directory.join(&target));
+        for content in ["first", "second"] {
+            save_file(a.join(&source), content).unwrap();
+            rename(a).unwrap();
+            assert_eq!(fs::read_to_string(b.join(&target)).unwrap(), content);
+        }
+
+        // These calls start a prefetch that no LOOKUP of theirs uses.
+        save_file(a.join(&source), "third").unwrap();
+        assert!(a.exists() && a.exists());
+        rename(b).unwrap();
+        assert!(!a.join(&source).exists());
+
+        save_file(a.join(&source), "fourth").unwrap();
+        let (first, second) = run_concurrently(|| rename(a), || rename(b));
+        assert!(first.is_ok() || second.is_ok(), "{first:?}, {second:?}");
+        assert!(directories.iter().all(|directory| !directory.join(&source).exists()));
+    });
+}
+
+#[test]
+fn rename_checks_a_target_that_its_kernel_has_not_looked_up() {
+    let cluster = TestCluster::configure().start();
+    let root = cluster.get_mountpoint(0);
+    run_script(&root, "mkdir -p shared/subdirectory stable; touch stable/file");
+    run_rounds(&cluster, &["fuse_skipped_lookups"], |[a, b], round| {
+        let get_name = |prefix| format!("{prefix}-{round}");
+        let rename = |source, target, flags| {
+            renameat_with(CWD, a.join(get_name(source)), CWD, a.join(get_name(target)), flags)
+        };
+        for name in ["source", "kept", "exchanged", "moved"] {
+            save_file(b.join(get_name(name)), name).unwrap();
+        }
+        fs::create_dir(b.join(get_name("directory"))).unwrap();
+        fs::hard_link(b.join("../stable/file"), b.join(get_name("link"))).unwrap();
+        fs::hard_link(b.join(get_name("source")), b.join(get_name("same"))).unwrap();
+        let count_links = || fs::metadata(root.join("stable/file")).unwrap().nlink();
+        warm_caches(|| assert_eq!(count_links(), 2));
+
+        rename("source", "same", RenameFlags::empty()).unwrap();
+        assert_errno(rename("source", "kept", RenameFlags::NOREPLACE), libc::EEXIST);
+        assert_errno(rename("source", "directory", RenameFlags::empty()), libc::EISDIR);
+        rename("source", "exchanged", RenameFlags::EXCHANGE).unwrap();
+        rename("moved", "subdirectory/moved", RenameFlags::empty()).unwrap();
+        rename("source", "link", RenameFlags::empty()).unwrap();
+        assert_eq!(count_links(), 1);
+        assert_eq!(fs::read_to_string(a.join(get_name("link"))).unwrap(), "exchanged");
+    });
+}
+
+#[test]
+fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::configure().start();
+    run_script(&cluster.get_mountpoint(0), "mkdir -m 1777 shared");
+    run_rounds(&cluster, &[], |[a, b], round| {
+        save_file(b.join(round.to_string()), "root").unwrap();
+        let script = format!("open(F, '>own'); close(F); rename('own', '{round}') or print $! + 0");
+        let mut command = build_shell_command(
+            a,
+            "setpriv --reuid 1001 --regid 1001 --clear-groups perl -e \"$SCRIPT\"",
+        );
+        assert_eq!(capture_output(command.env("SCRIPT", script)), libc::EPERM.to_string());
+    });
+}

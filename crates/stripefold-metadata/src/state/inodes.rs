@@ -235,6 +235,9 @@ impl Applier<'_> {
 
     /// Records a rename. The inode can be gone, because its new name is already visible.
     pub(super) fn touch_inode(&mut self, id: InodeId, new_parent: Option<InodeId>) -> Result<()> {
+        if new_parent.is_some() {
+            self.unlock_parent(id);
+        }
         if let Some(mut record) = self.get_reader().find_inode(id)? {
             record.inode.parent = new_parent.unwrap_or(record.inode.parent);
             record.inode.is_relinked = !self.is_format_1;

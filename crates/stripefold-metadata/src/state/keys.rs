@@ -16,7 +16,7 @@ pub enum Prefix {
     UnlinkedInodes = 9,
     RetainedStripes = 10,
     DeletableStripes = 11,
-    TopologyLock = 12,
+    ParentLocks = 12,
     HiddenExtents = 20,
     Sessions = 32,
     Leases = 33,

@@ -8,6 +8,7 @@ mod captures;
 mod clients;
 mod command;
 mod commits;
+mod cycle_checks;
 mod directories;
 mod exclusive;
 mod extent_generations;
@@ -57,6 +58,8 @@ mod namespace_tests;
 mod stripe_tests;
 #[cfg(test)]
 mod test_cluster;
+#[cfg(test)]
+mod transaction_tests;
 
 use std::collections::BTreeSet;
 
@@ -75,6 +78,7 @@ use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade
 pub use self::backups::{BackupChange, BackupStatus, BackupSummary};
 pub use self::captures::{Capture, Captures};
 pub use self::command::*;
+pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;
 pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
 pub use self::file_locks::{LockChange, LockConflict};
@@ -98,7 +102,7 @@ use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
 pub use self::usage::UsageBatch;
-pub use self::workflows::{MAX_DIRECTORY_DEPTH, is_outcome_decided};
+pub use self::workflows::is_outcome_decided;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Header {
@@ -429,7 +433,11 @@ impl<'a> Applier<'a> {
         Ok(Reply::Done)
     }
 
-    fn configure(&mut self, configuration: Configuration) -> Result<()> {
+    fn configure(&mut self, mut configuration: Configuration) -> Result<()> {
+        // The leader's cluster map can predate this shard, whose directories must split over it too.
+        if !self.is_format_1 {
+            configuration.shard_count = configuration.shard_count.max(self.state.id.0 + 1);
+        }
         let previous = std::mem::replace(&mut self.state.header.configuration, configuration);
         if previous.shard_count == 0 && self.state.id == InodeId::ROOT.get_shard() {
             self.create_root();

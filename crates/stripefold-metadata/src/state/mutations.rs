@@ -90,7 +90,11 @@ impl Applier<'_> {
                 self.validate_shard(rename.target_shard)?;
                 let is_within_split_directory = rename.source_directory == rename.target_directory
                     && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();
-                return Ok(Some(Workflow::Rename { rename, is_within_split_directory }));
+                return Ok(Some(Workflow::Rename {
+                    rename,
+                    is_within_split_directory,
+                    uses_parent_locks: !self.is_format_1,
+                }));
             }
             Operation::Commit { inode, changes, attributes } => {
                 let record = self.get_reader().get_inode(inode)?;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::OwnershipChange;
 use stripefold_protocol::{CacheId, Errno, FileKind, InodeId, Result, SessionId};
 
-use super::workflows::MAX_DIRECTORY_DEPTH;
+use super::cycle_checks::MAX_DIRECTORY_DEPTH;
 use super::{Applier, Reader};
 
 /// Bounds the memory that the trees of dead owners take.

@@ -4,12 +4,9 @@ use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
-use stripefold_protocol::{
-    Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials, encode,
-};
+use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
 
 use super::directories::is_directory;
-use super::keys::{Prefix, build_key};
 use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
 use crate::requests::ExecuteStep;
 
@@ -57,12 +54,13 @@ pub enum Step {
     },
     AddLink(Entry),
     DropLink(InodeId),
+    /// A `new_parent` ends the lock of `LockParent`.
     TouchInode {
         inode: InodeId,
         new_parent: Option<InodeId>,
     },
     ReadParent(InodeId),
-    /// Serializes the moves of directories to other parents. Only in the root's shard.
+    /// The `LockParent` of the root directory, with which format 1 serialized all moves.
     LockTopology,
     UnlockTopology,
     /// Returns the shards of a split directory.
@@ -99,6 +97,9 @@ pub enum Step {
     DetachTrees(Vec<InodeId>),
     Image(super::images::ImageStep),
     CommitCopy(Box<super::shared_extents::ExtentCopy>),
+    /// Makes `ReadParent` and `LockParent` of this directory conflict.
+    LockParent(InodeId),
+    UnlockParent(InodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,7 +156,6 @@ impl Applier<'_> {
     }
 
     fn dispatch_step(&mut self, step: Step) -> Result<StepValue> {
-        let topology_key = || build_key(Prefix::TopologyLock, &[], &[]);
         match step {
             Step::LockEntry { directory, name, must_exist } => {
                 let state = self.read_changeable_name(directory, name)?;
@@ -185,14 +185,12 @@ impl Applier<'_> {
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,
             Step::ReadParent(directory) => {
-                let record = self.get_reader().find_inode(directory)?.ok_or(Errno::NotFound)?;
-                return Ok(StepValue::Parent(record.inode.parent));
+                return self.read_parent(directory).map(StepValue::Parent);
             }
-            Step::LockTopology if self.store.get(&topology_key())?.is_some() => {
-                return Err(Error::Conflict);
-            }
-            Step::LockTopology => self.store.put_new(topology_key(), encode(&self.index)),
-            Step::UnlockTopology => self.store.delete(topology_key()),
+            Step::LockParent(directory) => self.lock_parent(directory)?,
+            Step::UnlockParent(directory) => self.unlock_parent(directory),
+            Step::LockTopology => self.lock_parent(InodeId::ROOT)?,
+            Step::UnlockTopology => self.unlock_parent(InodeId::ROOT),
             Step::SealPartition(directory) => {
                 return self.seal_partition(directory).map(StepValue::Shards);
             }

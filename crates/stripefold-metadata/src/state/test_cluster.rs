@@ -143,31 +143,40 @@ impl TestCluster {
         self.0.iter().flat_map(list).collect()
     }
 
-    /// Delivers every step and logs every result twice, as after a failover.
-    pub fn advance_transaction(&mut self, coordinator: ShardId, number: u64) {
+    /// Returns the round and its results, which are not logged yet.
+    pub fn deliver_outbox(
+        &mut self,
+        coordinator: ShardId,
+        number: u64,
+    ) -> (usize, Vec<Result<StepOutput>>) {
         let state = self.get_reader(coordinator).state;
         let (transaction, finished_below) =
             (state.transactions[&number].clone(), state.get_oldest_transaction_number());
         let round = transaction.get_round();
-        for _ in 0..2 {
-            let mut results = Vec::new();
-            for ((shard, step), position) in transaction.outbox.iter().cloned().zip(0..) {
-                let id = StepId { coordinator, transaction: number, round: round as u32, position };
-                let request = ExecuteStep {
-                    shard,
-                    id,
-                    finished_below,
-                    cache: transaction.cache,
-                    observed_time: transaction.time,
-                    step,
-                };
-                let Reply::Progress(Progress::Finished(outcome)) =
-                    self.apply(shard, Command::ExecuteStep(request)).reply
-                else {
-                    panic!("step {id:?} was refused");
-                };
-                results.push(outcome.result);
-            }
+        let mut results = Vec::new();
+        for ((shard, step), position) in transaction.outbox.iter().cloned().zip(0..) {
+            let id = StepId { coordinator, transaction: number, round: round as u32, position };
+            let request = ExecuteStep {
+                shard,
+                id,
+                finished_below,
+                cache: transaction.cache,
+                observed_time: transaction.time,
+                step,
+            };
+            let Reply::Progress(Progress::Finished(outcome)) =
+                self.apply(shard, Command::ExecuteStep(request)).reply
+            else {
+                panic!("step {id:?} was refused");
+            };
+            results.push(outcome.result);
+        }
+        (round, results)
+    }
+
+    /// Delivers every step and logs every result twice, as after a failover.
+    pub fn advance_transaction(&mut self, coordinator: ShardId, number: u64) {
+        for (round, results) in [(); 2].map(|()| self.deliver_outbox(coordinator, number)) {
             self.apply(coordinator, Command::ResumeTransaction { number, round, results });
         }
     }

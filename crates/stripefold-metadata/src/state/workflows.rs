@@ -16,9 +16,6 @@ use super::splits::list_shards;
 use super::transactions::{Execution, WorkflowResult};
 use super::{Step, StepValue};
 
-/// Bounds the cycle check of a rename. A path of `PATH_MAX` bytes has at most this many components.
-pub const MAX_DIRECTORY_DEPTH: usize = 2048;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Workflow {
     MakeDirectory {
@@ -43,6 +40,9 @@ pub enum Workflow {
     Rename {
         rename: Rename,
         is_within_split_directory: bool,
+        /// False if the rename began in format 1, whose steps take the root's lock instead.
+        #[serde(default)]
+        uses_parent_locks: bool,
     },
     Split {
         directory: InodeId,
@@ -158,14 +158,20 @@ impl Workflow {
             Self::DropLinks(inodes) => execution.finish(
                 inodes.into_iter().map(|id| (id.get_shard(), Step::DropLink(id))).collect(),
             ),
-            Self::Rename { rename, is_within_split_directory } => {
+            Self::Rename { rename, is_within_split_directory, uses_parent_locks } => {
                 let source = locate(rename.source_directory, rename.source_name);
                 let target = Location {
                     shard: rename.target_shard,
                     directory: rename.target_directory,
                     name: rename.target_name,
                 };
-                execution.rename(&source, &target, rename.mode, is_within_split_directory)
+                execution.rename(
+                    &source,
+                    &target,
+                    rename.mode,
+                    is_within_split_directory,
+                    uses_parent_locks,
+                )
             }
             Self::Split { directory, shard_count, is_counted } => {
                 execution.split(directory, shard_count, is_counted)
@@ -238,6 +244,7 @@ impl Execution<'_, '_> {
         target: &Location,
         mode: RenameMode,
         is_within_split_directory: bool,
+        uses_parent_locks: bool,
     ) -> WorkflowResult {
         let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
         let must_exist = match mode {
@@ -253,7 +260,14 @@ impl Execution<'_, '_> {
             };
         }
         if entry.kind == FileKind::Directory || mode == RenameMode::Exchange {
-            return self.rename_with_two_locks(source, target, entry, mode, must_exist);
+            return self.rename_with_two_locks(
+                source,
+                target,
+                entry,
+                mode,
+                must_exist,
+                uses_parent_locks,
+            );
         }
         // Write-then-rename in a hot directory is answered after two log writes. That leaves no
         // room for a third shard, so the inode's ctime stays as it is.
@@ -297,6 +311,7 @@ impl Execution<'_, '_> {
         entry: Entry,
         mode: RenameMode,
         must_exist: Option<bool>,
+        uses_parent_locks: bool,
     ) -> WorkflowResult {
         let target_entry = self.lock_entry(target, must_exist)?;
         if target_entry == Some(entry) {
@@ -306,9 +321,10 @@ impl Execution<'_, '_> {
         let exchanged_entry = target_entry.filter(|_| is_exchange);
         let moves = [(Some(entry), target.directory), (exchanged_entry, source.directory)];
         let changes_parent = |entry| source.directory != target.directory && is_directory(entry);
-        let changes_topology = moves.iter().any(|(entry, _)| changes_parent(*entry));
+        let holds_root_lock =
+            !uses_parent_locks && moves.iter().any(|(entry, _)| changes_parent(*entry));
         let unlock_step = (InodeId::ROOT.get_shard(), Step::UnlockTopology);
-        if changes_topology {
+        if holds_root_lock {
             self.run_step(unlock_step.0, Step::LockTopology)?;
             self.undo_steps.push(unlock_step.clone());
         }
@@ -320,7 +336,10 @@ impl Execution<'_, '_> {
             let new_parent = changes_parent(entry).then_some(parent);
             let Some(entry) = entry else { continue };
             if new_parent.is_some() {
-                self.check_not_ancestor(entry.inode, parent)?;
+                if uses_parent_locks {
+                    self.lock_parent(entry.inode)?;
+                }
+                self.check_not_ancestor(entry.inode, parent, holds_root_lock)?;
             }
             steps.push(build_touch_step(entry, new_parent));
         }
@@ -333,25 +352,7 @@ impl Execution<'_, '_> {
         }
         self.finish(steps)?;
         // The next cycle check must see the new parent.
-        self.finish(changes_topology.then_some(unlock_step).into_iter().collect())
-    }
-
-    /// Fails if moving `moved` into `directory` would create a cycle.
-    fn check_not_ancestor(&mut self, moved: InodeId, mut directory: InodeId) -> WorkflowResult {
-        for _ in 0..MAX_DIRECTORY_DEPTH {
-            if directory == moved {
-                return Err(Errno::InvalidArgument.into());
-            }
-            if directory == InodeId::ROOT {
-                return Ok(());
-            }
-            if let StepValue::Parent(parent) =
-                self.run_step(directory.get_shard(), Step::ReadParent(directory))?
-            {
-                directory = parent;
-            }
-        }
-        Err(Errno::NameTooLong.into())
+        self.finish(holds_root_lock.then_some(unlock_step).into_iter().collect())
     }
 
     fn split(&mut self, directory: InodeId, shard_count: u16, is_counted: bool) -> WorkflowResult {

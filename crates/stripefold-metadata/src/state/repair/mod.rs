@@ -34,7 +34,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::OpenImages,
     Prefix::Transactions,
     Prefix::StepResults,
-    Prefix::TopologyLock,
+    Prefix::ParentLocks,
     Prefix::Fences,
     Prefix::DirtyPartitions,
     Prefix::NameCount,

@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use stripefold_protocol::{ErasureCode, Settings};
 use stripefold_sim_platform::World;
 
-use crate::{ClusterOptions, FaultKind, WorkloadKind};
+use crate::{ClusterOptions, FaultKind, Procedure, WorkloadKind};
 
 /// Replaces the seed's own choices, to aim a search or to narrow a failure down.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -18,9 +18,9 @@ pub struct Overrides {
     /// Injects only these faults. Without a value, injects none.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<FaultKind>>,
-    /// Also runs an operator's procedure.
+    /// Runs this procedure in each seed. Without any of these options, an eighth of the seeds run one.
     #[arg(long)]
-    pub procedure: Option<crate::Procedure>,
+    pub procedure: Option<Procedure>,
 }
 
 #[derive(Debug)]
@@ -33,6 +33,7 @@ pub(crate) struct Plan {
     /// The probability that a step is dropped midway, as when a signal kills its process.
     pub interruption_probability: f64,
     pub faults: Vec<FaultKind>,
+    pub procedure: Option<Procedure>,
     /// How long workloads and faults run.
     pub duration: Duration,
     pub max_network_latency: Duration,
@@ -92,7 +93,11 @@ impl Plan {
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
         let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
+        let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();
+        let procedure = Some(*world.choose_item(Procedure::value_variants()))
+            .filter(|_| world.generate_bool(0.125) && !is_restricted);
         Self {
+            procedure: overrides.procedure.or(procedure),
             cluster: ClusterOptions { metadata_node_count, storage_node_count, settings },
             mount_count: world.generate_in_range(2..=4),
             workloads: overrides.workloads.clone().unwrap_or(workloads),

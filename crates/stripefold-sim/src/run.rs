@@ -37,7 +37,7 @@ pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
 
 async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let mut plan = Plan::generate(&world, overrides);
-    overrides.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
+    plan.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
     tracing::info!(?plan, "starting");
     let cluster = SimulatedCluster::start(&world, plan.cluster.clone()).await;
     world.get_network().set_latency(Duration::from_micros(50)..=plan.max_network_latency);
@@ -63,8 +63,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let workers: Vec<_> = clients.iter().map(start_workers).collect();
     let monitor = runtime.spawn_scoped(monitor_cluster(cluster.clone(), injector.clone()));
     let stop_load = async {
-        let procedure =
-            async { overrides.procedure?.run_under_load(&cluster, plan.duration).await };
+        let procedure = async { plan.procedure?.run_under_load(&cluster, plan.duration).await };
         let (saved_state, ()) =
             futures::join!(procedure, world.sleep(plan.duration + Duration::from_secs(2)));
         load.is_stopping.store(true, Relaxed);

@@ -166,3 +166,23 @@ fn tree_with_a_mount_point_is_refused() {
     assert_eq!(remove_after("mount -t tmpfs none tree2"), "");
     assert!(!b.join("tree").exists());
 }
+
+#[test]
+fn mount_of_another_namespace_is_detached_as_by_rm_and_keeps_its_files() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let (local, mount) = (cluster.get_state_directory(), cluster.get_mountpoint(0));
+    for (directory, command) in [(local, "rm -rf"), (&mount, "stripefold tree remove")] {
+        let script = format!(
+            r#"mkdir -p tree/mountpoint source; echo data > source/file
+            coproc unshare --mount sh -ec 'mount --bind source tree/mountpoint; echo
+                read line; grep -c "$PWD/tree" /proc/self/mountinfo || true; read line'
+            read <&${{COPROC[0]}}; {command} tree
+            echo >&${{COPROC[1]}}; read mount_count <&${{COPROC[0]}}; echo >&${{COPROC[1]}}; wait
+            test ! -e tree; echo $mount_count $(< source/file)"#
+        );
+        assert_eq!(run_cli_script(directory, &script), "0 data", "{command}");
+    }
+}

@@ -5,7 +5,7 @@
 
 mod credit;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,13 +23,15 @@ const REMOVAL_DELAY: Duration = Duration::from_secs(2);
 const MAX_ANCESTOR_COUNT: usize = 65_536;
 /// After this time the read of an ancestor gives way to its last known state.
 const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for an ancestor without a known state, whose quota is then skipped. Outlasts a failover.
+const UNKNOWN_ANCESTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
     credits: Mutex<BTreeMap<InodeId, Arc<Credit>>>,
     min_refusal_time: Mutex<Instant>,
-    /// The shards that have exceeded [`ANCESTOR_TIMEOUT`], until a background read ends.
-    unresponsive_shards: Mutex<BTreeSet<ShardId>>,
+    /// Since when each shard with an overdue read has not answered, until a background read ends.
+    unresponsive_shards: Mutex<BTreeMap<ShardId, Instant>>,
 }
 
 /// For each directory with a quota, its limit and the number of names through which a change counts.
@@ -64,8 +66,9 @@ impl Metadata {
         for _ in 0..MAX_ANCESTOR_COUNT {
             let inode = match self.get_ancestor(directory).await {
                 // A hard link can be outside the scope of the certificate.
-                Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
-                result => result?,
+                Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) | Ok(None) => break,
+                Err(error) => return Err(error),
+                Ok(Some(inode)) => inode,
             };
             quotas.extend(inode.quota.as_ref().map(|limit| (directory, (**limit, 1))));
             if inode.parent == directory || inode.link_count == 0 {
@@ -76,24 +79,28 @@ impl Metadata {
         Ok(quotas)
     }
 
-    /// Returns the last known state while the shard of `directory` is unavailable, so that its
-    /// outage does not stop the changes in other shards below it.
-    async fn get_ancestor(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
-        if let Some(inode) = self.find_inode(directory) {
+    /// Returns the last known state, if any, while the shard of `directory` is unavailable, so that
+    /// its outage does not stop the changes in other shards below it.
+    async fn get_ancestor(self: &Arc<Self>, directory: InodeId) -> Result<Option<Arc<Inode>>> {
+        if let inode @ Some(_) = self.find_inode(directory) {
             return Ok(inode);
         }
-        let (shard, read) = (directory.get_shard(), Box::pin(self.get_parent_inode(directory)));
-        let Some(stale_inode) = self.access_cache(shard, |cache| cache.find_stale_inode(directory))
-        else {
-            return read.await;
-        };
-        if self.quotas.unresponsive_shards.lock().contains(&shard) {
+        let (shard, now) = (directory.get_shard(), self.get_runtime().now());
+        let stale_inode = self.access_cache(shard, |cache| cache.find_stale_inode(directory));
+        let start = self.quotas.unresponsive_shards.lock().get(&shard).copied().unwrap_or(now);
+        let deadline =
+            start + if stale_inode.is_some() { ANCESTOR_TIMEOUT } else { UNKNOWN_ANCESTOR_TIMEOUT };
+        if now >= deadline {
             return Ok(stale_inode);
         }
-        match self.get_runtime().run_with_timeout(ANCESTOR_TIMEOUT, read).await {
+        match self
+            .get_runtime()
+            .run_until(deadline, Box::pin(self.get_parent_inode(directory)))
+            .await
+        {
             Ok(Err(error)) if error.to_errno() == Errno::Io => {}
-            Ok(result) => return result,
-            Err(_) if self.quotas.unresponsive_shards.lock().insert(shard) => {
+            Ok(result) => return result.map(Some),
+            Err(_) if self.quotas.unresponsive_shards.lock().insert(shard, start).is_none() => {
                 let metadata = self.clone();
                 self.spawn_background(async move {
                     drop(metadata.fetch_inode(directory).await);

@@ -169,8 +169,17 @@ fn quota_follows_renames_and_links() {
 
 #[test]
 fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
+    check_creates_during_ancestor_outage(true, Duration::from_secs(2));
+}
+
+#[test]
+fn outage_of_an_uncached_ancestor_delays_only_the_first_create() {
+    check_creates_during_ancestor_outage(false, Duration::from_secs(6));
+}
+
+fn check_creates_during_ancestor_outage(is_ancestor_cached: bool, max_delay: Duration) {
     let configure = |settings: &mut Settings| settings.metadata_replica_count = Some(1);
-    run_scenario(1, configure, async |scenario| {
+    run_scenario(1, configure, async move |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let map = cluster.get_admin().get_map();
         let get_node = |inode: InodeId| map.get_replicas(inode.get_shard().into())[0];
@@ -183,7 +192,7 @@ fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
         }
         let limit = Usage { inode_count: 21, ..Usage::UNLIMITED };
         b.client.set_quota(directory, limit).await.unwrap();
-        create_files(a, directory, "before", 1).await;
+        create_files(if is_ancestor_cached { a } else { b }, directory, "before", 1).await;
         scenario.get_shard_statistics().await;
         cluster.find_leader(ROOT.get_shard()).unwrap().machine.pause();
         scenario.sleep(LEASE_TERM).await;
@@ -194,7 +203,7 @@ fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
         for index in 0..10 {
             create(index).await.unwrap();
         }
-        assert!(scenario.now() - start < Duration::from_secs(2));
+        assert!(scenario.now() - start < max_delay);
         for index in 10..19 {
             scenario.sleep(2 * LEASE_TERM).await;
             create(index).await.unwrap();

@@ -19,6 +19,9 @@ The check now replays INIT too, and an error in that step returns to the previou
 Three of eight tests then got an `EIO` that the mount had not sent, on idle mounts only. `execve` kills the readers, and the kernel fails a request
 whose copy into a reader's untouched buffer meets that signal. The readers now wait in a signal handler first.
 
+One write once stalled for 4.1 s, which 150 further restarts under load did not repeat. One possible cause is closed: a read could open a session
+and take a lease after the state was saved, and nobody would acknowledge its revocation.
+
 A FORGET that is read between saving the state and `execve` is lost, since the kernel does not resend it. That keeps the record of one directory.
 
 The new process first took a new cache id. The shards then saw the mount's own recent changes as contention and refused the write lease:

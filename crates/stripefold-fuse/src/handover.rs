@@ -123,7 +123,7 @@ impl Handover {
                 match runtime.run_with_timeout(drain_timeout, self.close_gates()).await {
                     Ok(gates) if commands.is_only_restarting() => {
                         client.commit_changes().await.context("cannot commit the open files")?;
-                        return Ok((client.pause_mutations()?, gates, suspension));
+                        return Ok((client.pause_mutations().await?, gates, suspension));
                     }
                     Ok(_) => {}
                     Err(_) => obstacle = "requests are still waiting for the cluster",

@@ -54,9 +54,9 @@ impl Client {
         self.0.locks.return_gate.clone().write_owned().await
     }
 
-    /// Delays all mutations until the result is dropped.
-    pub fn pause_mutations(&self) -> Result<impl Send + use<>> {
-        self.0.metadata.pause_mutations()
+    /// Delays all mutations and new sessions until the result is dropped.
+    pub async fn pause_mutations(&self) -> Result<impl Send + use<>> {
+        self.0.metadata.pause_mutations().await
     }
 
     /// The result can be restored only if no call is running, all changes are committed, and lock

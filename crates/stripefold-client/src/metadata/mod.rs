@@ -70,6 +70,8 @@ pub(crate) struct Metadata {
     pub pins_outdated: Notify,
     /// Held while restored sessions have pins whose files are not open yet.
     pub restoration: Mutex<()>,
+    /// Held for writing during a restart. Other clients would wait for the leases of an unsaved session.
+    session_gate: Arc<tokio::sync::RwLock<()>>,
     stop_sender: Mutex<Option<oneshot::Sender<()>>>,
     stopped: Shared<oneshot::Receiver<()>>,
 }
@@ -120,6 +122,7 @@ impl Metadata {
             min_renewal_time: Mutex::default(),
             next_lapse_check: RwLock::default(),
             eviction_lock: Mutex::new(()),
+            session_gate: Arc::default(),
             page_cache: PageCacheVersions::default(),
             pending_accesses: Default::default(),
             contended_directories: ContendedDirectories::default(),

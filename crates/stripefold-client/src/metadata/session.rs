@@ -263,6 +263,7 @@ impl Metadata {
             self.set_fatal_error(Error::Evicted);
         }
         let terms = result?;
+        let _permit = self.session_gate.read().await;
         self.check_index(shard, seen_index, terms.session.id.0)?;
         // After a suspend this precedes the next synchronization of the clock.
         self.clock.observe_time(terms.time);

@@ -15,13 +15,33 @@ async fn restart_mount(scenario: &Scenario, mount: &SimulatedMount) -> Simulated
     let world = scenario.cluster.get_world();
     let _returns = mount.client.pause_lock_returns().await;
     mount.client.commit_changes().await.unwrap();
-    let _mutations = mount.client.pause_mutations().unwrap();
+    let _mutations = mount.client.pause_mutations().await.unwrap();
     let state = encode(&mount.client.save_state());
     // Background tasks run until `execve` ends them.
     world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(1200))).await;
     let next = scenario.cluster.start_mount(&mount.machine).await.unwrap();
     next.client.restore_state(decode(&state).unwrap());
     next
+}
+
+#[test]
+fn read_after_the_state_is_saved_leaves_no_lease_that_delays_a_writer() {
+    run_scenario(
+        0,
+        |_| {},
+        async |scenario| {
+            let Scenario { cluster, a, b } = scenario;
+            let _mutations = a.client.pause_mutations().await.unwrap();
+            let state = a.client.save_state();
+            a.client.get_attributes(ROOT).await.unwrap();
+            scenario.sleep(Duration::from_millis(200)).await;
+            let next = cluster.start_mount(&a.machine).await.unwrap();
+            next.client.restore_state(state);
+            let start = scenario.now();
+            b.make_directory(ROOT, "directory").await.unwrap();
+            assert!(scenario.now() - start < LEASE_TERM / 5, "{:?}", scenario.now() - start);
+        },
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::SessionTerms;
 use stripefold_protocol::{CacheId, ClientId, InodeId, Result, ShardId, Timestamp};
+use tokio::sync::OwnedRwLockWriteGuard;
 
 use super::{Sequences, Session, SessionState};
 use crate::cache::{SavedCache, SavedLosses};
@@ -45,12 +46,15 @@ struct SavedSession {
     pinned_inodes: Vec<InodeId>,
 }
 
-/// No mutation starts in these sessions until this is dropped.
-pub(crate) struct MutationPause(Vec<Arc<Session>>);
+/// No mutation or session starts until this is dropped.
+pub(crate) struct MutationPause {
+    sessions: Vec<Arc<Session>>,
+    _session_gate: OwnedRwLockWriteGuard<()>,
+}
 
 impl Drop for MutationPause {
     fn drop(&mut self) {
-        self.0.iter().for_each(|session| session.state.lock().is_paused = false);
+        self.sessions.iter().for_each(|session| session.state.lock().is_paused = false);
     }
 }
 
@@ -83,11 +87,12 @@ impl Session {
 }
 
 impl Metadata {
-    pub fn pause_mutations(&self) -> Result<MutationPause> {
+    pub async fn pause_mutations(&self) -> Result<MutationPause> {
         self.check_no_fatal_error()?;
+        let _session_gate = self.session_gate.clone().write_owned().await;
         let sessions =
             self.iterate_sessions().inspect(|session| session.state.lock().is_paused = true);
-        Ok(MutationPause(sessions.collect()))
+        Ok(MutationPause { sessions: sessions.collect(), _session_gate })
     }
 
     pub fn save_state(self: &Arc<Self>) -> SavedMetadata {

@@ -164,14 +164,16 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
         .map_err(|error| explain_mount_error(error, mountpoint))?;
     let mut unmounter = session.unmount_callable();
     let mut mount = serve_session(session, adapter)?;
-    let binding = temporary_mountpoint.map(|temporary_mountpoint| {
-        let binding = temporary_mountpoint.bind_root(mountpoint);
-        unmounter.unmount().and(binding).map_err(|error| explain_mount_error(error, mountpoint))
-    });
-    mount.handover.binding = Some(match binding {
-        Some(binding) => binding?,
-        None => RootBinding { device: read_device(&canonical_path)?, mountpoint: canonical_path },
-    });
+    let binding = match temporary_mountpoint {
+        Some(temporary_mountpoint) => {
+            let binding = temporary_mountpoint.bind_root(mountpoint);
+            unmounter.unmount().and(binding)
+        }
+        None => read_device(&canonical_path)
+            .map(|device| RootBinding { device, mountpoint: canonical_path })
+            .inspect_err(|_| drop(unmounter.unmount())),
+    };
+    mount.handover.binding = Some(binding.map_err(|error| explain_mount_error(error, mountpoint))?);
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }

@@ -32,6 +32,18 @@ cause one log entry and no revocation.
 - **An atime change can be matched by the inode's version.** Packing raises the version without a revocation, so the reader's
   own mount never applied the change. It is matched by ctime.
 
+## ACLs without a lease
+
+`__get_acl` caches each reply without a timeout, and `getxattr` uses it without a refresh. So the second remote change of an
+inode, which revokes no lease, stayed invisible. A permission check drops the ACL before its GETATTR, but could then use the
+old one that a concurrent check had fetched.
+
+| Option | Result |
+|---|---|
+| Force a lease | Not built. Readers of one file would slow all writers of a hot directory |
+| Invalidate before each reply, which removes the kernel's sentinel | Chosen for `getxattr` and for inodes with an ACL. It also discards the GETATTR replies in flight, so concurrent checks could keep an old mode indefinitely if all used it |
+| Answer a permission check with `EAGAIN` | Chosen for inodes without an ACL. `acl_permission_check` then uses the mode, and errors are not cached. It needs the system call, so hidden callers still cache the absence |
+
 ## Options that were not built
 
 | Option | Reason |

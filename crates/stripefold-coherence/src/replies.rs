@@ -40,6 +40,18 @@ impl Coherence {
         self.update_state(|state| state.grant_attributes(request, id, attributes, now))
     }
 
+    /// The kernel caches an ACL without a timeout. Returns true if the end of `validity` will
+    /// invalidate that of `id`.
+    pub fn grant_acl(&self, id: KernelId, validity: &Validity) -> bool {
+        let now = self.0.client.get_runtime().now();
+        let mut state = self.0.state.lock();
+        let is_covered = !validity.get_timeout(now).is_zero() && !state.aliases.has_twin(id);
+        if is_covered {
+            state.record_inode(id, validity);
+        }
+        is_covered
+    }
+
     /// The timeout for the reply to a LOOKUP of an absent name.
     pub fn grant_absence(
         &self,
@@ -180,10 +192,14 @@ impl State {
             self.ensure_directory(id).attribute_request = Some((thread, request.arrival));
             self.ensure_directory(id).attribute_grant = self.create_sequence();
         }
+        self.record_inode(id, validity);
+        timeout
+    }
+
+    fn record_inode(&mut self, id: KernelId, validity: &Validity) {
         for lease in validity.list_leases() {
             self.leases.entry(lease).or_default().inodes.insert(id);
         }
-        timeout
     }
 
     fn grant_name(

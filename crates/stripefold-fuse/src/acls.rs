@@ -1,12 +1,14 @@
 //! The ACLs that belong to the attributes that the kernel has.
 //!
 //! A permission check refreshes the attributes and then asks for the ACL. Answering with the ACL of
-//! that refresh saves a round trip where there is no lease.
+//! that refresh saves a round trip where there is no lease. The kernel caches each answer without a
+//! timeout, and `getxattr` uses it without a refresh, so it may keep only those that a lease covers.
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
+use stripefold_coherence::{KernelId, Notifications};
+use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{
     Acl, Errno, Inode, InodeId, Result, SETGID_BIT, SecurityXattr, SecurityXattrs, Timestamp,
 };
@@ -100,45 +102,54 @@ fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
 }
 
 impl Adapter {
-    pub async fn get_xattr(&self, thread_id: u32, inode: InodeId, name: &[u8]) -> Result<Bytes> {
+    pub async fn get_xattr(&self, thread_id: u32, id: KernelId, name: &[u8]) -> Result<Bytes> {
+        let inode = self.coherence.get_inode_id(id);
         self.detect_overlay_directory(inode, name);
         let Some(xattr) = parse_acl_name(name) else {
             return self.client.get_xattr(inode, name).await;
         };
-        // Unlike a permission check, `getxattr` refreshes no attributes first.
-        let runtime = self.client.get_runtime();
-        if let Some(value) = self.acls.find_value(inode, xattr)
-            && (self.client.find_leased_acl(inode, xattr).as_ref() == Some(&value)
-                || !self.processes.is_in_system_call(runtime, thread_id, GETXATTR_CALLS).await)
-        {
-            return value;
+        match self.client.find_leased_acl(inode, xattr) {
+            Some((value, validity)) if self.coherence.grant_acl(id, &validity) => value,
+            _ => self.get_unleased_acl(thread_id, id, xattr, name).await,
         }
-        let value = self.client.get_xattr(inode, name).await;
-        if self.acls.find_value(inode, xattr).as_ref() != Some(&value) {
-            self.acls.filter.insert(inode);
-            self.acls.remove_record(inode);
-        }
+    }
+
+    async fn get_unleased_acl(
+        &self,
+        thread_id: u32,
+        id: KernelId,
+        xattr: SecurityXattr,
+        name: &[u8],
+    ) -> Result<Bytes> {
+        let inode = self.coherence.get_inode_id(id);
+        let call = self.processes.find_system_call(self.client.get_runtime(), thread_id).await;
+        let is_getxattr = xattr == SecurityXattr::DefaultAcl
+            || call.is_some_and(|number| GETXATTR_CALLS.contains(&number));
+        let value = match self.acls.find_value(inode, xattr).filter(|_| !is_getxattr) {
+            // An invalidation would discard the concurrent GETATTR replies, on whose mode other
+            // checks depend. `acl_permission_check` takes `EAGAIN` for "no ACL", and caches nothing.
+            Some(Err(_)) if call.is_some() => return Err(Errno::WouldBlock.into()),
+            Some(Err(error)) => return Err(error),
+            Some(value) => value,
+            None => self.client.get_xattr(inode, name).await,
+        };
+        // The kernel does not cache a reply that an invalidation has overtaken.
+        self.invalidator.invalidate_attributes(id);
         value
     }
 
-    pub async fn set_xattr(
-        &self,
-        inode: InodeId,
-        name: &[u8],
-        value: Option<&[u8]>,
-        condition: XattrCondition,
-        should_clear_setgid: bool,
-    ) -> Result<()> {
-        self.detect_overlay_directory(inode, name);
-        if should_clear_setgid {
-            let mode = self.client.get_needed_attributes(inode, || false).await?.inode.mode;
-            if mode & SETGID_BIT != 0 {
-                let changes =
-                    AttributeChanges { mode: Some(mode & !SETGID_BIT), ..Default::default() };
-                self.client.set_attributes(inode, None, changes).await?;
-            }
+    pub async fn clear_setgid_bit(&self, inode: InodeId) -> Result<()> {
+        let mode = self.client.get_needed_attributes(inode, || false).await?.inode.mode;
+        if mode & SETGID_BIT != 0 {
+            let changes = AttributeChanges { mode: Some(mode & !SETGID_BIT), ..Default::default() };
+            self.client.set_attributes(inode, None, changes).await?;
         }
-        let result = self.client.set_xattr(inode, name, value, condition).await;
+        Ok(())
+    }
+
+    /// Call it after each attempt to set or remove the attribute `name`.
+    pub fn record_xattr_change(&self, inode: InodeId, name: &[u8], value: Option<&[u8]>) {
+        self.detect_overlay_directory(inode, name);
         if let Some(xattr) = parse_acl_name(name) {
             let is_stored = |acl: Acl| xattr == SecurityXattr::DefaultAcl || !acl.is_minimal();
             if value.is_some_and(|value| Acl::parse(value).is_ok_and(is_stored)) {
@@ -146,6 +157,5 @@ impl Adapter {
             }
             self.acls.remove_record(inode);
         }
-        result
     }
 }

@@ -20,7 +20,7 @@ use crate::MountOptions;
 use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
 use crate::convert::to_attributes;
-use crate::dispatch::{Caller, Interrupts};
+use crate::dispatch::{Caller, PendingRequests};
 use crate::early_creates::EarlyCreates;
 use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
@@ -39,7 +39,7 @@ pub struct Adapter {
     pub commands: CommandServer,
     pub processes: Arc<ProcessTable>,
     pub invalidator: Invalidator,
-    pub interrupts: Interrupts,
+    pub pending_requests: PendingRequests,
     pub readers: Arc<Readers>,
     /// See [`MountOptions::skip_read_only_flush`].
     pub skip_read_only_flush: bool,
@@ -86,7 +86,7 @@ impl Adapter {
             processes: threads,
             client,
             invalidator,
-            interrupts: Interrupts::default(),
+            pending_requests: PendingRequests::default(),
             readers: Readers::new(options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
             should_update_atime: options.should_update_atime && !options.is_read_only,

@@ -35,20 +35,47 @@ impl Caller {
     }
 }
 
-/// Whether each pending request has been interrupted.
 #[derive(Default)]
-pub struct Interrupts(Mutex<FxHashMap<u64, watch::Sender<bool>>>);
+struct PendingRequest {
+    is_interrupted: watch::Sender<bool>,
+    operation: Option<(Opcode, InodeId)>,
+}
 
-impl Interrupts {
+/// The requests that have had to wait, until their replies are written.
+#[derive(Default)]
+pub struct PendingRequests(Mutex<FxHashMap<u64, PendingRequest>>);
+
+impl PendingRequests {
     /// Returns false if the request is not registered.
     pub fn interrupt(&self, request_id: u64) -> bool {
-        self.0.lock().get(&request_id).map(|sender| sender.send_replace(true)).is_some()
+        self.0
+            .lock()
+            .get(&request_id)
+            .map(|request| request.is_interrupted.send_replace(true))
+            .is_some()
     }
 
-    /// Registers the request. `Call::run` does so for each request that has to wait.
     pub async fn wait_for_interrupt(&self, caller: Caller) {
-        let mut receiver = self.0.lock().entry(caller.request_id).or_default().subscribe();
+        let mut receiver =
+            self.0.lock().entry(caller.request_id).or_default().is_interrupted.subscribe();
         let _ = receiver.wait_for(|is_interrupted| *is_interrupted).await;
+    }
+
+    /// The ids of the requests whose opcode and inode `is_selected` accepts.
+    pub fn list_requests(&self, is_selected: impl Fn((Opcode, InodeId)) -> bool) -> Vec<u64> {
+        let requests = self.0.lock();
+        let selected =
+            requests.iter().filter(|(_, request)| request.operation.is_some_and(&is_selected));
+        selected.map(|(id, _)| *id).collect()
+    }
+
+    pub fn is_pending(&self, request_id: u64) -> bool {
+        self.0.lock().contains_key(&request_id)
+    }
+
+    fn register_call(&self, call: &Call) {
+        self.0.lock().entry(call.caller.request_id).or_default().operation =
+            Some((call.opcode, call.inode));
     }
 }
 
@@ -142,6 +169,7 @@ impl Call {
             let (result, _permit) = {
                 let termination = pin!(async {
                     is_registered = true;
+                    self.adapter.pending_requests.register_call(&self);
                     select(pin!(self.wait_for_fatal_signal()), pin!(self.report_if_slow(start)))
                         .await;
                 });
@@ -170,7 +198,7 @@ impl Call {
             let duration = self.adapter.client.get_runtime().now() - start;
             self.adapter.operations.record_duration(self.opcode, duration);
             if is_registered {
-                self.adapter.interrupts.0.lock().remove(&self.caller.request_id);
+                self.adapter.pending_requests.0.lock().remove(&self.caller.request_id);
             }
         };
         let mut is_answered = false;
@@ -190,7 +218,7 @@ impl Call {
     }
 
     async fn wait_for_fatal_signal(&self) {
-        self.adapter.interrupts.wait_for_interrupt(self.caller).await;
+        self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
         loop {
             self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL).await;
             if procfs::has_fatal_signal(self.caller.thread_id) {

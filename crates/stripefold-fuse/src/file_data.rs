@@ -12,6 +12,7 @@ use stripefold_client::{
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::procfs::STAT_CALLS;
 use crate::response::OpenedFile;
 
 /// A WRITE request without its bytes.
@@ -238,20 +239,32 @@ impl Adapter {
     /// The result of `get_attributes`, with the times and blocks that stores to mappings have changed.
     pub async fn include_mapped_stores(
         &self,
+        thread_id: u32,
         inode: InodeId,
         get_attributes: impl Future<Output = Result<AttributeReply>>,
     ) -> Result<AttributeReply> {
         let reported_permissions = self.client.find_reported_permissions(inode);
         let reply = get_attributes.await?;
+        let Some(permissions) =
+            reported_permissions.filter(|_| self.client.find_mapped_size(inode).is_some())
+        else {
+            return Ok(reply);
+        };
         // After a notification the kernel passes the reply to `stat`, but keeps its old size and
         // permissions.
-        if reported_permissions != Some(get_permissions(&reply.inode))
-            || self.client.find_mapped_size(inode).is_none()
+        if permissions != get_permissions(&reply.inode)
+            && !self
+                .processes
+                .is_in_system_call(self.client.get_runtime(), thread_id, STAT_CALLS)
+                .await
         {
             return Ok(reply);
         }
+        self.client.restore_reported_permissions(inode, permissions);
         self.reload_file(inode).await?;
-        Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
+        let reply = self.client.get_open_attributes(inode).unwrap_or(reply);
+        self.client.restore_reported_permissions(inode, permissions);
+        Ok(reply)
     }
 
     /// Gives every kind of read the client's present view of `inode`, as a lock requires.

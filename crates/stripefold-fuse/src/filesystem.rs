@@ -30,7 +30,7 @@ use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 /// The kernel's default limit for one READ or WRITE.
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// Limits concurrent readahead, page write-back and RELEASE requests.
-const MAX_BACKGROUND_REQUESTS: u16 = 256;
+pub const MAX_BACKGROUND_REQUESTS: u16 = 256;
 const MIN_READDIR_ENTRY_BYTES: usize = 32;
 const MIN_READDIRPLUS_ENTRY_BYTES: usize = 160;
 
@@ -164,8 +164,13 @@ impl RequestHandler {
         }
         let (inode, name) = (call.inode, name.to_owned());
         respond!(call, reply, |adapter| {
+            if should_clear_setgid {
+                adapter.clear_setgid_bit(inode).await?;
+            }
             let (name, value) = (name.as_bytes(), value.as_deref());
-            adapter.set_xattr(inode, name, value, condition, should_clear_setgid).await
+            let result = adapter.client.set_xattr(inode, name, value, condition).await;
+            adapter.record_xattr_change(inode, name, value);
+            result
         });
     }
 }
@@ -193,7 +198,7 @@ impl Filesystem for RequestHandler {
 
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
         // After EAGAIN, fuser repeats the interrupt until the request is answered.
-        self.0.interrupts.interrupt(request_id.0).then_some(()).ok_or(Errno::EAGAIN)
+        self.0.pending_requests.interrupt(request_id.0).then_some(()).ok_or(Errno::EAGAIN)
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -223,7 +228,7 @@ impl Filesystem for RequestHandler {
             // With a handle, the kernel needs only the size.
             let attributes = match handle {
                 Some(_) => attributes.await,
-                None => adapter.include_mapped_stores(inode, attributes).await,
+                None => adapter.include_mapped_stores(caller.thread_id, inode, attributes).await,
             };
             adapter.announce_growth(inode).await;
             attributes
@@ -520,10 +525,10 @@ impl Filesystem for RequestHandler {
         if !is_xattr_supported(name) {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
-        let (thread_id, id, name) = (request.pid(), self.get_inode_id(inode), name.to_owned());
+        let (thread_id, id, name) = (request.pid(), self.0.invalidator.to_kernel_id(inode), name.to_owned());
         respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
             // A security module can ask for the label of a new file.
-            adapter.early_creates.wait_for_inode(id).await?;
+            adapter.early_creates.wait_for_inode(adapter.coherence.get_inode_id(id)).await?;
             let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });

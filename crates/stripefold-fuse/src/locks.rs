@@ -11,12 +11,12 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::dispatch::Caller;
+use crate::filesystem::MAX_BACKGROUND_REQUESTS;
 use crate::request_barrier::RequestBarrier;
+use crate::slow_operations::Opcode;
 
 /// How long an interrupted wait tries to take a lock that no owner holds.
 const INTERRUPTED_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-/// Limits the wait for a RELEASE on a mount that always has requests pending.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Adapter {
@@ -47,7 +47,7 @@ impl Adapter {
         tokio::select! {
             biased;
             result = self.client.wait_for_lock(handle, lock) => return result,
-            () = self.interrupts.wait_for_interrupt(caller) => {}
+            () = self.pending_requests.wait_for_interrupt(caller) => {}
         }
         // As on a local file system, a signal does not interrupt an uncontended lock.
         let attempt = self.client.set_lock(handle, lock);
@@ -57,21 +57,35 @@ impl Adapter {
         }
     }
 
-    /// `close` returns when its RELEASE is queued, or before that if readahead of the handle is pending.
-    async fn wait_for_releases(&self, handles: &[FileHandle]) {
-        let runtime = self.client.get_runtime();
+    /// `close` returns when its RELEASE is queued. If readahead of the handle is pending, only the
+    /// reply to the last READ queues it.
+    async fn wait_for_releases(&self, inode: InodeId) {
+        self.wait_for_queued_requests().await;
+        let reads = self
+            .pending_requests
+            .list_requests(|request| matches!(request, (Opcode::Read, id) if id == inode));
+        while reads.iter().any(|id| self.pending_requests.is_pending(*id)) {
+            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL).await;
+        }
+        self.wait_for_queued_requests().await;
+    }
+
+    async fn wait_for_queued_requests(&self) {
+        let is_background =
+            |(opcode, _)| matches!(opcode, Opcode::Read | Opcode::Write | Opcode::Release);
+        let mut barrier = RequestBarrier::default();
         loop {
-            let is_busy = || handles.iter().any(|handle| self.client.is_handle_busy(*handle));
-            let was_busy = is_busy();
-            let mut barrier = RequestBarrier::default();
-            let is_paused = || self.invalidator.get_admission().has_waiters(Gate::Transfers);
-            while !barrier.has_passed(&self.readers) || is_paused() {
-                runtime.sleep(RELEASE_CHECK_INTERVAL).await;
+            if barrier.has_passed(&self.readers) {
+                // At this limit the kernel keeps further background requests in a second queue.
+                let is_delayed = self.pending_requests.list_requests(is_background).len()
+                    >= MAX_BACKGROUND_REQUESTS.into()
+                    || self.invalidator.get_admission().has_waiters(Gate::Transfers);
+                if !is_delayed {
+                    return;
+                }
+                barrier = RequestBarrier::default();
             }
-            if !was_busy && !is_busy() {
-                return;
-            }
-            runtime.sleep(RELEASE_CHECK_INTERVAL).await;
+            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL).await;
         }
     }
 }
@@ -95,12 +109,13 @@ impl KernelFiles for MountFiles {
         })
     }
 
-    fn wait_for_releases(&self, handles: Vec<FileHandle>) -> BoxFuture<'static, ()> {
+    fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()> {
         let adapter = self.0.upgrade();
         Box::pin(async move {
             let Some(adapter) = adapter else { return };
-            let releases = adapter.wait_for_releases(&handles);
-            drop(adapter.client.get_runtime().run_with_timeout(RELEASE_TIMEOUT, releases).await);
+            let timeout = adapter.client.get_cluster().get_settings().request_timeout;
+            let releases = adapter.wait_for_releases(inode);
+            drop(adapter.client.get_runtime().run_with_timeout(timeout, releases).await);
         })
     }
 }

@@ -42,8 +42,19 @@ pub const CHOWN_CALLS: &[c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_lchown,
 ];
+/// Has this number on all architectures, and no constant in `libc`.
+const SYS_GETXATTRAT: c_long = 464;
 pub const GETXATTR_CALLS: &[c_long] =
-    &[libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr];
+    &[libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr, SYS_GETXATTRAT];
+pub const STAT_CALLS: &[c_long] = &[
+    libc::SYS_statx,
+    libc::SYS_fstat,
+    libc::SYS_newfstatat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_stat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lstat,
+];
 
 /// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
 pub struct ProcessTable {
@@ -128,10 +139,17 @@ impl ProcessTable {
         thread_id: ThreadId,
         numbers: &[c_long],
     ) -> bool {
+        self.find_system_call(runtime, thread_id)
+            .await
+            .is_some_and(|number| numbers.contains(&number))
+    }
+
+    /// The number of the call in which the thread waits for a reply.
+    pub async fn find_system_call(&self, runtime: &Runtime, thread_id: ThreadId) -> Option<c_long> {
         loop {
             let line = self.read_file(thread_id, "syscall").unwrap_or_default();
             if !line.starts_with("running") {
-                return Registers::parse(&line).is_some_and(|call| numbers.contains(&call.number));
+                return Registers::parse(&line).map(|call| call.number);
             }
             // The thread has sent its request, but is not blocked yet.
             runtime.sleep(SYSTEM_CALL_POLL_INTERVAL).await;

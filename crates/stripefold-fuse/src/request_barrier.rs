@@ -7,10 +7,15 @@ use crate::readers::Readers;
 
 /// How long a thread is given to reach its handler if `/proc` does not show its state.
 const UNOBSERVED_DELAY: Duration = Duration::from_millis(100);
+/// Exceeds the length of the kernel's queue, which has one request per caller and the background
+/// requests. The queue is FIFO, so it need not become empty.
+const MAX_QUEUE_LENGTH: u64 = 1 << 15;
 
 #[derive(Default)]
 pub struct RequestBarrier {
-    /// Set once the kernel's queue was empty: that time, and the handler count of each thread that
+    /// The handlers that all threads had completed at the first check.
+    initial_handler_count: Option<u64>,
+    /// Set once the queued requests are read: that time, and the handler count of each thread that
     /// can still have a request from before it.
     threads: Option<(Instant, Vec<(usize, u64)>)>,
 }
@@ -41,7 +46,9 @@ pub fn list_reader_threads() -> impl Iterator<Item = ReaderStatus> {
 impl RequestBarrier {
     /// Call repeatedly until it returns true.
     pub fn has_passed(&mut self, readers: &Readers) -> bool {
-        if self.threads.is_none() && readers.has_request() {
+        let total_count = readers.get_handler_counts().iter().sum();
+        let handled_count = total_count - *self.initial_handler_count.get_or_insert(total_count);
+        if self.threads.is_none() && handled_count < MAX_QUEUE_LENGTH && readers.has_request() {
             return false;
         }
         let handler_counts = readers.get_handler_counts();

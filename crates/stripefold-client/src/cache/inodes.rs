@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::{AccessTime, ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId};
 
 use super::ShardCache;
-use crate::Validity;
+use crate::{AttributeReply, Validity};
 
 const MAX_EXTENT_PAGES_PER_INODE: usize = 64;
 
@@ -184,6 +184,13 @@ impl ShardCache {
         });
         let key = inode.get_lease_key().filter(|_| is_current && inode.link_count > 0);
         key.map(|key| self.create_validity(key)).unwrap_or_default()
+    }
+
+    /// Like [`Self::find_inode`], with the lease that covers its mode, owner and ACLs.
+    pub fn find_leased_permissions(&mut self, id: InodeId) -> Option<AttributeReply> {
+        let inode = self.find_inode(id)?;
+        let validity = self.create_validity(inode.get_lease_key()?);
+        Some(AttributeReply { inode, validity })
     }
 
     /// The extended attributes of this version of the inode.

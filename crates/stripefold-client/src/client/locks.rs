@@ -101,11 +101,6 @@ impl Client {
         result.inspect_err(|_| self.0.metadata.page_cache.discard_version(inode))
     }
 
-    /// True while a call on the handle is running.
-    pub fn is_handle_busy(&self, id: FileHandle) -> bool {
-        self.0.file_handles.get(id.0).is_ok_and(|handle| Arc::strong_count(&handle) > 2)
-    }
-
     /// Releases the POSIX locks of the process that closes a descriptor of `id`.
     pub(super) fn flush_locks(&self, inode: InodeId, id: FileHandle, lock_owner: u64) {
         let Some(locks) = self.0.locks.find_inode(inode) else { return };

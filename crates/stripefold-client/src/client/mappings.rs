@@ -117,6 +117,13 @@ impl Client {
         Some(*self.0.open_inodes.find(inode)?.mappings.permissions.lock())
     }
 
+    /// The kernel will ignore the last reply about `inode`, and so keep `permissions`.
+    pub fn restore_reported_permissions(&self, inode: InodeId, permissions: Permissions) {
+        if let Some(open) = self.0.open_inodes.find(inode) {
+            *open.mappings.permissions.lock() = permissions;
+        }
+    }
+
     /// Like [`Self::read`], for whole pages that the kernel caches.
     pub async fn load_pages(
         &self,

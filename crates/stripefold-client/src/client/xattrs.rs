@@ -9,6 +9,7 @@ use stripefold_protocol::{
 };
 
 use super::Client;
+use crate::{AttributeReply, Validity};
 
 impl Client {
     /// Fails with `NoData` for an absent attribute.
@@ -29,9 +30,18 @@ impl Client {
         inode.security.get_value(xattr, inode.mode)
     }
 
-    /// The committed value, if a lease covers it. Sends no message.
-    pub fn find_leased_acl(&self, id: InodeId, xattr: SecurityXattr) -> Option<Result<Bytes>> {
-        self.0.metadata.find_inode(id).map(|inode| inode.security.get_value(xattr, inode.mode))
+    /// The current ACL of `id`, if a lease covers it. Sends no message.
+    pub fn find_leased_acl(
+        &self,
+        id: InodeId,
+        xattr: SecurityXattr,
+    ) -> Option<(Result<Bytes>, Validity)> {
+        let AttributeReply { inode, validity } = self
+            .0
+            .metadata
+            .access_cache(id.get_shard(), |cache| cache.find_leased_permissions(id))?;
+        let inode = self.overlay_inode(inode);
+        Some((inode.security.get_value(xattr, inode.mode), validity))
     }
 
     pub async fn list_xattrs(&self, id: InodeId) -> Result<Vec<Bytes>> {
@@ -72,9 +82,12 @@ impl Client {
         self.0.metadata.mutate(inode.get_shard(), operation).await.map(drop)
     }
 
-    /// The current inode with this client's uncommitted changes.
     async fn get_overlaid_inode(&self, id: InodeId) -> Result<Arc<Inode>> {
-        let inode = self.0.metadata.get_inode(id).await?;
-        Ok(if inode.kind == FileKind::Regular { self.0.files.overlay(inode).0 } else { inode })
+        Ok(self.overlay_inode(self.0.metadata.get_inode(id).await?))
+    }
+
+    /// Adds this client's uncommitted changes to `inode`.
+    fn overlay_inode(&self, inode: Arc<Inode>) -> Arc<Inode> {
+        if inode.kind == FileKind::Regular { self.0.files.overlay(inode).0 } else { inode }
     }
 }

@@ -35,9 +35,9 @@ pub trait KernelFiles: Send + Sync + 'static {
     /// Completes once the client has received the earlier stores to shared mappings of `inode`.
     fn write_back_pages(&self, inode: InodeId) -> BoxFuture<'static, ()>;
 
-    /// Completes once the client has received the release of each of `handles` whose last
+    /// Completes once the client has received the release of each handle of `inode` whose last
     /// descriptor is closed by now.
-    fn wait_for_releases(&self, handles: Vec<FileHandle>) -> BoxFuture<'static, ()>;
+    fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()>;
 }
 
 pub(crate) struct Locks {
@@ -178,11 +178,9 @@ impl InodeLocks {
     /// Completes once no lock that `is_selected` accepts belongs to a handle that is closed by now.
     async fn wait_for_releases(&self, is_selected: impl Fn(&FileLock) -> bool) {
         let Some(kernel) = self.locks.kernel.get() else { return };
-        let mut handles = Vec::new();
-        let is_closing = |held: &&HeldLock| held.is_flushed && is_selected(&held.lock);
-        handles.extend(self.state.lock().held.iter().filter(is_closing).map(|held| held.handle));
-        if !handles.is_empty() {
-            kernel.wait_for_releases(handles).await;
+        let is_closing = |held: &HeldLock| held.is_flushed && is_selected(&held.lock);
+        if self.state.lock().held.iter().any(is_closing) {
+            kernel.wait_for_releases(self.id).await;
         }
     }
 }

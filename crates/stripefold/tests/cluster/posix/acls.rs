@@ -1,5 +1,7 @@
 //! POSIX ACLs and file capabilities, compared with the local file system.
 
+use std::path::Path;
+
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
@@ -103,6 +105,39 @@ fn setgid_without_group_execute_survives_only_changes_by_the_group_or_root() {
     compare_steps(&steps, "stat -c %a f");
 }
 
+fn read_access_acl(path: &Path) -> rustix::io::Result<Vec<u8>> {
+    let mut buffer = [0; 256];
+    rustix::fs::getxattr(path, "system.posix_acl_access", &mut buffer)
+        .map(|length| buffer[..length].to_vec())
+}
+
+#[test]
+fn getxattr_and_permission_checks_follow_repeated_changes_of_another_mount() {
+    if !check_root() {
+        return;
+    }
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    // The names that `b` uses keep their lease, so no LOOKUP drops the kernel's ACL.
+    run_script(
+        &a,
+        "mkdir -m 755 directory origin; install -m 644 /dev/null origin/f; ln origin/f file",
+    );
+    for name in ["directory", "file"] {
+        warm_caches(|| assert!(b.join(name).exists()));
+        for round in 0..12 {
+            let options = ["-m u:1001:-", "-m u:1001:r", "-b"][round % 3];
+            run_script(&a, &format!("setfacl {options} {name}"));
+            let context = format!("round {round}: setfacl {options} {name}");
+            assert_eq!(read_access_acl(&b.join(name)), read_access_acl(&a.join(name)), "{context}");
+            if round >= 6 {
+                let script = format!("setpriv --reuid 1001 test -r {name} || echo denied");
+                assert_eq!(run_script(&b, &script) == "denied", round % 3 == 0, "{context}");
+            }
+        }
+    }
+}
+
 #[test]
 fn getxattr_without_a_stat_shows_the_acl_of_another_mount() {
     let cluster = TestCluster::start();
@@ -111,11 +146,7 @@ fn getxattr_without_a_stat_shows_the_acl_of_another_mount() {
     let count_requests = || cluster.read_metric("mount-1", "stripefold_fuse_requests_total");
     for (index, options) in (1..).zip(["-m u:1001:r", "-m u:1002:w", "-b", "-m u:1003:x"]) {
         let path = format!("{index}/inode");
-        let read_acl = |mount: &std::path::Path| {
-            let mut buffer = [0; 256];
-            rustix::fs::getxattr(mount.join(&path), "system.posix_acl_access", &mut buffer)
-                .map(|length| buffer[..length].to_vec())
-        };
+        let read_acl = |mount: &Path| read_access_acl(&mount.join(&path));
         wait_until("the kernel has cached the attributes and the ACL", || {
             let previous_count = count_requests();
             drop((b.join(&path).metadata(), read_acl(&b)));

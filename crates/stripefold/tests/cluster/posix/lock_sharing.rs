@@ -41,6 +41,24 @@ fn closed_lock_is_free_at_once_on_both_mounts() {
 }
 
 #[test]
+fn closed_lock_is_free_although_stalled_readahead_delays_its_release() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(b, generate_content(1, 1 << 20)).unwrap();
+    let [holder, contender] = [(); 2].map(|()| File::open(&a).unwrap());
+    holder.lock().unwrap();
+    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
+    storage_nodes.iter().for_each(|name| cluster.pause_process(name));
+    rustix::fs::fadvise(&holder, 0, None, rustix::fs::Advice::WillNeed).unwrap();
+    close_file(holder).unwrap();
+    let resume_nodes = || {
+        thread::sleep(std::time::Duration::from_millis(1500));
+        storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+    };
+    run_concurrently(|| contender.try_lock(), resume_nodes).0.unwrap();
+}
+
+#[test]
 fn each_of_300_waiters_gets_the_lock_with_a_few_requests() {
     const WAITER_COUNT: usize = 300;
     let cluster = TestCluster::start();

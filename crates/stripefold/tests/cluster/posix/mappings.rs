@@ -126,21 +126,26 @@ fn lock_hands_over_stores_and_growth_to_every_kind_of_read() {
 }
 
 #[test]
-fn permissions_of_a_mapped_file_follow_the_other_mount() {
+fn permissions_and_blocks_of_a_mapped_file_follow_the_other_mount() {
     if !check_root() {
         return;
     }
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
-    let (file, _mapping) = create_mapped_file(&a, PAGE_LENGTH);
+    let (file, mapping) = create_mapped_file(&a, 6 * PAGE_LENGTH);
     // This path needs no LOOKUP, so only GETATTR can deliver the mode.
     let is_readable = || {
         let mut command = Command::new("test");
         command.args(["-r", "/dev/stdin"]).stdin(file.try_clone().unwrap()).uid(1000).gid(1000);
         command.status().unwrap().success()
     };
-    for mode in [0o644, 0o600, 0o644] {
+    for (index, mode) in [0o644, 0o600].repeat(3).into_iter().enumerate() {
         fs::set_permissions(&b, fs::Permissions::from_mode(mode)).unwrap();
+        if let Some(page_index) = index.checked_sub(3) {
+            mapping.store_bytes(page_index * PAGE_LENGTH, b"data");
+            let allocated_bytes = file.metadata().unwrap().blocks() as usize * 512;
+            assert_eq!(allocated_bytes, (page_index + 1) * PAGE_LENGTH, "mode {mode:o}");
+        }
         assert_eq!(is_readable(), mode == 0o644, "mode {mode:o}");
     }
 }

@@ -58,6 +58,7 @@ impl Guard {
             LeaseKey::Attributes(_) => Permission::Inspect,
             LeaseKey::Contents(_) => Permission::Search,
             LeaseKey::Exclusive(_) => Permission::Own,
+            LeaseKey::Removal(..) => return Ok(false),
         };
         self.is_directory_permitted(scope, key.get_directory(), permission).await
     }

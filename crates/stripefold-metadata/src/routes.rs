@@ -292,8 +292,11 @@ fn add_query_routes(routes: &mut Routes<'_>) {
             leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
             let query_leader = leader.clone();
             let entry = leader.query(move |reader| {
-                query_leader.check_no_logged_changes(reader, directory, cache)?;
-                let entry = reader.look_up(directory, name.clone())?;
+                let entry = reader.look_up(directory, name.clone());
+                let found = entry.as_ref().ok().and_then(|entry| entry.value.as_ref());
+                let file = found.map(|found| found.entry.inode);
+                query_leader.check_no_logged_file(reader, directory, file, cache)?;
+                let entry = entry?;
                 let inode = entry.value.iter().flat_map(|found| &found.inode);
                 query_leader.check_no_logged_attributes(reader, inode, cache)?;
                 Ok(entry)
@@ -359,6 +362,12 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                 page.entries.iter_mut().for_each(|(_, found)| found.is_hidden = true);
             };
             leader.expose_entries(directory, page.await?, mark_hidden).await
+        },
+    );
+    routes.add(
+        |request: &ReadFileBlock| request.shard,
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.read_file_block(&request)).await
         },
     );
     routes.add(

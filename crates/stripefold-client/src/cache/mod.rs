@@ -14,6 +14,7 @@ mod names;
 mod overlay;
 mod ownership;
 mod refusals;
+mod removal_leases;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,7 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Revocation};
+use stripefold_protocol::metadata::{ApplyLog, Grant, InodeBlock, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
 use self::directory_attributes::DirectoryState;
@@ -81,6 +82,7 @@ pub(crate) enum CacheRequest {
     /// Send batches until [`ShardCache::take_lease_batch`] returns `None`.
     SendLeaseBatches,
     FetchListing(Partition),
+    FetchFileBlock(InodeId, InodeBlock),
     RefreshDirectory(InodeId),
     /// Call [`ShardCache::maintain_write_leases`] periodically until it returns false.
     MaintainWriteLeases,
@@ -107,6 +109,7 @@ pub(crate) struct ShardCache {
     changing_inodes: FxHashMap<InodeId, u32>,
     log: OperationLog,
     write_leases: WriteLeases,
+    removal_leases: removal_leases::RemovalLeases,
     owned_trees: ownership::OwnedTrees,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their scope at once,
@@ -184,6 +187,7 @@ impl ShardCache {
             changing_inodes: FxHashMap::default(),
             log: OperationLog::default(),
             write_leases: WriteLeases::default(),
+            removal_leases: Default::default(),
             owned_trees: Default::default(),
             last_revocation_index: 0,
             recent_splits: FxHashMap::default(),
@@ -240,7 +244,7 @@ impl ShardCache {
     }
 
     fn drop_items(&mut self, key: LeaseKey) {
-        let has_items = !matches!(key, LeaseKey::Exclusive(_));
+        let has_items = !key.is_write_lease();
         let Some(scope) = self.scopes.get_mut(&key).filter(|_| has_items) else { return };
         self.min_index = self.own_index;
         scope.names.clear(self.own_index);

@@ -120,7 +120,8 @@ impl ShardCache {
     /// False if another client can have replaced the unconfirmed changes in `directory`.
     pub(super) fn is_overlay_valid(&mut self, directory: InodeId) -> bool {
         let grants = self.log.overlay.directories.get(&directory).map(|pending| pending.grants);
-        grants.is_none_or(|grants| grants == self.find_read_grants(directory))
+        grants
+            .is_none_or(|grants| grants[0].is_some() && grants == self.find_read_grants(directory))
     }
 
     pub fn has_logged_name(&self, directory: InodeId, name: &Name) -> bool {

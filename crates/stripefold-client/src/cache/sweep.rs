@@ -34,7 +34,7 @@ impl ShardCache {
     pub fn evict_scope(&mut self, key: LeaseKey) {
         self.drop_items(key);
         self.revoke_kernel_lease(key);
-        let is_in_use = matches!(key, LeaseKey::Exclusive(directory) if self.log.overlay.has_directory(directory));
+        let is_in_use = key.is_write_lease() && self.log.overlay.has_directory(key.get_directory());
         let Some(scope) = self.scopes.get_mut(&key) else { return };
         if scope.is_requested || is_in_use {
             scope.last_used = Instant::default();
@@ -64,7 +64,7 @@ impl ShardCache {
             let expiry_time = scope.last_used + idle_timeout;
             let has_useless_items = scope.grant.is_none()
                 && !scope.is_requested
-                && matches!(key, LeaseKey::Contents(_))
+                && matches!(key, LeaseKey::Contents(id) if !self.removal_leases.has_burst(id))
                 && scope.charge.byte_count > UNIT_BYTES;
             if scope.last_used == Instant::default() || expiry_time <= now {
                 unused_keys.push(key);

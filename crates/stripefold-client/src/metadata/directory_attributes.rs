@@ -6,17 +6,14 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rustc_hash::FxHashSet;
-use stripefold_protocol::metadata::{GetPartitionReport, LeaseKey, PartitionAttributes};
+use stripefold_protocol::metadata::{
+    GetPartitionReport, HotThreshold, LeaseKey, PartitionAttributes,
+};
 use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId, Timestamp};
 
 use super::Metadata;
 use crate::{AttributeReply, Validity};
 
-/// A directory is hot if at least so many clients have made at least so many recent changes.
-const HOT_THRESHOLD: (usize, usize) = (3, 8);
-/// The exact times of a split directory cost a request per partition, so two busy clients suffice.
-const SPLIT_HOT_THRESHOLD: (usize, usize) = (2, 32);
 /// Partitions are asked in growing batches, since the first few show a hot directory.
 const FIRST_BATCH_LENGTH: usize = 8;
 const BATCH_GROWTH_FACTOR: usize = 4;
@@ -30,12 +27,8 @@ struct Report {
 
 fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
     let writers = reports.iter().flat_map(|report| &report.recent_writers);
-    let change_count = writers.clone().count();
-    let writer_count = writers.collect::<FxHashSet<_>>().len();
-    let is_reached = |(min_writer_count, min_change_count)| {
-        writer_count >= min_writer_count && change_count >= min_change_count
-    };
-    is_reached(HOT_THRESHOLD) || !inode.partitions.is_empty() && is_reached(SPLIT_HOT_THRESHOLD)
+    HotThreshold::GENERAL.is_reached(writers.clone())
+        || !inode.partitions.is_empty() && HotThreshold::SPLIT.is_reached(writers)
 }
 
 /// Completes the inode of a split directory with the attributes of all its partitions.

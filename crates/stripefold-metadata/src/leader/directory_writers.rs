@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{GetPartitionReport, PartitionReport, Versioned};
+use stripefold_protocol::metadata::{GetPartitionReport, HotThreshold, PartitionReport, Versioned};
 use stripefold_protocol::{CacheId, InodeId, Result};
 
 use super::Leader;
 
 const RECENT_PERIOD: Duration = Duration::from_millis(200);
 const MAX_CHANGE_COUNT: usize = 32;
+/// Keeps one batch of logged operations from displacing the changes of all other caches.
+const MAX_CHANGES_PER_ENTRY: usize = 4;
 
 /// The latest changes of each directory, oldest first.
 #[derive(Default)]
@@ -20,7 +22,8 @@ pub struct DirectoryWriters(FxHashMap<InodeId, VecDeque<(Instant, CacheId)>>);
 
 impl DirectoryWriters {
     pub fn record_changes(&mut self, now: Instant, changes: &[(InodeId, CacheId)]) {
-        for &(directory, cache) in changes {
+        let runs = changes.chunk_by(PartialEq::eq);
+        for &(directory, cache) in runs.flat_map(|run| run.iter().take(MAX_CHANGES_PER_ENTRY)) {
             let history = self.0.entry(directory).or_default();
             if history.len() == MAX_CHANGE_COUNT {
                 history.pop_front();
@@ -47,18 +50,25 @@ impl Leader {
         GetPartitionReport { directory, cache, .. }: GetPartitionReport,
     ) -> Result<Versioned<PartitionReport>> {
         let leader = self.clone();
-        let query = self.query(move |reader| {
+        self.query(move |reader| {
             leader.check_no_logged_times(reader, directory, cache)?;
+            let recent_writers = leader
+                .directory_writers
+                .lock()
+                .list_recent_writers(leader.runtime.now(), directory);
+            // A client does not use the times of a hot directory.
+            if !HotThreshold::GENERAL.is_reached(recent_writers.iter())
+                && reader.check_no_silent_owner(directory, cache).is_ok()
+            {
+                leader.check_no_logged_changes(reader, directory, cache)?;
+            }
             let is_home = directory.get_shard() == leader.shard;
             Ok(PartitionReport {
                 inode: if is_home { reader.read_inode(directory)? } else { None },
                 attributes: reader.read_partition_attributes(directory)?,
-                recent_writers: Vec::new(),
+                recent_writers,
             })
-        });
-        let mut report = query.await?;
-        report.value.recent_writers =
-            self.directory_writers.lock().list_recent_writers(self.runtime.now(), directory);
-        Ok(report)
+        })
+        .await
     }
 }

@@ -23,7 +23,9 @@ impl Leader {
     ) -> Result<()> {
         let deadline = self.runtime.now() + READER_TIMEOUT;
         for (key, grant) in keys.iter().zip(grants).filter(|(_, grant)| grant.is_some()) {
-            let LeaseKey::Exclusive(directory) = *key else { continue };
+            let (LeaseKey::Exclusive(directory) | LeaseKey::Removal(directory, _)) = *key else {
+                continue;
+            };
             let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
             let revocations = self.wait_for_revocations(&read_keys, cache);
             match self.runtime.run_until(deadline, revocations).await {
@@ -50,14 +52,30 @@ impl Leader {
                 Some(directory) if directory == inode.id => {
                     self.check_no_logged_times(reader, directory, cache)
                 }
-                Some(directory) => self.check_no_logged_changes(reader, directory, cache),
+                Some(directory) => {
+                    self.check_no_logged_file(reader, directory, Some(inode.id), cache)
+                }
                 None => Ok(()),
             });
         }
         result
     }
 
-    /// Like [`Self::check_no_logged_changes`], for the attributes of `directory`. Those of a silent
+    /// Like [`Self::check_no_logged_changes`], but ignores the removal leases that do not cover `file`.
+    pub fn check_no_logged_file(
+        self: &Arc<Self>,
+        reader: Reader<'_>,
+        directory: InodeId,
+        file: Option<InodeId>,
+        cache: CacheId,
+    ) -> Result<()> {
+        match reader.has_other_file_writer(directory, file, cache) {
+            true => self.check_no_logged_changes(reader, directory, cache),
+            false => reader.check_no_silent_owner(directory, cache),
+        }
+    }
+
+    /// Like [`Self::check_no_logged_file`], for the attributes of `directory`. Those of a silent
     /// owner's root can be read, since a takeover needs its path.
     pub fn check_no_logged_times(
         self: &Arc<Self>,
@@ -65,7 +83,7 @@ impl Leader {
         directory: InodeId,
         cache: CacheId,
     ) -> Result<()> {
-        match self.check_no_logged_changes(reader, directory, cache) {
+        match self.check_no_logged_file(reader, directory, None, cache) {
             Err(Error::Posix(Errno::Busy)) if reader.state.owned_trees.contains_key(&directory) => {
                 Ok(())
             }
@@ -111,18 +129,21 @@ impl Leader {
     }
 
     async fn end_exclusive_lease(self: &Arc<Self>, directory: InodeId) -> Result<()> {
-        let key = LeaseKey::Exclusive(directory);
+        // One entry revokes all write leases of a directory, and none is granted until they have ended.
         let list_revocations = || -> Vec<_> {
-            self.read(|reader| {
-                reader.state.leases.list_key_revocations(key, Default::default()).collect()
+            self.read(|Reader { state, .. }| {
+                let keys = state.leases.list_write_keys(directory).into_iter();
+                keys.flat_map(|key| state.leases.list_key_revocations(key, Default::default()))
+                    .collect()
             })
         };
         if list_revocations().is_empty() {
             self.propose(Command::RecallExclusiveLease(directory)).await?;
         }
         let revocations = list_revocations();
-        let last_index = revocations.last().map_or(0, |(_, revocation)| revocation.index);
-        self.wait_for_key(key, last_index, None).await?;
+        for (_, revocation) in &revocations {
+            self.wait_for_key(revocation.key, revocation.index, None).await?;
+        }
         // The blocked requests are refused as soon as the end of the owner's term is logged.
         if self.read(|reader| reader.state.owned_leases.contains_key(&directory))
             && !revocations

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use stripefold_protocol::metadata::{AttributeChanges, FileChange, LeaseKey, ReservedFile};
+use stripefold_protocol::metadata::{
+    AttributeChanges, FileChange, InodeBlock, LeaseKey, ReservedFile,
+};
 use stripefold_protocol::{CacheId, Errno, Error, FileKind, Inode, InodeId, Result, SessionId};
 
 use super::directories::{NameState, PartitionStatus};
 use super::{Applier, Contention, Reader};
 
-const RESERVED_INODE_NUMBER_COUNT: u64 = 4096;
 /// A client also requests leases that it may not use, so a directory with more readers keeps them.
 const MAX_REVOKED_READER_COUNT: usize = 8;
 
@@ -21,18 +22,31 @@ pub fn find_covering_directory(inode: &Inode) -> Option<InodeId> {
 }
 
 impl Reader<'_> {
+    /// The holder of any write lease of `directory`.
     pub fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
-        let (leases, key) = (&self.state.leases, LeaseKey::Exclusive(directory));
+        self.list_write_holders(directory).next()
+    }
+
+    fn list_write_holders(&self, directory: InodeId) -> impl Iterator<Item = (SessionId, CacheId)> {
+        let keys = self.state.leases.list_write_keys(directory);
+        keys.into_iter().filter_map(|key| self.find_write_holder(key))
+    }
+
+    pub(super) fn find_write_holder(&self, key: LeaseKey) -> Option<(SessionId, CacheId)> {
+        let leases = &self.state.leases;
         leases.list_holders(key).next().or_else(|| leases.list_revoked_holders(key).next())
     }
 
     /// True if another cache than `cache` can have logged operations in `directory`.
     pub fn has_other_exclusive_holder(&self, directory: InodeId, cache: CacheId) -> bool {
-        self.find_exclusive_holder(directory).is_some_and(|(_, holder)| holder != cache)
+        self.list_write_holders(directory).any(|(_, holder)| holder != cache)
     }
 
-    /// The read leases that the write lease of `directory` excludes.
-    fn list_excluded_keys(&self, directory: InodeId) -> Result<Vec<LeaseKey>> {
+    /// The read leases that the write lease `key` excludes.
+    fn list_excluded_keys(&self, key: LeaseKey) -> Result<Vec<LeaseKey>> {
+        let LeaseKey::Exclusive(directory) = key else {
+            return Ok(vec![LeaseKey::Contents(key.get_directory())]);
+        };
         let is_split = self.find_partition(directory)?.is_some_and(|part| !part.shards.is_empty());
         let attributes_key = (!is_split).then_some(LeaseKey::Attributes(directory));
         Ok(attributes_key.into_iter().chain([LeaseKey::Contents(directory)]).collect())
@@ -52,38 +66,58 @@ impl Applier<'_> {
         if reader.check_no_silent_owner(directory, cache).is_err() {
             return Ok(false);
         }
-        let list_excluded_keys = || match self.is_format_1 {
+        let list_excluded_keys = |write_key| match self.is_format_1 {
             true => Ok(vec![LeaseKey::Contents(directory)]),
-            false => reader.list_excluded_keys(directory),
+            false => reader.list_excluded_keys(write_key),
         };
-        if key != LeaseKey::Exclusive(directory) {
-            return Ok(!reader.has_other_exclusive_holder(directory, cache)
-                || !list_excluded_keys()?.contains(&key));
-        }
+        let is_free = match key {
+            LeaseKey::Contents(_) => {
+                return Ok(!reader.has_other_exclusive_holder(directory, cache));
+            }
+            LeaseKey::Attributes(_) => {
+                return Ok(!reader.has_other_file_writer(directory, None, cache)
+                    || !list_excluded_keys(LeaseKey::Exclusive(directory))?.contains(&key));
+            }
+            LeaseKey::Exclusive(_) => {
+                reader.list_write_holders(directory).all(|holder| holder == (session, cache))
+                    && !leases
+                        .list_write_keys(directory)
+                        .into_iter()
+                        .any(|key| leases.has_revocations(key))
+            }
+            LeaseKey::Removal(..) => reader.is_removal_lease_free(key),
+        };
+        // A removal lease validates only later reads, which do not return a locked entry.
+        let is_removal = matches!(key, LeaseKey::Removal(..));
         let max_holder_count = if self.is_format_1 { 1 } else { 1 + MAX_REVOKED_READER_COUNT };
         // A pending revocation of the requester's own lease means that its cache can lack a change.
-        let is_cache_current = list_excluded_keys()?.into_iter().all(|key| {
+        let is_cache_current = list_excluded_keys(key)?.into_iter().all(|key| {
             leases.list_holders(key).nth(max_holder_count).is_none()
-                && leases.list_holders(key).any(|holder| holder == (session, cache))
-                && (leases.list_revoked_holders(key))
-                    .all(|holder| !self.is_format_1 && holder.0 != session && holder.1 != cache)
+                && (is_removal
+                    || leases.list_holders(key).any(|holder| holder == (session, cache))
+                        && (leases.list_revoked_holders(key)).all(|holder| {
+                            !self.is_format_1 && holder.0 != session && holder.1 != cache
+                        }))
         });
         let Some(partition) = reader.find_partition(directory)? else { return Ok(false) };
         Ok(is_cache_current
-            && leases.list_holders(key).all(|holder| holder == (session, cache))
-            && !leases.has_revocations(key)
+            && is_free
             && !self.state.captures.is_write_lease_frozen(directory)
             && partition.status == PartitionStatus::Open
-            && partition.locked_entry_count == 0
+            && (is_removal || partition.locked_entry_count == 0)
             && reader.find_fence(directory)?.is_none()
             && !partition.is_read_only
             && !partition.is_too_large(self.state.header.configuration))
     }
 
     /// The leader delays the grant of the write lease until these revocations are complete.
-    pub(super) fn revoke_read_leases(&mut self, directory: InodeId, writer: CacheId) -> Result<()> {
-        if !self.is_format_1 {
-            for key in self.get_reader().list_excluded_keys(directory)? {
+    pub(super) fn revoke_read_leases(
+        &mut self,
+        granted_key: LeaseKey,
+        writer: CacheId,
+    ) -> Result<()> {
+        if granted_key.is_write_lease() && !self.is_format_1 {
+            for key in self.get_reader().list_excluded_keys(granted_key)? {
                 self.revoke_holders(key, Some(writer));
             }
         }
@@ -91,17 +125,20 @@ impl Applier<'_> {
     }
 
     pub(super) fn reserve_inode_numbers(&mut self) -> Range<u64> {
-        let start = self.state.header.last_inode_number + 1;
-        self.state.header.last_inode_number += RESERVED_INODE_NUMBER_COUNT;
-        start..start + RESERVED_INODE_NUMBER_COUNT
+        let alignment = if self.is_format_1 { 1 } else { InodeBlock::LENGTH };
+        let start = (self.state.header.last_inode_number + 1).next_multiple_of(alignment);
+        self.state.header.last_inode_number = start + InodeBlock::LENGTH - 1;
+        start..start + InodeBlock::LENGTH
     }
 
     pub(super) fn recall_exclusive_lease(&mut self, directory: InodeId) {
-        self.revoke_holders(LeaseKey::Exclusive(directory), None);
+        for key in self.state.leases.list_write_keys(directory) {
+            self.revoke_holders(key, None);
+        }
         self.events.recalled_directories.push(directory);
     }
 
-    /// Recalls the exclusive lease of `directory`, unless `exempt_cache` holds it, and then fails
+    /// Recalls the write leases of `directory`, unless `exempt_cache` holds all, and then fails
     /// with `Conflict`. Fails with `Busy` if a silent owner has the directory.
     pub(super) fn check_no_exclusive_lease(
         &mut self,
@@ -109,8 +146,9 @@ impl Applier<'_> {
         exempt_cache: Option<CacheId>,
     ) -> Result<()> {
         self.get_reader().check_no_silent_owner(directory, self.cache)?;
-        let holder = self.get_reader().find_exclusive_holder(directory);
-        let Some((_, holder)) = holder.filter(|(_, holder)| Some(*holder) != exempt_cache) else {
+        let is_other = |(_, holder): &(SessionId, CacheId)| Some(*holder) != exempt_cache;
+        let Some((_, holder)) = self.get_reader().list_write_holders(directory).find(is_other)
+        else {
             return Ok(());
         };
         if holder != self.cache {
@@ -127,7 +165,10 @@ impl Applier<'_> {
         inode.check_writable()?;
         self.state.captures.check_not_frozen(inode.id)?;
         match find_covering_directory(inode).filter(|_| !self.is_format_1) {
-            Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
+            Some(directory) if directory == inode.id => {
+                self.check_no_exclusive_lease(directory, Some(self.cache))
+            }
+            Some(directory) => self.check_no_other_file_writer(directory, Some(inode.id)),
             None => Ok(()),
         }
     }

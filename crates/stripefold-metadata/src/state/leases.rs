@@ -132,6 +132,19 @@ impl Leases {
         Some(self.holders.get(&(key, session))?.start_index)
     }
 
+    /// The write leases of `directory` that are held or have a pending revocation.
+    pub fn list_write_keys(&self, directory: InodeId) -> BTreeSet<LeaseKey> {
+        let exclusive_key = LeaseKey::Exclusive(directory);
+        let ranges = [exclusive_key..=exclusive_key, LeaseKey::get_removal_range(directory)];
+        let list_keys = |(first, last)| {
+            let (min, max) = (SessionId(0), SessionId(u64::MAX));
+            let held = self.holders.range((first, min)..=(last, max)).map(|(row, _)| row.0);
+            let revoked = self.revocations_by_key.range((first, 0, min)..=(last, u64::MAX, max));
+            held.chain(revoked.map(|row| row.0))
+        };
+        ranges.into_iter().flat_map(|range| list_keys(range.into_inner())).collect()
+    }
+
     /// The session and cache of each holder of `key`.
     pub(super) fn list_holders(&self, key: LeaseKey) -> impl Iterator<Item = (SessionId, CacheId)> {
         let rows = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));
@@ -185,7 +198,9 @@ fn update_set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_present: bool) {
 impl Reader<'_> {
     /// Returns [`Grant::entry_count`] and [`Grant::unchanged_duration`] at the time `now`.
     fn describe_contents(&self, key: LeaseKey, now: Timestamp) -> Result<(u64, Duration)> {
-        let LeaseKey::Contents(directory) = key else { return Ok(Default::default()) };
+        let (LeaseKey::Contents(directory) | LeaseKey::Removal(directory, _)) = key else {
+            return Ok(Default::default());
+        };
         let Some(partition) = self.find_partition(directory)? else {
             return Ok(Default::default());
         };
@@ -235,8 +250,8 @@ impl Applier<'_> {
             let last_change = leases.recent_changes.get(&key).copied();
             let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
             let mut owned_tree = None;
+            self.revoke_read_leases(key, cache)?;
             if let LeaseKey::Exclusive(directory) = key {
-                self.revoke_read_leases(directory, cache)?;
                 owned_tree = self.record_owned_lease(directory, session)?;
             }
             Ok(Some(Grant {

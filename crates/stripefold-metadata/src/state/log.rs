@@ -83,7 +83,13 @@ impl Applier<'_> {
             self.time = self.time.max(inode.ctime);
         }
         for directory in directories {
-            self.cache = self.get_reader().find_writer(directory, session, grant_index)?;
+            let find_writer = |key| self.get_reader().find_writer(key, session, grant_index);
+            self.cache = match find_writer(LeaseKey::Exclusive(directory)) {
+                Err(_) if matches!(change, LoggedChange::Remove { .. }) => {
+                    find_writer(LeaseKey::for_removal(directory, id))?
+                }
+                result => result?,
+            };
         }
         match change {
             LoggedChange::Create { directory, name, inode } => {
@@ -153,17 +159,11 @@ impl Reader<'_> {
         is_expected.then_some(state).ok_or(Errno::Stale.into())
     }
 
-    /// The cache for which `session` has held the write lease of `directory` since `grant_index`.
-    fn find_writer(
-        &self,
-        directory: InodeId,
-        session: SessionId,
-        grant_index: u64,
-    ) -> Result<CacheId> {
+    /// The cache for which `session` has held the write lease `key` since `grant_index`.
+    fn find_writer(&self, key: LeaseKey, session: SessionId, grant_index: u64) -> Result<CacheId> {
         // A delayed request can have acquired the lease again after its end.
-        let start_index =
-            self.state.leases.find_start_index(LeaseKey::Exclusive(directory), session);
-        match self.find_exclusive_holder(directory) {
+        let start_index = self.state.leases.find_start_index(key, session);
+        match self.find_write_holder(key) {
             Some((holder, cache)) if holder == session && start_index <= Some(grant_index) => {
                 Ok(cache)
             }

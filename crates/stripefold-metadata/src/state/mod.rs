@@ -29,6 +29,7 @@ mod prefetch;
 mod queries;
 mod reference_scan;
 mod removal;
+mod removal_leases;
 pub mod repair;
 mod rewrite;
 mod sessions;

@@ -208,3 +208,38 @@ pub struct ShardStatistics {
     /// The shard was rolled back or restored, and deletes nothing until `admin repair` has run.
     pub needs_repair: bool,
 }
+
+/// Lists the files whose removal the holder of [`super::LeaseKey::Removal`] can log. Recalls no lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFileBlock {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    pub block: super::InodeBlock,
+    pub after: Option<Name>,
+}
+define_request!(760, ReadFileBlock => Versioned<FileBlockPage>, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileBlockPage {
+    pub entries: Vec<(Name, FoundEntry)>,
+    /// The `after` of the next request, or `None` at the end of the partition.
+    pub last_name: Option<Name>,
+}
+
+/// A directory is hot if at least so many clients have made at least so many recent changes.
+pub struct HotThreshold {
+    writer_count: usize,
+    change_count: usize,
+}
+
+impl HotThreshold {
+    pub const GENERAL: Self = Self { writer_count: 3, change_count: 8 };
+    /// The exact times of a split directory cost a request per partition, so two busy clients suffice.
+    pub const SPLIT: Self = Self { writer_count: 2, change_count: 32 };
+
+    /// `writers` are from [`PartitionReport::recent_writers`].
+    pub fn is_reached<'a>(&self, writers: impl Iterator<Item = &'a CacheId> + Clone) -> bool {
+        writers.clone().count() >= self.change_count
+            && std::collections::BTreeSet::from_iter(writers).len() >= self.writer_count
+    }
+}

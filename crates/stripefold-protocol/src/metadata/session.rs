@@ -6,7 +6,7 @@
 //! stops reporting revocations that have timed out. It applies a reply's revocations before it
 //! extends the term.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -148,17 +148,54 @@ pub enum LeaseKey {
     /// unless the directory is split, before the shard knows of it. The holder sends its
     /// [log](super::ApplyLog) before it acknowledges a revocation.
     Exclusive(InodeId),
+    /// A write lease that covers only the directory's files in one block, and their present names.
+    /// It permits logging their removal, while other clients change the other names.
+    Removal(InodeId, InodeBlock),
+}
+
+/// The inode numbers of one [`ReserveInodeNumbers`], modulo 2^44.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct InodeBlock(u32);
+
+impl InodeBlock {
+    pub const LENGTH: u64 = 4096;
+}
+
+impl From<InodeId> for InodeBlock {
+    fn from(inode: InodeId) -> Self {
+        Self((inode.get_number() / Self::LENGTH) as u32)
+    }
 }
 
 impl LeaseKey {
+    pub fn for_removal(directory: InodeId, file: InodeId) -> Self {
+        Self::Removal(directory, file.into())
+    }
+
+    pub fn get_removal_range(directory: InodeId) -> RangeInclusive<Self> {
+        Self::Removal(directory, InodeBlock(0))..=Self::Removal(directory, InodeBlock(u32::MAX))
+    }
+
+    pub fn is_write_lease(self) -> bool {
+        matches!(self, Self::Exclusive(_) | Self::Removal(..))
+    }
+
     pub fn get_directory(self) -> InodeId {
-        let (Self::Contents(directory) | Self::Attributes(directory) | Self::Exclusive(directory)) =
-            self;
+        let (Self::Contents(directory)
+        | Self::Attributes(directory)
+        | Self::Exclusive(directory)
+        | Self::Removal(directory, _)) = self;
         directory
     }
 }
 
 impl Inode {
+    /// True for a regular file with one name that the leases of `directory` cover.
+    pub fn is_single_link_file_in(&self, directory: InodeId) -> bool {
+        (self.kind, self.link_count) == (FileKind::Regular, 1)
+            && self.get_lease_key() == Some(LeaseKey::Contents(directory))
+    }
+
     /// The lease, in this inode's shard, under which it may be cached.
     pub fn get_lease_key(&self) -> Option<LeaseKey> {
         match self.kind {

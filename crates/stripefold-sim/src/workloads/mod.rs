@@ -59,6 +59,8 @@ pub enum WorkloadKind {
     WriteBack,
     /// Exclusive creates and renames in an owned tree, while other mounts compete and take it over.
     OwnedTrees,
+    /// All mounts remove their own files from one directory, and read those of the others.
+    SharedRemovals,
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -88,7 +90,8 @@ pub(crate) async fn create_workload(
         WorkloadKind::Snapshots => Arc::new(snapshots::Snapshots::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
-        WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
+        WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root, false)),
+        WorkloadKind::SharedRemovals => Arc::new(write_back::WriteBack::new(root, true)),
     })
 }
 

@@ -19,6 +19,8 @@ const STALL_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) struct WriteBack {
     root: InodeId,
+    /// The files of all jobs are in `root`, so the jobs need removal leases.
+    is_shared: bool,
     jobs: Mutex<Vec<Arc<Mutex<Job>>>>,
 }
 
@@ -60,8 +62,27 @@ impl Job {
 }
 
 impl WriteBack {
-    pub fn new(root: InodeId) -> Self {
-        Self { root, jobs: Mutex::default() }
+    pub fn new(root: InodeId, is_shared: bool) -> Self {
+        Self { root, is_shared, jobs: Mutex::default() }
+    }
+
+    /// Creates the items of a job. Returns their changes and the name that announces them.
+    async fn prepare_job(&self, mount: &SimulatedMount) -> Result<(Vec<Change>, Location)> {
+        let (name, mut changes) =
+            (format!("{:x}", mount.world.generate_in_range(0..u64::MAX)), Vec::new());
+        if !self.is_shared {
+            let directory = mount.make_directory(self.root, name).await?;
+            let directory = mount.make_directory(directory, "private").await?;
+            Self::build_tree(mount, directory, 2, &mut changes).await?;
+            return Ok((changes, create_location(directory, "done")));
+        }
+        for index in 0..mount.world.generate_in_range(8..=20) {
+            let location = create_location(self.root, format!("{name}-{index}"));
+            let inode = mount.make_reserved_file(&location).await?;
+            let (kind, times, denial_time) = (FileKind::Regular, None, None);
+            changes.push(Change { location, inode, kind, is_removal: true, times, denial_time });
+        }
+        Ok((changes, create_location(self.root, name)))
     }
 
     /// Fills `directory`, and adds a change of each new item to `changes`, children first.
@@ -96,13 +117,10 @@ impl WriteBack {
 
     async fn run_job(&self, mount: &SimulatedMount) -> Result<()> {
         let (world, client) = (&mount.world, &mount.client);
-        let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
-        let directory = mount.make_directory(self.root, name).await?;
-        let directory = mount.make_directory(directory, "private").await?;
-        let mut changes = Vec::new();
-        Self::build_tree(mount, directory, 2, &mut changes).await?;
-        let (done_location, is_private) =
-            (create_location(directory, "done"), world.generate_bool(0.5));
+        let (changes, done_location) = self.prepare_job(mount).await?;
+        // A read of one job recalls the removal leases of all.
+        let is_private = world.generate_bool(if self.is_shared { 0.95 } else { 0.5 });
+        let directory = done_location.0;
         let job = Job {
             changes: changes.clone(),
             done_location: done_location.clone(),

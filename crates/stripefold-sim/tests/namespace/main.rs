@@ -16,6 +16,7 @@ mod outages;
 mod owned_trees;
 mod quotas;
 mod races;
+mod removal_leases;
 mod restarts;
 mod scopes;
 mod sessions;

@@ -164,3 +164,27 @@ fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user
         assert_eq!(capture_output(command.env("SCRIPT", script)), libc::EPERM.to_string());
     });
 }
+
+#[test]
+fn unlinks_that_are_written_back_are_visible_on_both_mounts() {
+    let cluster = TestCluster::configure().start();
+    run_rounds(&cluster, &["client_logged_changes"], |directories, round| {
+        let list_paths = |directory: &Path, index| {
+            Vec::from_iter((0..8).map(|number| directory.join(format!("{index}-{number}"))))
+        };
+        run_on_all_threads(directories, |directory, index| {
+            let paths = list_paths(directory, index);
+            let files = Vec::from_iter(paths.iter().map(|path| File::create_new(path).unwrap()));
+            paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+            assert_errno(fs::remove_file(&paths[7]), libc::ENOENT);
+            assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 0));
+        });
+        // A recall bars the leases for a while.
+        if round % MIN_ROUND_COUNT == MIN_ROUND_COUNT - 1 {
+            let [a, b] = directories.each_ref().map(|directory| directory.join("last"));
+            save_file(&a, "").unwrap();
+            fs::remove_file(a).unwrap();
+            assert!(!b.exists());
+        }
+    });
+}

@@ -37,12 +37,18 @@ struct PendingCreate {
     _permit: Permit,
 }
 
+struct LastCreate {
+    thread: ThreadId,
+    time: Instant,
+    /// The last create of any other thread.
+    other_time: Option<Instant>,
+}
+
 #[derive(Default)]
 pub struct EarlyCreates {
     /// A failed create stays until its RELEASE.
     pending: Mutex<Vec<Arc<PendingCreate>>>,
-    /// The thread and time of the last create in each directory.
-    last_creates: Mutex<FxHashMap<InodeId, (ThreadId, Instant)>>,
+    last_creates: Mutex<FxHashMap<InodeId, LastCreate>>,
     /// This kernel has been seen to send the GETATTR within `open`.
     is_supported: AtomicBool,
 }
@@ -86,8 +92,11 @@ impl EarlyCreates {
         if creates.len() >= MAX_DIRECTORY_COUNT {
             creates.clear();
         }
-        let previous = creates.insert(directory, (thread, now));
-        previous.is_some_and(|(other, time)| other != thread && now - time < CONTENTION_PERIOD)
+        let last =
+            creates.entry(directory).or_insert(LastCreate { thread, time: now, other_time: None });
+        let other_time = if last.thread == thread { last.other_time } else { Some(last.time) };
+        *last = LastCreate { thread, time: now, other_time };
+        other_time.is_some_and(|time| now - time < CONTENTION_PERIOD)
     }
 }
 

@@ -214,7 +214,8 @@ impl NamespaceGuard for Guard {
                 return Ok(());
             }
             let shard = get_entry_shard(directory, &inode.partitions, &name);
-            let request = Lookup { shard, directory, name, cache: CacheId::default() };
+            let request =
+                Lookup { shard, directory, name, cache: CacheId::default(), is_prefetch: false };
             let Some(found) = self.call_shard(shard, &request).await?.value else { return Ok(()) };
             let inode = self.find_inode(found.entry.inode, Duration::ZERO).await?;
             inode.map_or(Ok(()), |inode| scope.check_permission(&inode, Permission::Own))

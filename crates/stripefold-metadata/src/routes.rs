@@ -16,7 +16,7 @@ use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries, PushUsage};
 use crate::scope_routes::grant_permitted_leases;
-use crate::state::{Command, LockChange, Prefetch, Reply, collect_reads};
+use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads};
 use crate::stripe_states::{read_image_states, read_stripe_states};
 
 pub struct Routes<'a> {
@@ -288,10 +288,10 @@ async fn poll_revocations(
 fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
-        |leader, _, Lookup { directory, name, cache, .. }| async move {
+        |leader, _, Lookup { directory, name, cache, is_prefetch, .. }| async move {
             leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
             let query_leader = leader.clone();
-            let entry = leader.query(move |reader| {
+            let read_entry = move |reader: Reader<'_>| {
                 let entry = reader.look_up(directory, name.clone());
                 let found = entry.as_ref().ok().and_then(|entry| entry.value.as_ref());
                 let file = found.map(|found| found.entry.inode);
@@ -300,11 +300,15 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                 let inode = entry.value.iter().flat_map(|found| &found.inode);
                 query_leader.check_no_logged_attributes(reader, inode, cache)?;
                 Ok(entry)
-            });
+            };
+            let entry = match is_prefetch {
+                true => leader.query_in_background(read_entry).await?,
+                false => leader.query(read_entry).await?,
+            };
             let mark_hidden = |found: &mut Option<FoundEntry>| {
                 found.iter_mut().for_each(|found| found.is_hidden = true);
             };
-            leader.expose_entries(directory, entry.await?, mark_hidden).await
+            leader.expose_entries(directory, entry, mark_hidden).await
         },
     );
     routes.add(

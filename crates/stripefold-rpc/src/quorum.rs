@@ -84,6 +84,8 @@ impl TicketBackoff {
         let mut counts = self.0.lock();
         (counts.remaining_count, counts.next_count) = match has_returned_early {
             true => (0, 0),
+            // Concurrent calls fail for one reason.
+            false if counts.remaining_count > 0 => return,
             false => (counts.next_count, (2 * counts.next_count + 1).min(MAX_SKIPPED_CALL_COUNT)),
         };
     }

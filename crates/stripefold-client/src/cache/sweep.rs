@@ -11,6 +11,9 @@ use super::{ShardCache, UNIT_BYTES};
 const LEASE_IDLE_TIMEOUT: Duration = Duration::from_secs(1800);
 /// How long an unused scope without a lease keeps its hints.
 const UNLEASED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A scope without a lease keeps this much while it is in use, since a rename can need a prefetched name.
+const MAX_UNLEASED_BYTES: usize = 256 << 10;
+const UNLEASED_ITEM_TIMEOUT: Duration = Duration::from_millis(200);
 /// Above this count the least recently used leases are released.
 const LEASE_COUNT_TARGET: usize = MAX_LEASES_PER_SESSION / 4 * 3;
 
@@ -62,10 +65,12 @@ impl ShardCache {
             let idle_timeout =
                 if scope.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
             let expiry_time = scope.last_used + idle_timeout;
+            let is_in_use = now - scope.last_used < UNLEASED_ITEM_TIMEOUT;
             let has_useless_items = scope.grant.is_none()
                 && !scope.is_requested
                 && matches!(key, LeaseKey::Contents(id) if !self.removal_leases.has_burst(id))
-                && scope.charge.byte_count > UNIT_BYTES;
+                && scope.charge.byte_count
+                    > if is_in_use { MAX_UNLEASED_BYTES } else { UNIT_BYTES };
             if scope.last_used == Instant::default() || expiry_time <= now {
                 unused_keys.push(key);
             } else if has_useless_items {

@@ -81,7 +81,7 @@ impl Client {
     /// Reads `name` and its inode from the shard, for a later [`Self::lookup_prefetched`].
     pub async fn prefetch_name(&self, directory: InodeId, name: &Name) -> Option<InodeId> {
         let partition = self.0.metadata.locate_name(directory, name);
-        let (_, inode) = self.0.metadata.fetch_name(partition, name).await.ok()??;
+        let (_, inode) = self.0.metadata.fetch_name(partition, name, true).await.ok()??;
         Some(inode?.id)
     }
 

@@ -95,6 +95,7 @@ impl Metadata {
         self: &Arc<Self>,
         partition: Partition,
         name: &Name,
+        is_prefetch: bool,
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
         self.access_cache(shard, |cache| cache.record_miss(partition));
@@ -105,7 +106,13 @@ impl Metadata {
         // The inode in the reply can lack a logged change.
         let is_inode_current =
             self.access_cache(shard, |cache| cache.find_ordered_mark().is_none());
-        let request = Lookup { shard, directory, name: name.clone(), cache: self.get_cache_id() };
+        let request = Lookup {
+            shard,
+            directory,
+            name: name.clone(),
+            cache: self.get_cache_id(),
+            is_prefetch,
+        };
         let query = pin!(self.query_shard(shard, &request));
         let Versioned { index, value } =
             self.cluster.measure_leader_call(shard, LatencyClass::Query, query).await?;

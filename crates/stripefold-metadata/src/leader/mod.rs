@@ -222,6 +222,15 @@ impl Leader {
         self: &Arc<Self>,
         read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Versioned<T>> {
+        self.early_replies.record_query();
+        self.query_in_background(read_state).await
+    }
+
+    /// Like [`Self::query`], for a read that early replies may delay.
+    pub async fn query_in_background<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Versioned<T>> {
         self.retry_query(Arc::new(read_state), false).await
     }
 
@@ -230,6 +239,7 @@ impl Leader {
         self: &Arc<Self>,
         read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Versioned<T>> {
+        self.early_replies.record_query();
         self.retry_query(Arc::new(read_state), true).await
     }
 
@@ -238,7 +248,6 @@ impl Leader {
         read_state: Arc<impl ReadState<T>>,
         is_long: bool,
     ) -> Result<Versioned<T>> {
-        self.early_replies.record_query();
         self.confirm_leadership().await?;
         let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT;
         loop {

@@ -23,6 +23,8 @@ pub struct Lookup {
     pub name: Name,
     /// The request recalls the write leases of any other cache.
     pub cache: CacheId,
+    /// No caller waits for the reply yet, so its delay is no reason to suspend early replies.
+    pub is_prefetch: bool,
 }
 define_request!(110, Lookup => Versioned<Option<FoundEntry>>, Role::ANY);
 

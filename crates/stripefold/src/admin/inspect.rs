@@ -97,7 +97,13 @@ pub async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Ino
             Component::Normal(name) => {
                 let (directory, name) = (inode.id, Name::new(name.as_bytes())?);
                 let shard = get_entry_shard(directory, &inode.partitions, &name);
-                let request = Lookup { shard, directory, name, cache: CacheId::default() };
+                let request = Lookup {
+                    shard,
+                    directory,
+                    name,
+                    cache: CacheId::default(),
+                    is_prefetch: false,
+                };
                 let found = call_leader(reader.cluster, shard, &request).await?.value;
                 get_inode(
                     found.with_context(|| format!("no entry {:?}", request.name))?.entry.inode,

@@ -94,7 +94,10 @@ impl Caller {
 
     fn look_up_name(&self, directory: InodeId, name: &str) -> Result<FoundEntry> {
         let (shard, name) = (directory.get_shard(), create_name(name));
-        Ok(self.call_shard(shard, Lookup { shard, directory, name, cache: CACHE })?.value.unwrap())
+        Ok(self
+            .call_shard(shard, Lookup { shard, directory, name, cache: CACHE, is_prefetch: false })?
+            .value
+            .unwrap())
     }
 
     fn read_first_extent(&self, inode: InodeId) -> Result<ExtentData> {

@@ -47,6 +47,10 @@ impl FailedNodes {
         self.failures.lock().clear();
     }
 
+    pub(crate) fn retain_nodes(&self, nodes: &BTreeSet<NodeId>) {
+        self.failures.lock().retain(|id, _| nodes.contains(id));
+    }
+
     /// Adds those of `nodes` that do not answer a probe from now on, and removes the others. Returns
     /// true if that removes a node.
     pub async fn probe_nodes(&self, cluster: &ClusterClient, nodes: &BTreeSet<NodeId>) -> bool {

@@ -38,6 +38,7 @@ struct Probes {
     search_start: Option<Instant>,
     next_time: Instant,
     count: usize,
+    last_answer_time: Instant,
 }
 
 impl LeaderRoute {
@@ -49,6 +50,16 @@ impl LeaderRoute {
         if self.leader.lock().replace(leader) != Some(leader) {
             self.leader_change.notify_waiters();
         }
+    }
+
+    fn record_answer(&self, leader: NodeId, now: Instant) {
+        self.set_leader(leader);
+        let probes = &mut *self.probes.lock();
+        *probes = Probes { count: probes.count, last_answer_time: now, ..Probes::default() };
+    }
+
+    pub fn get_last_answer_time(&self) -> Instant {
+        self.probes.lock().last_answer_time
     }
 
     fn forget_leader(&self, node: NodeId) {
@@ -64,7 +75,7 @@ impl LeaderRoute {
         replicas: &[NodeId],
         is_eligible: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let Probes { search_start, next_time, count: probe_count } = &mut *self.probes.lock();
+        let Probes { search_start, next_time, count: probe_count, .. } = &mut *self.probes.lock();
         if now < *next_time {
             return None;
         }
@@ -197,9 +208,7 @@ impl ClusterClient {
                     last_error = Some(error);
                 }
                 result => {
-                    route.set_leader(node);
-                    let probes = &mut *route.probes.lock();
-                    *probes = Probes { count: probes.count, ..Probes::default() };
+                    route.record_answer(node, runtime.now());
                     return result;
                 }
             }

@@ -50,10 +50,12 @@ impl ClusterClient {
         self.get_map().get_replicas(shard.into()).iter().copied().collect()
     }
 
-    /// A call that began at `start` has reached its deadline.
+    /// A call that began at `start` has reached its deadline. It is no evidence for the time before
+    /// the shard's last answer to another call.
     pub(crate) fn record_timeout(&self, shard: ShardId, start: Instant) {
         let outages = &self.state.outages;
-        let duration = self.get_runtime().now() - start;
+        let last_answer_time = self.get_route(shard.into()).get_last_answer_time();
+        let duration = self.get_runtime().now() - start.max(last_answer_time);
         // The caller has computed its deadline a moment before `start`.
         if outages.is_enabled.load(Relaxed)
             && duration >= self.get_settings().request_timeout.mul_f64(0.9)
@@ -131,8 +133,11 @@ impl ClusterClient {
             }
             timeout = request_timeout;
         };
-        self.update_outage(shard, |outage| {
-            *outage = ShardOutage { has_answered, ..Default::default() }
-        });
+        let mut shards = outages.shards.lock();
+        shards.insert(shard, ShardOutage { has_answered, ..Default::default() });
+        // Only a search notices a node's return. Without one, the next failure would count as old.
+        let searches = shards.iter().filter(|(_, outage)| outage.is_searching);
+        let nodes = searches.flat_map(|(shard, _)| self.list_replicas(*shard)).collect();
+        outages.failed_nodes.retain_nodes(&nodes);
     }
 }

@@ -69,17 +69,67 @@ fn check_outage(
     });
 }
 
+async fn call_shard(mount: &SimulatedMount, shard: ShardId) -> Result<()> {
+    let cluster = mount.client.get_cluster();
+    let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+    cluster.call_leader(shard, &GetShardStatistics { shard }, deadline).await.map(drop)
+}
+
+/// Separates mount `a` from all nodes until `call` returns.
+async fn run_partitioned<T>(scenario: &Scenario, call: impl Future<Output = T>) -> T {
+    let nodes =
+        [NodeKind::Metadata, NodeKind::Storage].map(|kind| scenario.cluster.get_nodes(kind));
+    let machines = Vec::from_iter(nodes.concat().into_iter().map(|node| node.machine));
+    let network = scenario.cluster.get_world().get_network();
+    network.partition_machines(std::slice::from_ref(&scenario.a.machine), &machines);
+    let output = call.await;
+    network.heal_partitions();
+    output
+}
+
+/// A call must outlast a partition that is shorter than `request_timeout`.
+async fn check_short_partition(scenario: &Scenario, shard: ShardId) {
+    let duration = scenario.cluster.get_settings().request_timeout / 3;
+    let partition = run_partitioned(scenario, scenario.sleep(duration));
+    assert_eq!(futures::join!(partition, call_shard(&scenario.a, shard)).1, Ok(()));
+}
+
+#[test]
+fn nodes_that_failed_in_an_earlier_outage_get_the_full_timeout() {
+    run_default_scenario(async |scenario| {
+        run_partitioned(scenario, async {
+            call_shard(&scenario.a, ShardId(0)).await.unwrap_err();
+            scenario.sleep(Duration::from_secs(3)).await;
+        })
+        .await;
+        scenario.sleep(Duration::from_secs(17)).await;
+        check_short_partition(scenario, ShardId(1)).await;
+    });
+}
+
+#[test]
+fn timeout_starts_no_outage_if_the_shard_has_answered_meanwhile() {
+    run_default_scenario(async |scenario| {
+        let (cluster, shard) = (scenario.a.client.get_cluster(), ShardId(0));
+        let timeout = cluster.get_settings().request_timeout;
+        // The replicas of `shard` answer this with `NotLeader` until the deadline.
+        let request = GetShardStatistics { shard: ShardId(1000) };
+        let slow_call = cluster.call_leader(shard, &request, cluster.get_runtime().now() + timeout);
+        let other_calls = async {
+            scenario.sleep(timeout - Duration::from_secs(1)).await;
+            call_shard(&scenario.a, shard).await.unwrap();
+            check_short_partition(scenario, shard).await;
+        };
+        assert!(futures::join!(slow_call, other_calls).0.unwrap_err().is_transient());
+    });
+}
+
 #[test]
 fn changes_in_all_shards_fail_at_once_without_a_metadata_majority() {
     for fault in [Fault::Kill, Fault::Pause] {
         check_outage(NodeKind::Metadata, fault, async |Scenario { a, cluster, .. }, _, index| {
             let shard = ShardId(index as u16 % cluster.get_admin().get_map().shard_count);
-            let deadline = a.client.get_runtime().now() + cluster.get_settings().request_timeout;
-            a.client
-                .get_cluster()
-                .call_leader(shard, &GetShardStatistics { shard }, deadline)
-                .await?;
-            Ok(())
+            call_shard(a, shard).await
         });
     }
 }

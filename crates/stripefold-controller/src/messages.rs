@@ -88,6 +88,7 @@ pub struct LeaderReport {
     /// See [`stripefold_raft::GroupStatus`].
     pub divergent_nodes: Vec<NodeId>,
     pub is_disputed: bool,
+    pub needs_repair: bool,
 }
 
 /// Returns the node's identity and the groups that it leads now.

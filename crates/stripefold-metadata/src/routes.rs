@@ -9,7 +9,7 @@ use stripefold_protocol::image::{FindImageTree, GetImageExtents, ScanReferences}
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
-use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, ShardId};
+use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
@@ -18,6 +18,10 @@ use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries, PushUsage};
 use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads};
 use crate::stripe_states::{read_image_states, read_stripe_states};
+
+/// The methods for clients that reveal no name, and that a repair or its operator needs.
+const METHODS_BEFORE_REPAIR: [u16; 3] =
+    [GetImageExtents::METHOD, GetShardStatistics::METHOD, ReadClock::METHOD];
 
 pub struct Routes<'a> {
     pub shards: &'a Arc<Shards>,
@@ -34,11 +38,18 @@ impl Routes<'_> {
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
         let context = Arc::new((self.shards.clone(), handle));
+        // The method decides and not the peer, because a mount can have a certificate of any role.
+        let requires_repaired_shard =
+            R::ROLES.contains(&Role::Client) && !METHODS_BEFORE_REPAIR.contains(&R::METHOD);
         self.router.route(move |peer, request: R| {
             let context = context.clone();
             async move {
                 let (shards, handle) = &*context;
-                handle(shards.wait_for_election(get_shard(&request)).await?, peer, request).await
+                let leader = shards.wait_for_election(get_shard(&request)).await?;
+                if requires_repaired_shard {
+                    leader.check_repaired()?;
+                }
+                handle(leader, peer, request).await
             }
         });
     }

@@ -35,6 +35,11 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
         command: &Bytes,
         store: &mut GroupStore,
     ) -> Result<Self::Output>;
+
+    /// True while the group serves no client, because an operator has yet to repair its state.
+    fn needs_repair(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) type AnyOutput = Box<dyn Any + Send>;

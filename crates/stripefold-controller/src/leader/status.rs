@@ -148,6 +148,11 @@ impl StatusBuilder<'_> {
     }
 
     fn check_replica_states(&mut self, reports: &LeaderReports) {
+        self.add_count(
+            Health::Unavailable,
+            "shards that serve no mount until `stripefold admin repair` has finished",
+            reports.values().filter(|(_, report)| report.needs_repair).count(),
+        );
         for (group, (_, report)) in reports {
             if report.is_disputed {
                 let text =

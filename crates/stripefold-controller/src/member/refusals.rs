@@ -32,6 +32,9 @@ impl<S: StateMachine> MemberState<S> {
         let incarnation = self.incarnation.lock().upgrade();
         let replicas = incarnation.as_ref().map(|open| open.host.summarize_replicas());
         let replicas = replicas.unwrap_or_default();
+        let is_rolled_back =
+            incarnation.as_ref().is_some_and(|open| open.witnesses.is_rollback_detected())
+                || replicas.values().any(|replica| replica.condition == ReplicaCondition::Diverged);
         let is_waiting_for_witnesses =
             incarnation.is_some_and(|open| open.witnesses.get_verdict() == Verdict::Pending);
         let mut problems = Vec::new();
@@ -47,12 +50,17 @@ impl<S: StateMachine> MemberState<S> {
         let mut refusals =
             replicas.iter().filter_map(|(group, replica)| describe_replica(*group, replica));
         if let Some(first) = refusals.next() {
-            problems.push(format!(
-                "refuses to serve outdated or rolled-back data in {} of {} groups ({first}); start \
-                 the metadata nodes with the current data, or run `stripefold admin accept-rollback`",
-                refusals.count() + 1,
-                replicas.len()
-            ));
+            let groups = format!("{} of {} groups ({first})", refusals.count() + 1, replicas.len());
+            problems.push(match is_rolled_back {
+                true => format!(
+                    "refuses to serve outdated or rolled-back data in {groups}; start the metadata \
+                     nodes with the current data, or run `stripefold admin accept-rollback`"
+                ),
+                false => format!(
+                    "is behind and reaches no leader in {groups}; start the other metadata nodes, \
+                     or check the network to them"
+                ),
+            });
         }
         let (node, name) = (*self.node_id.lock(), self.config.name.clone());
         ReplicaReport { node, name, problems, is_waiting_for_witnesses, replicas }

@@ -67,6 +67,8 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
             is_fully_replicated,
             divergent_nodes,
             is_disputed,
+            needs_repair: leadership.is_serving
+                && self.group.read(|machine, _, _| machine.needs_repair()),
         };
         (leadership.is_serving || is_disputed).then_some(report)
     }

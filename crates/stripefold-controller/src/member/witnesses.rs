@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,6 +24,7 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const ROLLBACK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 const TOLERATED_FAILURE_COUNT: usize = 2;
 /// The time in which live mounts and storage nodes report what they have seen without being asked.
@@ -37,6 +39,8 @@ pub struct Witnesses {
     /// The nodes that have reported their evidence to this process, and when they first did.
     answer_times: Mutex<BTreeMap<NodeId, Instant>>,
     verdict: Mutex<Verdict>,
+    /// The last result of [`Self::detect_rollback`].
+    is_rollback_detected: AtomicBool,
     /// A cached map can predate all storage nodes. They report by themselves until this time.
     unlisted_report_deadline: Instant,
 }
@@ -115,14 +119,33 @@ impl Witnesses {
     /// Forbids votes until [`Self::run`] has collected the evidence.
     pub fn new(node_id: NodeId, cluster: ClusterClient, host: RaftHost) -> Self {
         host.set_votes_allowed(false);
-        let (answer_times, verdict) = Default::default();
+        let (answer_times, verdict, is_rollback_detected) = Default::default();
         let timeout = if host.list_groups().is_empty() { Duration::ZERO } else { REPORT_TIMEOUT };
         let unlisted_report_deadline = cluster.get_runtime().now() + timeout;
-        Self { node_id, cluster, host, answer_times, verdict, unlisted_report_deadline }
+        Self {
+            node_id,
+            cluster,
+            host,
+            answer_times,
+            verdict,
+            is_rollback_detected,
+            unlisted_report_deadline,
+        }
     }
 
     pub fn get_verdict(&self) -> Verdict {
         *self.verdict.lock()
+    }
+
+    /// False for replicas that merely lag, or that cannot reach a majority to find out.
+    pub fn is_rollback_detected(&self) -> bool {
+        self.is_rollback_detected.load(Ordering::Relaxed)
+    }
+
+    async fn detect_rollback(&self) -> bool {
+        let is_detected = self.has_majority_lost_entries().await;
+        self.is_rollback_detected.store(is_detected, Ordering::Relaxed);
+        is_detected
     }
 
     fn build_message(&self) -> ExchangeProgress {
@@ -200,7 +223,7 @@ impl Witnesses {
         while !self.has_enough_evidence() {
             runtime.sleep(EVIDENCE_POLL_INTERVAL).await;
         }
-        while self.has_majority_lost_entries().await {
+        while self.detect_rollback().await {
             *self.verdict.lock() = Verdict::RolledBack;
             runtime.sleep(RETRY_DELAY).await;
         }
@@ -209,7 +232,15 @@ impl Witnesses {
     }
 
     pub async fn run(&self) -> Result<Infallible> {
-        let ((), never) = join(self.allow_votes_when_safe(), self.exchange_progress()).await;
+        let detect_rollbacks = async {
+            self.allow_votes_when_safe().await;
+            // A mount or a storage node can report a lost commit later.
+            loop {
+                self.cluster.get_runtime().sleep(ROLLBACK_CHECK_INTERVAL).await;
+                self.detect_rollback().await;
+            }
+        };
+        let ((), never) = join(detect_rollbacks, self.exchange_progress()).await;
         Ok(never)
     }
 

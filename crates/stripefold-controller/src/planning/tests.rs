@@ -341,6 +341,7 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
                     is_fully_replicated: true,
                     divergent_nodes: Vec::new(),
                     is_disputed: false,
+                    needs_repair: false,
                 },
             )
         });

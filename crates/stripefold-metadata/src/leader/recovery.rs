@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::{Error, Result};
 use stripefold_raft::CapturedRange;
@@ -15,6 +16,29 @@ use crate::state::{BackupChange, BackupStatus, Command, KEY_RANGE, KeyPage};
 use crate::stripe_states::count_votes;
 
 impl Leader {
+    /// Fails between a rollback or restore and the repair. A file can then have more names than
+    /// its link count says, and deleting one would delete the file.
+    pub fn check_repaired(&self) -> Result<()> {
+        if get_timeline(self.term) > 0 && self.read(|reader| reader.state.needs_repair()) {
+            return Err(Error::Unavailable(format!(
+                "shard {} was rolled back or restored, and serves no mount until `stripefold admin \
+                 repair` has finished",
+                self.shard
+            )));
+        }
+        Ok(())
+    }
+
+    /// Waits for the end of a running restore or repair first.
+    pub(super) async fn log_missing_repair(self: Arc<Self>) {
+        while self.read(|reader| reader.state.get_rewrite().is_some()) {
+            self.runtime.sleep(super::RETRY_DELAY).await;
+        }
+        if let Err(error) = self.check_repaired() {
+            tracing::error!("{error}");
+        }
+    }
+
     /// The captured state stays current until the guard is dropped or the term ends.
     pub async fn capture_state(
         &self,

@@ -180,7 +180,7 @@ impl ShardState {
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
-        if self.get_rewrite().is_some() && !matches!(command, Command::Rewrite(..)) {
+        if self.is_suspended(&command) {
             return Ok(Output {
                 index,
                 reply: Reply::Refused(Error::Busy),
@@ -330,6 +330,10 @@ impl StateMachine for ShardState {
             Some(command) => self.execute_command(index, command?, store, true).map(drop),
             None => store.apply_write_set(entry, |key, value| self.observe_change(key, value)),
         }
+    }
+
+    fn needs_repair(&self) -> bool {
+        Self::needs_repair(self)
     }
 }
 

@@ -8,7 +8,7 @@ use stripefold_platform::ScanVisitor;
 use stripefold_protocol::{Error, Result};
 
 use super::keys::Prefix;
-use super::{Applier, BackupChange, Header, ShardState};
+use super::{Applier, BackupChange, Command, Header, ShardState};
 
 /// The keys outside belong to Raft.
 pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
@@ -23,6 +23,8 @@ pub struct Recovery {
     rewrite: Option<Rewrite>,
     /// The log index at which the last repair ended.
     repair_index: u64,
+    /// The same for the last restore or repair. The shards then agreed with each other.
+    finish_index: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -87,7 +89,7 @@ impl ShardState {
         // A shard that was recreated for a restore must not pass for an empty one (I10).
         let is_recreated = self.timeline_start > 0 && self.header.clock == Default::default();
         let restore = Rewrite { is_restore: true, has_changes: true, ..Rewrite::default() };
-        let initial = Recovery { rewrite: is_recreated.then_some(restore), repair_index: 0 };
+        let initial = Recovery { rewrite: is_recreated.then_some(restore), ..Recovery::default() };
         self.recovery.get(&()).copied().unwrap_or(initial)
     }
 
@@ -99,6 +101,20 @@ impl ShardState {
     pub fn needs_repair(&self) -> bool {
         let recovery = self.get_recovery();
         recovery.rewrite.is_some() || recovery.repair_index < self.timeline_start
+    }
+
+    /// A rollback restores names that no link count includes, so an operation that is still running
+    /// must not delete them. Clients are refused earlier, by `Leader::check_repaired`.
+    pub(super) fn is_suspended(&self, command: &Command) -> bool {
+        let recovery = self.get_recovery();
+        match command {
+            Command::Rewrite(..) => false,
+            _ if recovery.rewrite.is_some() => true,
+            Command::ExecuteStep(_)
+            | Command::ResumeTransaction { .. }
+            | Command::DeleteDetachedNames { .. } => recovery.finish_index < self.timeline_start,
+            _ => false,
+        }
     }
 }
 
@@ -139,7 +155,7 @@ impl Applier<'_> {
                     self.change_backup(backup, BackupChange::Seal)?;
                 }
                 let repair_index = if rewrite.is_restore { 0 } else { self.index };
-                recovery = Recovery { rewrite: None, repair_index };
+                recovery = Recovery { rewrite: None, repair_index, finish_index: self.index };
             }
             (RewriteChange::Cancel, Some(rewrite)) if !rewrite.has_changes => {
                 recovery.rewrite = None

@@ -35,22 +35,10 @@ impl TestCluster {
                 shard,
                 Command::Configure(Configuration { shard_count, directory_split_entries }),
             );
-            cluster.apply(
-                shard,
-                Command::OpenSession {
-                    owner: OWNER,
-                    timeouts: Default::default(),
-                    client: Default::default(),
-                },
-            );
-            cluster.apply(
-                shard,
-                Command::OpenSession {
-                    owner: OWNER,
-                    timeouts: Default::default(),
-                    client: Default::default(),
-                },
-            );
+            for _ in SESSIONS {
+                let (timeouts, client) = Default::default();
+                cluster.apply(shard, Command::OpenSession { owner: OWNER, timeouts, client });
+            }
         }
         cluster
     }

@@ -146,7 +146,7 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
         fixture.write_files(&fixture.writer, 10..20).await;
         let (new_id, new_file) = fixture.create_backup().await;
         fixture.restore_backup(&old_file).await.unwrap();
-        fixture.check_recovery(0..10).await;
+        fixture.check_repair_is_required().await;
         fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
 
         let wait_for_first_write =

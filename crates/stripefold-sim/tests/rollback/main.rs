@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stripefold_controller::recovery::{Survey, accept_rollback};
+use stripefold_protocol::controller::Health;
 use stripefold_protocol::{Errno, InodeId, NodeId, NodeKind, Result, Settings};
 use stripefold_sim::checks::{audit_fragments, check_namespace};
 use stripefold_sim::{
@@ -32,17 +33,21 @@ struct Fixture {
     directories: Vec<InodeId>,
 }
 
-/// `STRIPEFOLD_SEED_COUNT` widens the search.
 fn run_scenario(scenario: impl AsyncFn(Fixture)) {
+    run_scenario_with_options(ClusterOptions::default(), scenario);
+}
+
+/// `STRIPEFOLD_SEED_COUNT` widens the search.
+fn run_scenario_with_options(options: ClusterOptions, scenario: impl AsyncFn(Fixture)) {
     let seed_count = std::env::var("STRIPEFOLD_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
     for seed in 0..seed_count {
-        Simulation::new(seed).run(async |world| scenario(Fixture::start(world).await).await);
+        Simulation::new(seed)
+            .run(async |world| scenario(Fixture::start(world, options.clone()).await).await);
     }
 }
 
 impl Fixture {
-    async fn start(world: World) -> Self {
-        let options = ClusterOptions::default();
+    async fn start(world: World, options: ClusterOptions) -> Self {
         let settings = Settings {
             garbage_retention: 2 * SECOND,
             scrub_interval: 40 * SECOND,
@@ -115,6 +120,16 @@ impl Fixture {
         assert!(problems.iter().any(|problem| problem.contains(cause)), "{problems:?}");
         let result = async { self.read_file(&self.start_mount().await?, 0).await }.await;
         assert_eq!(result.map_err(|error| error.to_errno()), Err(Errno::Io));
+    }
+
+    async fn check_repair_is_required(&self) {
+        self.world.sleep(REFUSAL_DURATION).await;
+        let status = self.cluster.get_status().await.unwrap();
+        assert_eq!(status.health, Health::Unavailable);
+        assert!(status.problems.concat().contains("admin repair"), "{:?}", status.problems);
+        let error =
+            async { self.read_file(&self.start_mount().await?, 0).await }.await.unwrap_err();
+        assert!(error.to_string().contains("admin repair"), "{error}");
     }
 
     async fn accept_rollback(&self, should_ignore_unreachable: bool) -> Result<usize> {

@@ -1,7 +1,9 @@
 //! No state is served that is older than a reachable node or mount has seen.
 
+use stripefold_metadata::recovery::repair_shards;
 use stripefold_protocol::Error;
 use stripefold_protocol::controller::Administer;
+use stripefold_protocol::metadata::RenameMode;
 
 use crate::*;
 
@@ -97,10 +99,11 @@ fn accepted_rollback_serves_the_copy_and_fences_old_mounts() {
         fixture.writer.machine.pause();
         start_nodes(&fixture.metadata);
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
-        fixture.check_recovery(0..10).await;
+        fixture.check_repair_is_required().await;
         // The stripes of the lost files stay until a repair has found no reference to them.
         assert!(fixture.cluster.get_status().await.unwrap().usage.stored_bytes > stored_bytes);
         fixture.check_clean_repair().await;
+        fixture.check_recovery(0..10).await;
         let check_usage = || async {
             let usage = fixture.cluster.get_status().await?.usage;
             anyhow::ensure!(usage.stored_bytes == stored_bytes, "{usage:?}");
@@ -130,6 +133,7 @@ fn accepted_rollback_replaces_a_newer_map_and_its_epochs() {
         restore_disks(&fixture.metadata, &backup);
         start_nodes(&fixture.metadata);
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_clean_repair().await;
         fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
         let mount = fixture.start_mount().await.unwrap();
         fixture.write_files(&mount, 20..40).await;
@@ -191,6 +195,7 @@ fn history_that_forked_unnoticed_is_kept_until_the_operator_decides() {
         );
         assert_eq!(fixture.list_node_ids()[0], intact_id);
         assert!(fixture.accept_rollback(false).await.unwrap() > 0);
+        repair_shards(fixture.cluster.get_admin(), |_| Ok(())).await.unwrap();
         fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
         let mount = fixture.start_mount().await.unwrap();
         for number in 0..10 {
@@ -208,6 +213,7 @@ fn lost_majority_continues_from_the_survivor() {
         let old_disks = copy_disks(&fixture.metadata[..2]);
         assert!(fixture.accept_rollback(false).await.is_err());
         assert_eq!(fixture.accept_rollback(true).await, Ok(7));
+        fixture.check_clean_repair().await;
         fixture.write_files(&fixture.start_mount().await.unwrap(), 20..30).await;
 
         // The lost nodes return as a majority of the abandoned timeline.
@@ -228,6 +234,7 @@ fn majority_on_empty_disks_is_recovered_from_the_survivor() {
         fixture.metadata[..2].iter().for_each(|node| node.machine.get_disk().wipe());
         start_nodes(&fixture.metadata[..2]);
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_clean_repair().await;
         fixture.check_recovery(0..10).await;
     });
 }
@@ -242,6 +249,70 @@ fn intact_node_is_recovered_after_a_rollback_of_the_majority() {
         start_nodes(&fixture.metadata[1..]);
         fixture.check_refusal("the disk is rolled back").await;
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(0..20).await;
+    });
+}
+
+#[test]
+fn name_that_a_rollback_restores_cannot_be_unlinked_before_the_repair() {
+    let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
+    options.settings.metadata_replica_count = Some(3);
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, writer, .. } = &fixture;
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let (map, mut locations) = (cluster.get_admin().get_map(), Vec::new());
+        for index in 3..40 {
+            let directory = writer.make_directory(InodeId::ROOT, index.to_string()).await.unwrap();
+            let replicas = BTreeSet::from_iter(map.get_replicas(directory.get_shard().into()));
+            locations.push((create_location(directory, "file"), replicas));
+        }
+        let mut pairs =
+            locations.iter().flat_map(|old| locations.iter().map(move |new| (old, new)));
+        let ((old_name, lost_ids), (new_name, _)) =
+            pairs.find(|((_, old), (_, new))| 2 * (old & new).len() < new.len()).unwrap();
+        let mut nodes = cluster.get_nodes(NodeKind::Metadata);
+        nodes.retain(|node| lost_ids.contains(&cluster.find_node_id(node).unwrap()));
+
+        let content = generate_content(100, FILE_LENGTH);
+        let inode = writer.write_file(old_name, &content).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        let old_disks = copy_disks(&nodes);
+        writer.rename(old_name, new_name, RenameMode::Replace).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        writer.machine.kill();
+        restore_disks(&nodes, &old_disks);
+        start_nodes(&nodes);
+        assert!(fixture.accept_rollback(false).await.unwrap() > 0);
+
+        let unlink = async { fixture.start_mount().await?.unlink(old_name).await };
+        let error = unlink.await.unwrap_err();
+        assert!(error.to_string().contains("admin repair"), "{error}");
+        // A user who saw both names could delete the new one, in the intact shard.
+        async { fixture.start_mount().await?.lookup(old_name).await }.await.unwrap_err();
+
+        repair_shards(cluster.get_admin(), |_| Ok(())).await.unwrap();
+        let mount = fixture.start_mount().await.unwrap();
+        mount.unlink(old_name).await.unwrap();
+        world.sleep(REFUSAL_DURATION).await;
+        assert_eq!(mount.lookup(new_name).await, Ok(Some(inode)));
+        assert!(mount.read_file(inode).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn lagging_node_in_a_partition_does_not_advise_a_rollback() {
+    run_scenario(async |fixture| {
+        let machines = Vec::from_iter(fixture.metadata.iter().map(|node| node.machine.clone()));
+        fixture.world.get_network().partition_machines(&machines[..1], &machines[1..]);
+        fixture.metadata[0].machine.kill();
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.metadata[0].start();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let problems = Survey::collect(fixture.cluster.get_admin()).await.list_problems().concat();
+        assert!(problems.contains("was committed"), "{problems}");
+        assert!(!problems.contains("accept-rollback"), "{problems}");
+        fixture.world.get_network().heal_partitions();
         fixture.check_recovery(0..20).await;
     });
 }

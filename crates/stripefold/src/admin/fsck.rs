@@ -119,11 +119,7 @@ async fn run_pass(
         let statistics = call_leader(reader.cluster, shard, &GetShardStatistics { shard }).await;
         let statistics = statistics.with_context(|| format!("cannot read shard {shard}"))?;
         progress.inc_length(statistics.inode_count);
-        if statistics.needs_repair {
-            let error =
-                format!("shard {shard} frees no space until `stripefold admin repair` has run");
-            links.get_mut().errors.insert(error);
-        }
+        ensure!(!statistics.needs_repair, "shard {shard} needs `stripefold admin repair` first");
         if let count @ 1.. = statistics.miscounted_stripe_count {
             let error =
                 format!("shard {shard} keeps {count} stripes whose reference count was wrong");

@@ -103,6 +103,14 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     wait_for_refusal(&cluster, "metadata-0", ROLLBACK_CAUSE);
 
     assert!(run_command(&mut accept_rollback()).contains("are lost"));
+    wait_until("the status and a log ask for the repair", || {
+        cluster.get_status().problems.concat().contains("admin repair")
+            && METADATA_NAMES.iter().any(|name| cluster.read_log(name).contains("admin repair"))
+    });
+    let mut fsck = cluster.create_command(&["admin", "fsck"]);
+    assert!(run_failing_command(&mut fsck).contains("admin repair"));
+    let findings = run_command(&mut cluster.create_command(&["admin", "repair"]));
+    assert!(findings.contains("with 0 findings"), "{findings}");
     cluster.wait_for_health(Health::Ok);
     cluster.resume_process("mount-0");
     let error = save_file(cluster.get_mountpoint(0).join("new-0"), "stale").unwrap_err();
@@ -114,16 +122,7 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     restart_mount(&cluster);
     check_files(&cluster, "old", 0);
     check_files(&cluster, "new", 2);
-    let mut fsck = cluster.create_command(&["admin", "fsck"]);
-    // The repair would hide any other damage.
-    let report = run_failing_command(&mut fsck);
-    let shard_count = report.matches("admin repair").count();
-    let expected_summary = format!("\n{shard_count} namespace errors, 0 unreadable files");
-    assert!(shard_count > 0 && report.contains(&expected_summary), "{report}");
-    run_command(&mut cluster.create_command(&["admin", "repair"]));
     run_command(&mut fsck);
-    restart_mount(&cluster);
-    check_files(&cluster, "new", 2);
 }
 
 /// `change_directory` removes the last writes from the directory of `metadata-1`.

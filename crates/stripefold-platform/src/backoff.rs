@@ -1,8 +1,6 @@
-//! Exponential backoff, and background work that is repeated until it succeeds.
+//! Exponential backoff.
 
 use std::time::Duration;
-
-use stripefold_protocol::Result;
 
 use crate::Runtime;
 
@@ -32,6 +30,10 @@ impl Backoff {
         self.failure_count > 0
     }
 
+    pub fn record_success(&mut self) {
+        self.failure_count = 0;
+    }
+
     /// Returns the delay before the next attempt, without jitter.
     pub fn record_failure(&mut self) -> Duration {
         let delay = self.min_delay.saturating_mul(2u32.saturating_pow(self.failure_count));
@@ -54,25 +56,6 @@ impl Backoff {
             tracing::warn!(%error, failure_count, "cannot {task}");
         } else {
             tracing::debug!(%error, failure_count, "cannot {task} yet");
-        }
-    }
-
-    /// `task` completes the log message "cannot ...".
-    pub async fn retry_until_success<T, F: Future<Output = Result<T>>>(
-        mut self,
-        runtime: &Runtime,
-        task: impl std::fmt::Display,
-        mut attempt: impl FnMut() -> F,
-    ) -> T {
-        loop {
-            match attempt().await {
-                Ok(value) => return value,
-                Err(error) => {
-                    let delay = self.take_delay(runtime);
-                    self.log_failure(&task, error);
-                    runtime.sleep(delay).await;
-                }
-            }
         }
     }
 }

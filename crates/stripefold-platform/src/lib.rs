@@ -12,6 +12,7 @@ mod latency;
 mod network;
 mod runtime;
 mod system;
+mod worker;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub use latency::DecayingLatency;
 pub use network::*;
 pub use runtime::*;
 pub use system::FATAL_LOG_TARGET;
+pub use worker::Worker;
 
 /// The platform of one metadata or storage node.
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use stripefold_platform::{Instant, Runtime};
+use stripefold_platform::{Instant, Runtime, Worker};
 use stripefold_protocol::metadata::ReadClock;
 use stripefold_protocol::{InodeId, Result, Timestamp};
 
@@ -63,10 +63,12 @@ impl ClusterClock {
 
     /// Runs until it is dropped.
     pub async fn maintain_time(self: Arc<Self>) {
+        let runtime = self.cluster.get_runtime();
+        let mut worker = Worker::new(runtime, "read the cluster's clock");
         loop {
             // During an outage the last offset stays in use.
-            drop(self.synchronize_time().await);
-            self.cluster.get_runtime().sleep(SYNCHRONIZATION_INTERVAL).await;
+            worker.record_result(self.synchronize_time().await);
+            runtime.sleep(SYNCHRONIZATION_INTERVAL).await;
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{counter, gauge};
-use stripefold_platform::{IncomingConnection, Listener, Network, Runtime, Task};
+use stripefold_platform::{IncomingConnection, Listener, Network, Runtime, Task, Worker};
 use stripefold_protocol::{ClusterId, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -124,13 +124,11 @@ async fn listen(
 
 async fn accept_connections(state: Arc<ServerState>, mut listener: Box<dyn Listener>) {
     let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let mut worker = Worker::new(&state.runtime, "accept a connection");
     while let Ok(permit) = connection_slots.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok(incoming) => state.runtime.spawn(run_connection(state.clone(), incoming, permit)),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                state.runtime.sleep(RETRY_DELAY).await;
-            }
+        let result = listener.accept().await.map_err(|error| Error::Unreachable(error.to_string()));
+        if let Some(incoming) = worker.finish_attempt(result).await {
+            state.runtime.spawn(run_connection(state.clone(), incoming, permit));
         }
     }
 }

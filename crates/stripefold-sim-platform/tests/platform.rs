@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stripefold_platform::Connection;
-use stripefold_protocol::Role;
+use stripefold_platform::{Backoff, Connection, Worker};
+use stripefold_protocol::{Error, Role};
 use stripefold_sim_platform::{CrashKind, Machine, Simulation, World};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -184,5 +184,26 @@ fn disk_fills_up_flips_bits_and_rolls_back() {
         assert_eq!(count_zeros(file.read_at(0, 100).unwrap()), 0);
         control.fail_next_sync();
         assert!(file.sync().await.is_err());
+    });
+}
+
+#[test]
+fn worker_backs_off_after_each_failure_and_starts_over_after_a_success() {
+    Simulation::new(1).run(|world| async move {
+        let runtime = world.get_runtime();
+        let backoff = Backoff::new(4 * SECOND, 16 * SECOND);
+        let mut worker = Worker::new(runtime, "test").with_backoff(backoff);
+        for _ in 0..2 {
+            let mut times = Vec::new();
+            let attempt = || {
+                times.push(runtime.now());
+                std::future::ready(if times.len() < 5 { Err(Error::Busy) } else { Ok(7) })
+            };
+            assert_eq!(worker.retry_until_success(attempt).await, 7);
+            for (pair, seconds) in times.windows(2).zip([4, 8, 16, 16]) {
+                let expected = seconds / 2 * SECOND..(seconds + 1) * SECOND;
+                assert!(expected.contains(&(pair[1] - pair[0])), "{times:?}");
+            }
+        }
     });
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_disk::{overwrite_record_file, read_record_file, write_record_file};
-use stripefold_platform::{Disk, NodePlatform};
+use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
 use stripefold_protocol::history::{ExchangeProgress, GetWitnessedMap, Progress};
 use stripefold_protocol::{ClusterMap, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
@@ -85,16 +85,14 @@ impl Witness {
     /// Blocks on the disk.
     pub async fn persist_progress(self: Arc<Self>, platform: NodePlatform) {
         let mut file_index = self.first_file_index;
+        let mut worker = Worker::new(&platform.runtime, "write the progress of the metadata tier")
+            .with_backoff(Backoff::new(SYNC_INTERVAL, SYNC_INTERVAL));
         loop {
             self.changed.notified().await;
-            match self.update_file(&platform, FILE_NAMES[file_index]).await {
-                Ok(()) => file_index ^= 1,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot write the progress of the metadata tier");
-                    platform.runtime.sleep(SYNC_INTERVAL).await;
-                    self.changed.notify_one();
-                }
-            }
+            worker
+                .retry_until_success(|| self.update_file(&platform, FILE_NAMES[file_index]))
+                .await;
+            file_index ^= 1;
         }
     }
 
@@ -102,11 +100,12 @@ impl Witness {
     pub async fn persist_maps(node: Arc<crate::node::Node>, platform: NodePlatform) {
         node.wait_until_joined().await;
         let mut version = 0;
+        let mut worker = Worker::new(&platform.runtime, "write the cluster map");
         loop {
             let map = node.cluster.wait_for_map(|map| map.version > version).await;
-            match write_record_file(&*platform.disk, MAP_FILE_NAME, &map).await {
-                Ok(()) => version = map.version,
-                Err(error) => tracing::warn!(%error, "cannot write the cluster map"),
+            let result = write_record_file(&*platform.disk, MAP_FILE_NAME, &map).await;
+            if worker.record_result(result).is_some() {
+                version = map.version;
             }
             platform.runtime.sleep(SYNC_INTERVAL).await;
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefold_platform::Worker;
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Error, Extent, Inode, InodeId, Result};
 
@@ -88,13 +89,12 @@ impl Context {
     }
 
     async fn run_compaction(self: Arc<Self>) {
+        let mut worker = Worker::new(&self.runtime, "compact a file");
         loop {
             self.runtime.sleep(START_DELAY).await;
             let files = std::mem::take(&mut self.compactor.0.lock().queue);
             for (inode, range) in files {
-                if let Err(error) = self.compact_range(inode, range).await {
-                    tracing::debug!(%inode, %error, "compaction failed");
-                }
+                worker.record_result(self.compact_range(inode, range).await);
             }
             let mut state = self.compactor.0.lock();
             if state.queue.is_empty() {

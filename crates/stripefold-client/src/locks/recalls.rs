@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_platform::Backoff;
+use stripefold_platform::{Backoff, Worker};
 use stripefold_protocol::metadata::{
     AcknowledgeLockRecall, FileLock, LONG_POLL_DURATION, LockGrant, LockRecall, LockRecallId,
     PollLockRecalls, ReturnLocks, SessionHandle,
@@ -29,14 +29,14 @@ impl Locks {
     }
 
     async fn poll_recalls(self: Arc<Self>, session: SessionHandle) {
-        let (mut cursor, mut backoff) = (LockRecallId::default(), Backoff::FOREGROUND);
+        let mut cursor = LockRecallId::default();
+        let mut worker = Worker::new(self.metadata.get_runtime(), "poll the lock recalls of shard")
+            .with_subject(session.shard)
+            .with_backoff(Backoff::FOREGROUND);
         while self.metadata.find_session(session).is_some() {
             let request = PollLockRecalls { session, cursor };
-            let Ok(recalls) = self.call_shard(session, &request, LONG_POLL_DURATION).await else {
-                backoff.wait(self.metadata.get_runtime()).await;
-                continue;
-            };
-            for recall in recalls {
+            let result = self.call_shard(session, &request, LONG_POLL_DURATION).await;
+            for recall in worker.finish_attempt(result).await.unwrap_or_default() {
                 cursor = recall.id;
                 let inode = self.get_inode(recall.inode);
                 self.metadata.spawn_background(inode.answer_recall(session, recall));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::SeedableRng;
-use stripefold_platform::Instant;
+use stripefold_platform::{Instant, Worker};
 
 use stripefold_protocol::{NodeId, NodeKind, RaftGroupId, Result};
 
@@ -45,11 +45,10 @@ pub(super) async fn run(leader: &Leader) {
         last_plan: (now, 0),
         last_replica_inputs: Default::default(),
     };
+    let mut worker = Worker::new(runtime, "run the control loop");
     loop {
         runtime.sleep(TICK_INTERVAL).await;
-        if let Err(error) = control_loop.run_tick().await {
-            tracing::debug!(%error, "control loop skipped a step");
-        }
+        worker.record_result(control_loop.run_tick().await);
     }
 }
 

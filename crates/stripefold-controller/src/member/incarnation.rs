@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_platform::{Disk, NodePlatform, Task};
+use stripefold_platform::{Disk, NodePlatform, Task, Worker};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::history::{
     AdoptMap, DescribeReplicas, ExchangeProgress, RecreateGroup, StartTimeline,
@@ -323,11 +323,11 @@ impl<S: StateMachine> Incarnation<S> {
     async fn persist_maps(&self) -> Result<Infallible> {
         let MemberState { platform, cluster, .. } = &*self.member;
         let mut version = 0;
+        let mut worker = Worker::new(&platform.runtime, "write the cluster map");
         loop {
             let map = wait_for_map_change(cluster, version).await;
-            match write_map(platform, map.clone()).await {
-                Ok(()) => version = map.version,
-                Err(error) => tracing::warn!(%error, "cannot write the cached map"),
+            if worker.record_result(write_map(platform, map.clone()).await).is_some() {
+                version = map.version;
             }
             platform.runtime.sleep(MAP_WRITE_INTERVAL).await;
         }

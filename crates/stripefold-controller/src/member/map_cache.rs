@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_disk::{read_upgraded_record_file, write_record_file};
-use stripefold_platform::{Disk, NodePlatform};
+use stripefold_platform::{Disk, NodePlatform, Worker};
 use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
 use stripefold_protocol::{ClusterMap, RaftGroupId, Result, version_1};
 use stripefold_rpc::{ClusterClient, Router};
@@ -80,12 +80,12 @@ pub fn add_map_route(
 
 pub async fn follow_controller(cluster: &ClusterClient) -> Infallible {
     let runtime = cluster.get_runtime();
+    let mut worker = Worker::new(runtime, "follow the cluster map");
     loop {
         let request = FollowClusterMap { known_version: cluster.get_map().version };
         let deadline = runtime.now() + 2 * MAP_POLL_DURATION;
-        if let Ok(Some(update)) =
-            cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await
-        {
+        let result = cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await;
+        if let Some(update) = worker.record_result(result).flatten() {
             install_update(cluster, update);
         }
         if cluster.get_map().version == request.known_version {

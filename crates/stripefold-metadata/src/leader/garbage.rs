@@ -57,9 +57,10 @@ impl Leader {
             unused_images: Cursor { queue: GarbageQueue::UnusedImages, index: 0 },
             released_holds: Cursor { queue: GarbageQueue::ReleasedHolds, index: 0 },
         };
+        let mut worker = self.create_worker("collect the garbage of shard");
         loop {
             collector.retention_clock.set_age(self.get_garbage_retention());
-            if collector.run_round().await != Ok(true) {
+            if worker.record_result(collector.run_round().await) != Some(true) {
                 let request = self.early_collection.requested.notified();
                 drop(self.runtime.run_with_timeout(IDLE_INTERVAL, request).await);
             }

@@ -85,6 +85,7 @@ impl Leader {
 
     /// Reports changed partitions of split directories to their home shards.
     pub(super) async fn push_summaries(self: Arc<Self>) {
+        let mut worker = self.create_worker("push the partition summaries of shard");
         loop {
             let next_round = self.runtime.sleep(SUMMARY_INTERVAL);
             let mut batches = BTreeMap::<ShardId, Vec<_>>::new();
@@ -108,7 +109,9 @@ impl Leader {
                     .map(|(directory, summary)| (*directory, summary.change_count));
                 leader.propose(Command::MarkPartitionsClean(partitions.collect())).await
             });
-            join_all(pushes).await;
+            worker.record_result(
+                join_all(pushes).await.into_iter().try_for_each(|result| result.map(drop)),
+            );
             next_round.await;
         }
     }

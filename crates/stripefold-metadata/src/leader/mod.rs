@@ -36,7 +36,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_client::ImageReader;
-use stripefold_platform::{Backoff, Runtime};
+use stripefold_platform::{Runtime, Worker};
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
@@ -64,9 +64,8 @@ use crate::stripe_states::confirm_stripe_states;
 
 /// How long a read waits for a locked entry before the client has to ask again.
 const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The delay before background work is retried.
+/// Between the checks of a condition that nothing signals.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const RETRY_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_millis(200));
 /// The deadline of one attempt to reach another shard.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -193,6 +192,11 @@ impl Leader {
     fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let leader = self.clone();
         self.runtime.spawn(async move { drop(leader.run_while_leading(task).await) });
+    }
+
+    /// The shard's id follows `task` in log messages.
+    fn create_worker(&self, task: &'static str) -> Worker<'_, ShardId> {
+        Worker::new(&self.runtime, task).with_subject(self.shard)
     }
 
     /// Reads local state, which can be stale unless leadership was confirmed before.

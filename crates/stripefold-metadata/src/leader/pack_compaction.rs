@@ -56,6 +56,7 @@ impl Packer {
         let leader = self.leader.clone();
         let mut clock = IndexClock::new(MIN_SPARSE_AGE);
         let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
+        let mut worker = leader.create_worker("compact a pack of shard");
         let mut max_count = MAX_BATCH_PACK_COUNT;
         loop {
             let (index, has_garbage) = leader.read(|reader| (reader.index, reader.has_garbage()));
@@ -72,11 +73,10 @@ impl Packer {
                 continue;
             }
             leader.packing.has_compaction_failed.store(result.is_err(), Ordering::Relaxed);
-            match result {
-                Ok(count) if count == max_count => continue,
-                Ok(_) => max_count = MAX_BATCH_PACK_COUNT,
-                Err(error) => {
-                    tracing::debug!(shard = %leader.shard, %error, "cannot compact a pack");
+            match worker.record_result(result) {
+                Some(count) if count == max_count => continue,
+                Some(_) => max_count = MAX_BATCH_PACK_COUNT,
+                None => {
                     metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
                 }
             }

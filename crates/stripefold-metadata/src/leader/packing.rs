@@ -11,7 +11,7 @@ use stripefold_client::PackStore;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
 
-use super::{Leader, RETRY_BACKOFF};
+use super::Leader;
 use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};
 
 /// Half the interval of checkpoints, so that most staged bytes never reach the store.
@@ -96,8 +96,9 @@ impl Packer {
         let session = SessionId(match output {
             Ok(output) => output.index,
             Err(_) => {
-                RETRY_BACKOFF
-                    .retry_until_success(&leader.runtime, "begin packing", propose)
+                leader
+                    .create_worker("begin packing in shard")
+                    .retry_until_success(propose)
                     .await
                     .index
             }
@@ -119,15 +120,15 @@ impl Packer {
 
     async fn run_packing(mut self) {
         let leader = self.leader.clone();
+        let mut worker = leader.create_worker("pack the staged data of shard");
         loop {
             let start_time = leader.runtime.now();
-            let result = self.pack_staged_windows().await;
-            if let Err(error) = &result {
-                tracing::debug!(shard = %leader.shard, %error, "cannot pack staged data");
+            let is_packed = worker.record_result(self.pack_staged_windows().await).is_some();
+            if !is_packed {
                 counter!("stripefold_metadata_pack_failures_total").increment(1);
             }
             *leader.packing.credit_end.lock() =
-                if result.is_ok() { start_time + MAX_PACKING_LAG } else { start_time };
+                if is_packed { start_time + MAX_PACKING_LAG } else { start_time };
             self = self.fence_stripes().await;
             leader.runtime.sleep_until(start_time + PACKING_INTERVAL).await;
         }

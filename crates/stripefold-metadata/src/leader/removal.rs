@@ -99,17 +99,21 @@ impl Leader {
                     && reader.state.count_link_drops() < MAX_LINK_DROP_COUNT
             })
         };
+        let mut worker = self.create_worker("delete the removed trees of shard");
         loop {
             let mut end = Bound::Unbounded;
             while has_work(end) {
                 match self.propose(Command::DeleteDetachedNames { end }).await {
-                    Ok(_) => {}
                     // An unreadable image must not delay the other trees.
                     Err(Error::LazyDirectory(directory)) => {
                         let result = self.materialize_directory(directory).await;
                         end = result.map_or(Bound::Excluded(directory), |()| end);
                     }
-                    Err(_) => break,
+                    result => {
+                        if worker.record_result(result).is_none() {
+                            break;
+                        }
+                    }
                 }
             }
             self.runtime.sleep(IDLE_INTERVAL).await;

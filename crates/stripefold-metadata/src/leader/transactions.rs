@@ -6,12 +6,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, Shared, join, join_all};
+use stripefold_platform::Worker;
 use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
 use super::split_conflicts::find_routing_name;
-use super::{Leader, RETRY_BACKOFF, RETRY_DELAY, SHARD_CALL_TIMEOUT};
+use super::{Leader, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
 use crate::state::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,
@@ -116,12 +117,12 @@ impl Leader {
             let leader = self.clone();
             self.spawn(async move {
                 let mut sender = Some(sender);
+                let mut worker = leader.create_worker("continue a transaction of shard");
                 while let Some(transaction) =
                     leader.read(|reader| reader.state.transactions.get(&number).cloned())
                 {
-                    if leader.run_round(number, transaction, &mut sender).await.is_err() {
-                        leader.runtime.sleep(RETRY_DELAY).await;
-                    }
+                    let result = leader.run_round(number, transaction, &mut sender).await;
+                    worker.finish_attempt(result).await;
                 }
                 leader.drivers.lock().0.remove(&number);
             });
@@ -193,7 +194,8 @@ impl Leader {
         };
         let deliver =
             || self.cluster.call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT);
-        let task = std::fmt::from_fn(|text| write!(text, "deliver step {id:?} to shard {shard}"));
-        RETRY_BACKOFF.retry_until_success(&self.runtime, task, deliver).await
+        let subject = std::fmt::from_fn(|text| write!(text, "{id:?} to shard {shard}"));
+        let mut worker = Worker::new(&self.runtime, "deliver step").with_subject(subject);
+        worker.retry_until_success(deliver).await
     }
 }

@@ -71,9 +71,8 @@ impl Leader {
     /// Returns the receiver and the index of the batch once it has arrived.
     async fn push_usage(&self, request: PushUsage) -> (ShardId, u64) {
         let create_deadline = || self.runtime.now() + SHARD_CALL_TIMEOUT;
-        while self.cluster.call_leader(request.shard, &request, create_deadline()).await.is_err() {
-            self.runtime.sleep(ROUND_INTERVAL).await;
-        }
+        let push = || self.cluster.call_leader(request.shard, &request, create_deadline());
+        self.create_worker("push the usage of shard").retry_until_success(push).await;
         (request.shard, request.batch.index)
     }
 

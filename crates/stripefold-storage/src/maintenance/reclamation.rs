@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::space::{CollectGarbage, GetStorageSpace, StorageSpace};
 use stripefold_protocol::{Error, Result, ShardId};
 use tokio::sync::{Notify, oneshot};
@@ -83,11 +83,10 @@ pub async fn serve_space_request(node: &Node, request: GetStorageSpace) -> Resul
 pub async fn reclaim_space(node: Arc<Node>) {
     node.wait_until_joined().await;
     let (mut compactor, mut trend) = (Compactor::default(), SpaceTrend::default());
+    let mut worker = Worker::new(&node.runtime, "reclaim space");
     loop {
         let round_end = node.runtime.now() + CHECKPOINT_INTERVAL;
-        if let Err(error) = run_round(&node, &mut compactor, &mut trend).await {
-            tracing::warn!(%error, "compaction failed");
-        }
+        worker.record_result(run_round(&node, &mut compactor, &mut trend).await);
         let pause = ROUND_PAUSE_PER_SHARD * node.cluster.get_map().shard_count.into();
         let request = async {
             let pause_end = node.runtime.now() + pause;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_platform::Worker;
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{ClusterMap, NodeId, Result};
 
@@ -15,15 +16,14 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn release_slots(node: Arc<Node>) {
     node.wait_until_joined().await;
+    let mut worker = Worker::new(&node.runtime, "delete the fragments of a moved slot");
     let mut previous_slots = BTreeSet::new();
     loop {
         let (map, index) = (node.cluster.get_map(), &node.store.index);
         let mut slots: BTreeSet<_> = index.lock_summary().slots.keys().copied().collect();
         slots.retain(|slot| is_complete_elsewhere(&map, index, node.id, *slot));
         for &slot in slots.intersection(&previous_slots) {
-            if let Err(error) = release_slot(&node, slot).await {
-                tracing::warn!(?slot, %error, "cannot delete the fragments of a moved slot");
-            }
+            worker.record_result(release_slot(&node, slot).await);
         }
         previous_slots = slots;
         node.runtime.sleep(CHECK_INTERVAL).await;

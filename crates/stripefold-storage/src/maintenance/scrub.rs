@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_disk::LogPosition;
+use stripefold_platform::{Backoff, Worker};
 use stripefold_protocol::Result;
 use stripefold_protocol::history::get_timeline;
 
@@ -53,20 +54,16 @@ async fn verify_cycle(node: &Node, interval: Duration) {
         (range, summary.segments.values().map(|usage| usage.live_bytes).sum::<u64>())
     };
     let mut next_time = node.runtime.now();
+    let mut worker = Worker::new(&node.runtime, "scrub fragments")
+        .with_backoff(Backoff::new(RETRY_DELAY, 2 * RETRY_DELAY));
     while !range.is_empty() {
-        match verify_page(node, range.clone()).await {
-            Ok((next_position, length)) => {
-                range.start = next_position;
-                node.store.index.lock_summary().cursors.scrub_start = range.start;
-                let share = length as f64 / live_bytes.max(length).max(1) as f64;
-                next_time = next_time + interval.mul_f64(share);
-                node.runtime.sleep_until(next_time).await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "scrub failed");
-                node.runtime.sleep(RETRY_DELAY).await;
-            }
-        }
+        let (next_position, length) =
+            worker.retry_until_success(|| verify_page(node, range.clone())).await;
+        range.start = next_position;
+        node.store.index.lock_summary().cursors.scrub_start = range.start;
+        let share = length as f64 / live_bytes.max(length).max(1) as f64;
+        next_time = next_time + interval.mul_f64(share);
+        node.runtime.sleep_until(next_time).await;
     }
 }
 

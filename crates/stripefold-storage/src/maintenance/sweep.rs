@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use stripefold_disk::LogPosition;
+use stripefold_platform::Worker;
 use stripefold_protocol::Result;
 use stripefold_protocol::metadata::StripeState;
 
@@ -27,15 +28,14 @@ pub async fn sweep_orphans(node: Arc<Node>) {
     node.wait_until_joined().await;
     let next_position = node.store.index.lock_summary().cursors.confirmed;
     let mut sweep = Sweep { next_position, undecided: Vec::new() };
+    let mut worker = Worker::new(&node.runtime, "sweep orphaned fragments");
     loop {
         // After this delay most stripes are committed, and short-lived ones are already deleted.
         let mut end = node.store.index.lock_summary().cursors.applied;
         if node.wait_for_sweep().await {
             end = node.store.index.lock_summary().cursors.applied;
         }
-        if let Err(error) = sweep.advance(&node, end).await {
-            tracing::warn!(%error, "orphan sweep failed");
-        }
+        worker.record_result(sweep.advance(&node, end).await);
         let first_undecided = sweep.undecided.first().map(|entry| entry.position);
         let confirmed = first_undecided.unwrap_or(sweep.next_position);
         node.store.index.lock_summary().cursors.confirmed = confirmed;

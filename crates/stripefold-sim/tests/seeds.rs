@@ -44,3 +44,17 @@ fn shards_from_different_times_are_repaired() {
 fn rolling_upgrades_keep_the_promises() {
     run_seeds(0..2, Some(Procedure::Upgrade));
 }
+
+/// `scripts/check-mutants` builds each mutant, which takes too long for every change.
+#[test]
+fn every_mutant_applies_to_the_sources() {
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR"));
+    let entries = directory.join("mutants").read_dir().unwrap();
+    let mut stale_paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    stale_paths.retain(|path| {
+        let mut command = std::process::Command::new("patch");
+        command.args(["--dry-run", "--force", "--silent", "--strip=1", "--input"]).arg(path);
+        !command.current_dir(directory.join("../..")).status().unwrap().success()
+    });
+    assert!(stale_paths.is_empty(), "these patches no longer apply: {stale_paths:#?}");
+}

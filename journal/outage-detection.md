@@ -19,6 +19,9 @@ for the leader runs as well.
 A node that stops refusing connections gets 1 s for its handshake. At first the closure of a silent connection counted as a
 refusal too, which made one call in twelve take 1 s.
 
+Failed nodes were at first remembered for 60 s, although nothing probed them once the leader was found. A mount that was cut off 17 s after an outage
+failed after 1.3 s. They are now forgotten when the last search that concerns them ends, and a timeout counts only from the shard's last answer.
+
 ## Result
 
 One run each on a loaded machine, with two of three metadata nodes down:

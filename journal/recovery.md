@@ -17,6 +17,8 @@ A group that lost all its disks lost the file system. Cold copies of data direct
 - A rolled-back controller looked harmless, because inventories are compared. In seed 2 of `--procedure lost-majority`, about 90 slots had moved after the controller's disk was copied, and
   the cluster never became healthy. `accept-rollback` now takes the newest map of the storage nodes, as a restore does.
 - A rolled-back shard called every stripe without a record dead, although a clone in another shard could use it. It also reused transaction numbers, for which other shards had recorded results.
+- Stopping the garbage collector seemed enough to let mounts work before the repair. But a rollback restores the old name of a renamed file with a link count of 1, and unlinking it deleted the file.
+  The shard now refuses reads too: a user who saw both names could delete the other. A flag in the cluster map would also stop intact shards, but it arrives late and can be rolled back itself.
 - Writing the backup's map from the request handler raced with the founding loop for the same temporary file. The handler now only offers the map.
 - Owned trees gave `EBUSY` after a recovery, which ends every mount. The repair now ends ownership.
 

@@ -38,6 +38,15 @@ A shorter retention alone breaks a reader that has not pinned its unlinked file 
 So the shard asks for pins only when it must. A threshold such as 75% used would keep a large cluster in that mode for good,
 with petabytes free. The trigger is the trend instead: space that halves within the retention.
 
+## Reclaiming before narrowing a stripe
+
+The full-storage test stored too little in 5 of 24 runs on a loaded machine. While some nodes were full of garbage, writes left them out, and stripes with k = 1 or 2
+filled the others. That overhead is permanent, while the garbage is gone in seconds. The fragments of refused stripes also stayed until their session was idle.
+
+A write whose k the full nodes would halve now asks them to reclaim first, and the mount fences its refused stripes at once. With the first version of this change 0 of 24 runs failed;
+the two parts were not measured separately. Never narrowing would refuse writes that fit, so the wait ends after 5 s or when no garbage is left, and narrow stripes are then allowed for 30 s.
+The image writer at first took the new refusal for a final `ENOSPC`.
+
 ## Metadata disks
 
 Three things ended a node: a Raft log of up to 2 GiB on any disk, a check of the free space once per second while 60 KB attributes

@@ -21,7 +21,7 @@ use crate::system_disk::measure_space;
 use crate::{LogPosition, Segments};
 
 /// `lsm-tree` merges at most 50 tables of the output level at once.
-pub const MAX_COMPACTION_TABLE_COUNT: u64 = 64;
+const MAX_COMPACTION_TABLE_COUNT: u64 = 64;
 /// Writes wait at this backlog of background work. Bulk writes wait earlier.
 const WRITE_LIMIT: Backlog = Backlog { memtable_count: 3, run_count: 30 };
 const BULK_WRITE_LIMIT: Backlog = Backlog { memtable_count: 2, run_count: 16 };

@@ -55,7 +55,7 @@ fn is_disk_full(error: &io::Error) -> bool {
 struct Compactor<'a> {
     engine: &'a Engine,
     is_reclaiming: bool,
-    /// The size of the wide tables at their last division since the estimate.
+    /// The size of the upper levels at the last division since the estimate.
     divided_bytes: u64,
     /// The sequence number, and whether space was low, at the last estimate.
     estimated_state: Option<(SeqNo, bool)>,
@@ -84,10 +84,9 @@ impl Compactor<'_> {
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
             self.is_reclaiming = self.drain_levels(draining)?;
-            if !self.is_reclaiming
-                && self.engine.get_view().estimate_garbage_fraction()? >= START_GARBAGE_FRACTION
-            {
-                self.engine.merge_all_tables()?;
+            if !self.is_reclaiming && self.engine.get_view().get_upper_level_bytes() > 0 {
+                // The missing disk space can return without a write to the store.
+                self.estimated_state = None;
             }
             return Ok(());
         }
@@ -110,7 +109,7 @@ impl Compactor<'_> {
             Ok(true) => Ok(true),
             Err(error) if !is_disk_full(&error) => Err(error),
             result => {
-                if self.divide_tables()? {
+                if self.engine.pull_next_level()? || self.divide_tables()? {
                     Ok(true)
                 } else {
                     result
@@ -121,13 +120,13 @@ impl Compactor<'_> {
 
     /// Returns false once a division no longer helps.
     fn divide_tables(&mut self) -> io::Result<bool> {
-        let wide_bytes = self.engine.measure_wide_tables();
-        if wide_bytes == 0 {
+        let upper_bytes = self.engine.get_view().get_upper_level_bytes();
+        if upper_bytes == 0 {
             self.divided_bytes = u64::MAX;
             return Ok(false);
         }
-        let previous_bytes = std::mem::replace(&mut self.divided_bytes, wide_bytes);
-        Ok(wide_bytes < previous_bytes && self.engine.divide_wide_tables()?)
+        let previous_bytes = std::mem::replace(&mut self.divided_bytes, upper_bytes);
+        Ok(upper_bytes < previous_bytes && self.engine.divide_wide_tables()?)
     }
 
     /// A deletion frees space only when its tombstone meets the value. Leveled compaction alone

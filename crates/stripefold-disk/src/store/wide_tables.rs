@@ -1,78 +1,68 @@
-//! Divides tables that `lsm-tree` cannot take to the last level.
+//! Continues a drain for which `lsm-tree` finds no compaction. See journal/store-reclamation.md.
 //!
-//! It merges a table only with up to 50 of the next level. The tombstones of large values are so few
-//! that one table of them spans more, and their space would never return. On a nearly
-//! full disk, the same holds for a table that spans more than the free space.
+//! It merges a table only with up to 50 of the next level, which must contain its key range, and
+//! it tries only one level. The tombstones of large values are so few that one table of them spans
+//! more. On a nearly full disk, a table that spans more than the free space is too wide as well.
 
 use std::io;
 
 use lsm_tree::AbstractTree;
 use lsm_tree::compaction::{Leveled, MoveDown, PullDown};
 
-use super::engine::{Engine, MAX_COMPACTION_TABLE_COUNT};
-use super::tree::{GARBAGE_WATERMARK, convert_error};
+use super::engine::Engine;
 
-/// A merge of all tables delays the other compactions, and thereby writes.
-const MAX_FULL_MERGE_BYTES: u64 = 256 << 20;
 const LAST_LEVEL: u8 = 6;
+/// A drain always prefers this level, so the tables that remain in it are the wide ones.
+const WIDE_LEVEL: u8 = LAST_LEVEL - 1;
 /// The mean number of tables in the last level that a part spans, if the disk has space for them.
+/// At least two thirds of the parts then span less than 50.
 const TARGET_SPAN: u64 = 16;
 
 impl Engine {
-    /// For a tree in which a reclamation has found nothing to compact.
-    pub fn measure_wide_tables(&self) -> u64 {
-        self.measure_level(LAST_LEVEL - 1)
+    /// Empties the nearest level above the wide tables into theirs. Returns false if only level 0
+    /// is left, or the disk lacks the space. No other compaction may run.
+    pub fn pull_next_level(&self) -> io::Result<bool> {
+        let Some(level) = self.find_next_level() else { return Ok(false) };
+        match self.measure_level(WIDE_LEVEL) {
+            0 => self.compact_tables(MoveDown(level, WIDE_LEVEL)),
+            wide_bytes => Ok(self.can_rewrite(wide_bytes + self.measure_level(level))?
+                && self.compact_tables(PullDown(level, WIDE_LEVEL))?),
+        }
     }
 
-    /// Rewrites the tables above the last level as smaller ones. Returns false if they are too many
-    /// for one compaction. No other compaction may run.
+    /// Rewrites the wide tables and level 0 as smaller tables. Returns false if there are none,
+    /// another level is between them, or the disk lacks the space. No other compaction may run.
     pub fn divide_wide_tables(&self) -> io::Result<bool> {
         let upper_bytes = self.get_view().get_upper_level_bytes();
-        let available_bytes = self.measure_disk_space()?.available_bytes;
-        let max_bytes =
-            (MAX_COMPACTION_TABLE_COUNT * self.get_table_bytes()).min(available_bytes / 2);
-        if upper_bytes > max_bytes {
+        if self.measure_level(WIDE_LEVEL) == 0
+            || self.find_next_level().is_some()
+            || !self.can_rewrite(upper_bytes)?
+        {
             return Ok(false);
         }
+        let available_bytes = self.measure_disk_space()?.available_bytes;
         let span_bytes = (TARGET_SPAN * self.get_table_bytes()).min(available_bytes / 4);
         let part_bytes = u128::from(upper_bytes) * u128::from(span_bytes)
             / u128::from(self.measure_level(LAST_LEVEL).max(1));
         let part_bytes = part_bytes.clamp(1, self.get_table_bytes().into()) as u64;
 
         // Only a merge of level 0 has no limit. It is chosen if the level after level 1 is empty.
-        self.collect_upper_levels()?;
-        self.compact_tables(MoveDown(LAST_LEVEL - 1, 1))?;
         self.flush_all_keys()?;
+        self.compact_tables(MoveDown(WIDE_LEVEL, 1))?;
         let strategy = Leveled::default().with_l0_threshold(0).with_table_target_size(part_bytes);
-        self.compact_tables(strategy)?;
-        self.collect_upper_levels()?;
-        Ok(true)
+        let result = self.compact_tables(strategy);
+        self.pull_next_level().and(result)
     }
 
-    /// For garbage that no smaller step reaches. Does nothing if the tree is too large.
-    pub fn merge_all_tables(&self) -> io::Result<()> {
-        let max_bytes = MAX_FULL_MERGE_BYTES.min(self.measure_disk_space()?.available_bytes / 4);
-        if self.get_view().get_disk_bytes() > max_bytes {
-            return Ok(());
-        }
-        let merge = || self.tree.major_compact(self.get_table_bytes(), GARBAGE_WATERMARK);
-        self.change_tables(|| merge().map_err(convert_error))
+    fn can_rewrite(&self, byte_count: u64) -> io::Result<bool> {
+        Ok(byte_count <= self.measure_disk_space()?.available_bytes / 2)
+    }
+
+    fn find_next_level(&self) -> Option<u8> {
+        (1..WIDE_LEVEL).rfind(|level| self.measure_level(*level) > 0)
     }
 
     fn measure_level(&self, level: u8) -> u64 {
         self.tree.current_version().level(level.into()).map_or(0, |level| level.size())
-    }
-
-    /// Leaves the levels between level 0 and the second last one empty.
-    fn collect_upper_levels(&self) -> io::Result<()> {
-        let target = LAST_LEVEL - 1;
-        for level in (1..target).rev().filter(|level| self.measure_level(*level) > 0) {
-            match self.measure_level(target) {
-                0 => self.compact_tables(MoveDown(level, target))?,
-                _ => self.compact_tables(PullDown(level, target))?,
-            };
-            self.views.release_retired();
-        }
-        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Deleted space, and a full disk.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 
+use lsm_tree::compaction::MoveDown;
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use super::*;
@@ -36,6 +37,16 @@ impl Drop for SmallDisk {
     fn drop(&mut self) {
         let _ = rustix::mount::unmount(self.0.path(), UnmountFlags::DETACH);
     }
+}
+
+/// Writes `batch` to the last level. Without background threads, all tables stay in their levels.
+fn create_compacted_engine(path: &Path, memtable_bytes: u64, batch: WriteBatch) -> Engine {
+    directory::prepare_store(path).unwrap();
+    let engine = Engine::open(path, memtable_bytes).unwrap();
+    engine.ingest_batch(batch).unwrap();
+    let merge = || engine.tree.major_compact(engine.get_table_bytes(), tree::GARBAGE_WATERMARK);
+    engine.change_tables(|| merge().map_err(tree::convert_error)).unwrap();
+    engine
 }
 
 #[test]
@@ -85,13 +96,11 @@ fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space() {
     const KEY_COUNT: u32 = 6000;
     let Some(disk) = SmallDisk::mount() else { return };
     let random = &mut StdRng::seed_from_u64(9);
+    // A merge of level 0 cannot be divided, so none may be pending when the filler takes the reserve.
+    let batch = (0..KEY_COUNT).map(|number| (format_key(number), generate_value(random, 1000)));
+    let memtable_bytes = choose_memtable_bytes(measure_space(disk.0.path()).unwrap());
+    drop(create_compacted_engine(&disk.0.path().join("store"), memtable_bytes, batch.collect()));
     let store = disk.open_store();
-    for start in (0..KEY_COUNT).step_by(200) {
-        let keys = (start..start + 200).map(format_key);
-        store.write(keys.map(|key| (key, generate_value(random, 1000))).collect()).unwrap();
-    }
-    let is_flushed = || store.engine.get_view().get_backlog().memtable_count == 0;
-    wait_until(|| is_flushed() && disk.get_available_bytes() > 9 << 20);
     let filler = vec![0; disk.get_available_bytes() as usize - (3 << 20)];
     std::fs::write(disk.0.path().join("filler"), filler).unwrap();
     let deleted_numbers = (0..KEY_COUNT).step_by(4);
@@ -122,6 +131,44 @@ fn few_tombstones_return_the_space_of_hundreds_of_tables() {
     assert_content(&open_store(&path).unwrap(), &expected, KEY_COUNT);
 }
 
+/// Starts a store with over 250 tables in the last level. `tombstone_level` has one table that deletes
+/// three quarters of them. The level above overwrites the rest, and exceeds the tombstones' key range.
+fn check_reclamation_from_level(tombstone_level: u8) {
+    const KEY_COUNT: u32 = 16_001;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, random) = (directory.path().join("store"), &mut StdRng::seed_from_u64(10));
+    let mut generate_pair = |number| (format_key(number), generate_value(random, 1100));
+    let (batch, mut expected) = ((0..KEY_COUNT).map(&mut generate_pair).collect(), Pairs::new());
+    apply_batch(&mut expected, &batch);
+    let engine = create_compacted_engine(&path, MEMTABLE_BYTES, batch);
+    let mut write_table = |batch: WriteBatch, level| {
+        apply_batch(&mut expected, &batch);
+        engine.ingest_batch(batch).unwrap();
+        engine.compact_tables(MoveDown(0, level)).unwrap();
+    };
+    let deleted_numbers = (0..KEY_COUNT).filter(|number| number % 4 > 0);
+    write_table(
+        deleted_numbers.map(|number| (format_key(number), None)).collect(),
+        tombstone_level,
+    );
+    write_table((0..KEY_COUNT).step_by(4).map(generate_pair).collect(), tombstone_level - 1);
+    drop(engine);
+
+    let store = open_store(&path).unwrap();
+    wait_until(|| store.get_disk_bytes() < u64::from(KEY_COUNT) * 1100 / 3);
+    assert_content(&store, &expected, KEY_COUNT);
+}
+
+#[test]
+fn wide_table_below_a_large_level_returns_its_space() {
+    check_reclamation_from_level(5);
+}
+
+#[test]
+fn tombstones_return_their_space_when_two_upper_levels_cannot_be_merged() {
+    check_reclamation_from_level(4);
+}
+
 #[test]
 fn full_disk_loses_nothing_and_leaves_the_store_usable() {
     const KEY_COUNT: u32 = 20_000;
@@ -132,8 +179,9 @@ fn full_disk_loses_nothing_and_leaves_the_store_usable() {
     for round in 0..8 {
         let free_bytes = random.random_range(0..2 << 20);
         let filler = vec![0; disk.get_available_bytes().saturating_sub(free_bytes) as usize];
+        let mut filler_file = std::fs::File::create(&filler_path).unwrap();
         // The store's threads can take some of the space first.
-        let _ = std::fs::write(&filler_path, filler);
+        let _ = filler_file.write_all(&filler);
         let mut write_batch = |store: &LsmStore| {
             let batch = generate_batch(random, KEY_COUNT);
             match random.random_ratio(1, 30) {
@@ -142,13 +190,20 @@ fn full_disk_loses_nothing_and_leaves_the_store_usable() {
             }
             .map(|()| apply_batch(&mut expected, &batch))
         };
-        let error = std::iter::repeat_with(|| write_batch(&store)).find_map(Result::err).unwrap();
+        let error = loop {
+            if let Err(error) = write_batch(&store) {
+                break error;
+            }
+            // A compaction can return so much space that no write would ever fail.
+            let _ = filler_file.write_all(&[0; 4096]);
+        };
         assert_eq!(error.kind(), ErrorKind::StorageFull, "{error}");
         store.engine.sync_journal().unwrap();
         if round % 2 == 0 {
             drop(store);
             store = disk.open_store();
         }
+        drop(filler_file);
         std::fs::remove_file(&filler_path).unwrap();
         wait_until(|| write_batch(&store).is_ok());
         assert_content(&store, &expected, KEY_COUNT);

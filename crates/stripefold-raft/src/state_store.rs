@@ -206,12 +206,13 @@ impl StateStore {
             &[],
             &FIRST_KEY_SPACE.add_prefix(&[]),
             &mut |key, value| {
-                pairs.push((KeySpace::from_key(key), decode(value)));
+                pairs.push((key.to_vec(), decode(value)));
                 ControlFlow::Continue(())
             },
         ))?;
-        let parse = |(key, checkpoint): (Option<KeySpace>, Result<Checkpoint>)| {
-            let key = key.ok_or_else(|| Error::Corrupt("checkpoint key is too short".into()))?;
+        let parse = |(key, checkpoint): (Vec<u8>, Result<Checkpoint>)| {
+            let key = KeySpace::from_key(&key)
+                .ok_or_else(|| Error::Corrupt(format!("checkpoint key {key:02x?} is too short")))?;
             let (group, key_space) = (RaftGroupId(key.0 as u32), checkpoint?.key_space);
             if key_space.is_separate() {
                 // A missing store is opened without a checkpoint, which is reported as damage.

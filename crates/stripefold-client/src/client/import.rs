@@ -239,7 +239,10 @@ impl TreeImport {
             || inode.size > MAX_FILE_SIZE
             || inode.symlink_target.contains(&0)
         {
-            return Err(Error::Invalid("a time, the size or the symlink target is invalid".into()));
+            return Err(Error::Invalid(format!(
+                "one of atime {} ns, mtime {} ns, size {} and symlink target {:?} is out of range",
+                inode.atime.0, inode.mtime.0, inode.size, inode.symlink_target
+            )));
         }
         (inode.extents, inode.security) = Default::default();
         (inode.mode, inode.ctime) = (inode.mode & MODE_MASK, self.default_directory.ctime);

@@ -258,7 +258,12 @@ pub fn decode_image_entries(mut bytes: &[u8]) -> Result<Vec<ImageEntry>> {
         match (ImageRecord::take_from(&mut bytes)?, entries.last_mut()) {
             (Some(ImageRecord::Entry(entry)), _) => entries.push(*entry),
             (Some(ImageRecord::Extents(extents)), Some(last)) => last.inode.extents.extend(extents),
-            _ => return Err(Error::Invalid("image directory has an incomplete entry".into())),
+            _ => {
+                return Err(Error::Invalid(format!(
+                    "entry {} of an image directory is incomplete",
+                    entries.len()
+                )));
+            }
         }
     }
     Ok(entries)

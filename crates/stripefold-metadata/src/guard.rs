@@ -53,9 +53,23 @@ impl Guard {
         }
     }
 
+    pub async fn redact_ancestors(&self, scope: Scope, inodes: &mut [Option<Inode>]) -> Result<()> {
+        for inode in inodes {
+            if let Some(inode) = inode
+                && inode.kind == FileKind::Directory
+                && !self.is_directory_permitted(scope, inode.id, Permission::Inspect).await?
+            {
+                // A directory that has just left the subtree must not get wrong attributes.
+                self.check_directory(scope, inode.id, Permission::FindQuota).await?;
+                inode.redact_ancestor();
+            }
+        }
+        Ok(())
+    }
+
     pub async fn is_lease_permitted(&self, scope: Scope, key: LeaseKey) -> Result<bool> {
         let permission = match key {
-            LeaseKey::Attributes(_) => Permission::Inspect,
+            LeaseKey::Attributes(_) => Permission::FindQuota,
             LeaseKey::Contents(_) => Permission::Search,
             LeaseKey::Exclusive(_) => Permission::Own,
             LeaseKey::Removal(..) => return Ok(false),
@@ -93,7 +107,9 @@ impl Guard {
             let root = self.find_inode(scope.root, max_age).await?.ok_or(Errno::Stale)?;
             self.is_reachable(Scope::UNRESTRICTED, id, root, max_age).await
         };
-        if !is_in_scope && (permission != Permission::Inspect || !is_above_scope.await?) {
+        let is_for_quota = permission == Permission::FindQuota
+            || permission == Permission::ReadUsage && directory.quota.is_some();
+        if !is_in_scope && (!is_for_quota || !is_above_scope.await?) {
             return Err(Errno::AccessDenied.into());
         }
         scope.check_permission(&directory, permission).map(|()| directory)

@@ -331,7 +331,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &GetInodes| request.shard,
-        |leader, _, request| async move {
+        |leader, peer, request| async move {
             check_length("inodes", request.inodes.len(), MAX_PAGE_LENGTH)?;
             let query_leader = leader.clone();
             let inodes = leader.query(move |reader| {
@@ -343,7 +343,11 @@ fn add_query_routes(routes: &mut Routes<'_>) {
                 )?;
                 Ok(inodes)
             });
-            inodes.await
+            let mut inodes = inodes.await?;
+            if peer.scope.root != InodeId::ROOT {
+                Box::pin(leader.guard.redact_ancestors(peer.scope, &mut inodes.value)).await?;
+            }
+            Ok(inodes)
         },
     );
     routes.add(

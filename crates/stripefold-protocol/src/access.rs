@@ -119,13 +119,13 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         Lookup => vec![Inode(request.directory, Search)],
         ReadDirectory => vec![Inode(request.directory, Read)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
-        GetInodes => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
+        GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
         ReturnLocks => vec![Inode(request.inode, Hold)],
-        GetUsage => request.inodes.iter().map(|inode| Inode(*inode, Inspect)).collect(),
+        GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],
-        RequestQuotaCredit => vec![Inode(request.directory, Inspect)],
+        RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
         RecordAccesses => {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
             reads.chain([Access::Change]).collect()

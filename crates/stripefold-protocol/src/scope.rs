@@ -25,7 +25,11 @@ pub struct Scope {
 pub enum Permission {
     /// Keeps a pin or returns a lock, also of a file that has left the scope.
     Hold,
-    /// Reads attributes, also of the directories above the subtree.
+    /// Like `Inspect`, but above the subtree it gives [`Inode::redact_ancestor`].
+    FindQuota,
+    /// Reads the usage, also of a directory above the subtree if it has a quota.
+    ReadUsage,
+    /// Reads attributes.
     Inspect,
     Search,
     /// Reads data, or lists a directory.
@@ -86,7 +90,10 @@ impl Scope {
                 || inode.gid == 0 && inode.mode & SETGID_BIT != 0
                 || inode.security.has_value(SecurityXattr::Capability));
         let (is_permitted, errno) = match permission {
-            Permission::Hold | Permission::Inspect => return Ok(()),
+            Permission::Hold
+            | Permission::FindQuota
+            | Permission::ReadUsage
+            | Permission::Inspect => return Ok(()),
             Permission::Search => (has_bits(0o1), Errno::AccessDenied),
             Permission::Read => (has_bits(0o4), Errno::AccessDenied),
             Permission::Write => (has_bits(0o2) && !runs_as_root, Errno::AccessDenied),
@@ -120,7 +127,16 @@ impl Scope {
 
 impl Permission {
     pub fn is_change(self) -> bool {
-        !matches!(self, Self::Hold | Self::Inspect | Self::Search | Self::Read)
+        matches!(self, Self::Write | Self::Own | Self::SetGroupBit)
+    }
+}
+
+impl Inode {
+    /// For a directory above the subtree. Keeps only what a client needs to find its quotas.
+    pub fn redact_ancestor(&mut self) {
+        let empty = NewInode::new(self.kind, 0, 0, 0);
+        let empty = empty.into_inode(self.id, self.parent, self.version, Default::default());
+        *self = Self { quota: self.quota.take(), ..empty };
     }
 }
 

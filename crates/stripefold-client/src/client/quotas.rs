@@ -90,7 +90,11 @@ impl Client {
         let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
         for (directory, (limit, _)) in quotas {
-            let available = limit - self.get_usage(directory).await?;
+            let available = match self.get_usage(directory).await {
+                // The quota was above the scope of the certificate, and has just been removed.
+                Err(error) if error.to_errno() == Errno::AccessDenied => continue,
+                usage => limit - usage?,
+            };
             if limit.bytes != u64::MAX && available.bytes < min_available.bytes {
                 min_available.bytes = available.bytes;
                 (statistics.capacity_bytes, statistics.free_bytes) = (limit.bytes, available.bytes);

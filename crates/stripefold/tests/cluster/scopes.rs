@@ -275,6 +275,14 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
         assert!(grants.iter().map(Option::is_some).eq(expected), "{grants:?}");
     }
 
+    let (shard, inodes) = (InodeId::ROOT.get_shard(), vec![InodeId::ROOT]);
+    assert_denied(caller.call_shard(shard, usage::GetUsage { shard, inodes: inodes.clone() }));
+    let request = GetPartitionReport { shard, directory: InodeId::ROOT, cache: CACHE };
+    assert_denied(caller.call_shard(shard, request));
+    let reply = caller.call_shard(shard, GetInodes { shard, inodes, cache: CACHE }).unwrap();
+    let ancestor = reply.value[0].as_ref().unwrap();
+    assert_eq!((ancestor.mode, ancestor.link_count, ancestor.mtime), (0, 2, Timestamp(0)));
+
     let (pack, own_range) = caller.wait_for_stripe(own_file);
     let range = own_range.start..own_range.start + 1;
     let index = pack.locate_range(&range).unwrap().0;

@@ -20,7 +20,8 @@ impl Reader<'_> {
 
     /// Returns the limit and the usage.
     pub fn read_quota(&self, directory: InodeId) -> Result<(Usage, Usage)> {
-        let Some(record) = self.find_inode(directory)? else {
+        let record = self.find_inode(directory)?;
+        let Some(record) = record.filter(|record| record.inode.quota.is_some()) else {
             return Ok((Usage::UNLIMITED, Usage::ZERO));
         };
         Ok((record.inode.get_quota(), record.get_usage().to_usage()))

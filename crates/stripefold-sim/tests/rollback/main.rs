@@ -3,6 +3,7 @@
 mod backups;
 mod damage;
 mod old_disks;
+mod single_shards;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

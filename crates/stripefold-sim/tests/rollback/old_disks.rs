@@ -3,7 +3,6 @@
 use stripefold_metadata::recovery::repair_shards;
 use stripefold_protocol::Error;
 use stripefold_protocol::controller::Administer;
-use stripefold_protocol::metadata::RenameMode;
 
 use crate::*;
 
@@ -251,52 +250,6 @@ fn intact_node_is_recovered_after_a_rollback_of_the_majority() {
         assert_eq!(fixture.accept_rollback(false).await, Ok(7));
         fixture.check_clean_repair().await;
         fixture.check_recovery(0..20).await;
-    });
-}
-
-#[test]
-fn name_that_a_rollback_restores_cannot_be_unlinked_before_the_repair() {
-    let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
-    options.settings.metadata_replica_count = Some(3);
-    run_scenario_with_options(options, async |fixture| {
-        let Fixture { world, cluster, writer, .. } = &fixture;
-        world.sleep(RECOVERY_TIMEOUT).await;
-        let (map, mut locations) = (cluster.get_admin().get_map(), Vec::new());
-        for index in 3..40 {
-            let directory = writer.make_directory(InodeId::ROOT, index.to_string()).await.unwrap();
-            let replicas = BTreeSet::from_iter(map.get_replicas(directory.get_shard().into()));
-            locations.push((create_location(directory, "file"), replicas));
-        }
-        let mut pairs =
-            locations.iter().flat_map(|old| locations.iter().map(move |new| (old, new)));
-        let ((old_name, lost_ids), (new_name, _)) =
-            pairs.find(|((_, old), (_, new))| 2 * (old & new).len() < new.len()).unwrap();
-        let mut nodes = cluster.get_nodes(NodeKind::Metadata);
-        nodes.retain(|node| lost_ids.contains(&cluster.find_node_id(node).unwrap()));
-
-        let content = generate_content(100, FILE_LENGTH);
-        let inode = writer.write_file(old_name, &content).await.unwrap();
-        world.sleep(3 * SECOND).await;
-        let old_disks = copy_disks(&nodes);
-        writer.rename(old_name, new_name, RenameMode::Replace).await.unwrap();
-        world.sleep(3 * SECOND).await;
-        writer.machine.kill();
-        restore_disks(&nodes, &old_disks);
-        start_nodes(&nodes);
-        assert!(fixture.accept_rollback(false).await.unwrap() > 0);
-
-        let unlink = async { fixture.start_mount().await?.unlink(old_name).await };
-        let error = unlink.await.unwrap_err();
-        assert!(error.to_string().contains("admin repair"), "{error}");
-        // A user who saw both names could delete the new one, in the intact shard.
-        async { fixture.start_mount().await?.lookup(old_name).await }.await.unwrap_err();
-
-        repair_shards(cluster.get_admin(), |_| Ok(())).await.unwrap();
-        let mount = fixture.start_mount().await.unwrap();
-        mount.unlink(old_name).await.unwrap();
-        world.sleep(REFUSAL_DURATION).await;
-        assert_eq!(mount.lookup(new_name).await, Ok(Some(inode)));
-        assert!(mount.read_file(inode).await.unwrap() == content);
     });
 }
 

@@ -7,9 +7,9 @@ use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result};
 
 use super::{HEADER_KEY, Repair};
 use crate::state::MAX_DIRECTORY_DEPTH;
-use crate::state::directories::EntryRecord;
+use crate::state::directories::{EntryRecord, Partition};
 use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_inode_key, parse_key};
+use crate::state::keys::{Prefix, build_inode_key, build_partition_key, parse_key};
 
 pub type Location = (InodeId, Name);
 
@@ -109,6 +109,11 @@ impl Repair {
             let (shard, key, record) = row?;
             let ([directory, _], name) = parse_key(&key)?;
             let location = (InodeId(directory), Name::new(name)?);
+            // The home shard has lost a materialization and a split, and will list the image again.
+            // The entry's inode becomes an orphan.
+            if shard != location.0.get_shard() && self.is_lazy_directory(location.0)? {
+                continue;
+            }
             // A home shard that has lost a split has an older entry than the partition.
             if shard != location.0.get_shard() || !entries.contains_key(&location) {
                 entries.extend(record.entry.map(|entry| (location, entry.inode)));
@@ -140,6 +145,12 @@ impl Repair {
         }
         namespace.remove_surplus_directory_names();
         Ok(namespace)
+    }
+
+    fn is_lazy_directory(&mut self, directory: InodeId) -> Result<bool> {
+        let copy = self.get_shard(directory.get_shard())?;
+        let partition = copy.find_record::<Partition>(&build_partition_key(directory))?;
+        Ok(partition.is_some_and(|partition| partition.is_lazy))
     }
 
     /// Names them in a new directory that only root can enter.

@@ -1,0 +1,109 @@
+//! Rollbacks of some shards, while the others keep their later changes.
+
+use stripefold_client::ImportRecord;
+use stripefold_metadata::recovery::repair_shards;
+use stripefold_protocol::FileKind;
+use stripefold_protocol::image::ImageInode;
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_sim::describe_new_inode;
+
+use crate::*;
+
+/// The shards need different nodes to lose different changes.
+fn run_on_six_nodes(directory_split_entries: u64, scenario: impl AsyncFn(&Fixture)) {
+    let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
+    options.settings.metadata_replica_count = Some(3);
+    options.settings.directory_split_entries = directory_split_entries;
+    run_scenario_with_options(options, async |fixture| {
+        // The replicas move to their final nodes.
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        scenario(&fixture).await
+    });
+}
+
+impl Fixture {
+    fn list_replicas(&self, inode: InodeId) -> BTreeSet<NodeId> {
+        let map = self.cluster.get_admin().get_map();
+        map.get_replicas(inode.get_shard().into()).iter().copied().collect()
+    }
+
+    /// Runs `change`, and accepts its rollback on the nodes of the shard of `inode`.
+    async fn roll_back_change(&self, inode: InodeId, change: impl Future<Output = ()>) {
+        let (ids, mut nodes) = (self.list_replicas(inode), self.metadata.clone());
+        nodes.retain(|node| ids.contains(&self.cluster.find_node_id(node).unwrap()));
+        self.world.sleep(3 * SECOND).await;
+        let old_disks = copy_disks(&nodes);
+        change.await;
+        self.world.sleep(3 * SECOND).await;
+        self.writer.machine.kill();
+        restore_disks(&nodes, &old_disks);
+        start_nodes(&nodes);
+        assert!(self.accept_rollback(false).await.unwrap() > 0);
+    }
+
+    async fn repair_and_mount(&self) -> SimulatedMount {
+        repair_shards(self.cluster.get_admin(), |_| Ok(())).await.unwrap();
+        self.start_mount().await.unwrap()
+    }
+}
+
+#[test]
+fn name_that_a_rollback_restores_cannot_be_unlinked_before_the_repair() {
+    run_on_six_nodes(1000, async |fixture| {
+        let (Fixture { world, writer, .. }, mut directories) = (fixture, Vec::new());
+        for index in 3..40 {
+            directories
+                .push(writer.make_directory(InodeId::ROOT, index.to_string()).await.unwrap());
+        }
+        let lost_ids = fixture.list_replicas(directories[0]);
+        let is_intact = |id: &&InodeId| (&fixture.list_replicas(**id) & &lost_ids).len() < 2;
+        let old_name = &create_location(directories[0], "file");
+        let new_name = &create_location(*directories.iter().find(is_intact).unwrap(), "file");
+        let content = generate_content(100, FILE_LENGTH);
+        let inode = writer.write_file(old_name, &content).await.unwrap();
+        let rename = async {
+            writer.rename(old_name, new_name, RenameMode::Replace).await.unwrap();
+        };
+        fixture.roll_back_change(inode, rename).await;
+
+        let unlink = async { fixture.start_mount().await?.unlink(old_name).await };
+        let error = unlink.await.unwrap_err();
+        assert!(error.to_string().contains("admin repair"), "{error}");
+        // A user who saw both names could delete the new one, in the intact shard.
+        async { fixture.start_mount().await?.lookup(old_name).await }.await.unwrap_err();
+
+        let mount = fixture.repair_and_mount().await;
+        mount.unlink(old_name).await.unwrap();
+        world.sleep(REFUSAL_DURATION).await;
+        assert_eq!(mount.lookup(new_name).await, Ok(Some(inode)));
+        assert!(mount.read_file(inode).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn directory_that_is_lazy_again_gives_its_later_entries_to_lost_and_found() {
+    run_on_six_nodes(8, async |fixture| {
+        let Fixture { cluster, writer, .. } = fixture;
+        let inode = describe_new_inode(FileKind::Directory);
+        let inode = inode.into_inode(InodeId::ROOT, InodeId::ROOT, 0, Default::default());
+        let inode = ImageInode::new(&inode, vec![], vec![]).into();
+        let records = vec![ImportRecord::Inode { path: "imported".into(), inode }];
+        let location = create_location(fixture.directories[0], "tree");
+        let tree = writer.import_tree(&location, records).await.unwrap();
+        let split_directory = async {
+            for index in 0..60 {
+                writer.make_directory(tree, index.to_string()).await.unwrap();
+            }
+        };
+        fixture.roll_back_change(tree, split_directory).await;
+
+        let mount = fixture.repair_and_mount().await;
+        assert_eq!(mount.list_directory(tree).await.unwrap().len(), 1);
+        assert!(
+            mount.lookup(&create_location(InodeId::ROOT, "lost+found")).await.unwrap().is_some()
+        );
+        cluster
+            .wait_until_ok("namespace", RECOVERY_TIMEOUT, || check_namespace(cluster, &mount))
+            .await;
+    });
+}

@@ -11,7 +11,7 @@ use stripefold_protocol::history::{
     DescribeReplicas, RecreateGroup, ReplicaCondition, ReplicaReport, ReplicaSummary,
     StartTimeline, get_timeline,
 };
-use stripefold_protocol::{Address, Error, RaftGroupId, Result};
+use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
 
 pub use self::restore::{recover_all_groups, restart_group};
@@ -75,6 +75,11 @@ impl Survey {
     ) -> impl Iterator<Item = (&Address, &ReplicaSummary)> + Clone {
         let reports = self.reports.iter();
         reports.filter_map(move |(address, report)| Some((address, report.replicas.get(&group)?)))
+    }
+
+    /// Includes the nodes that cannot use their disks.
+    pub(crate) fn count_answers(&self, ids: &[NodeId]) -> usize {
+        ids.iter().filter(|id| self.reports.values().any(|report| report.node == **id)).count()
     }
 
     fn list_failed_groups(&self) -> Vec<RaftGroupId> {

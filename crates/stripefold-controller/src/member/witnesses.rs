@@ -39,7 +39,7 @@ pub struct Witnesses {
     /// The nodes that have reported their evidence to this process, and when they first did.
     answer_times: Mutex<BTreeMap<NodeId, Instant>>,
     verdict: Mutex<Verdict>,
-    /// The last result of [`Self::detect_rollback`].
+    /// A majority of a group has answered, and none of its nodes has a committed entry.
     is_rollback_detected: AtomicBool,
     /// A cached map can predate all storage nodes. They report by themselves until this time.
     unlisted_report_deadline: Instant,
@@ -142,12 +142,6 @@ impl Witnesses {
         self.is_rollback_detected.load(Ordering::Relaxed)
     }
 
-    async fn detect_rollback(&self) -> bool {
-        let is_detected = self.has_majority_lost_entries().await;
-        self.is_rollback_detected.store(is_detected, Ordering::Relaxed);
-        is_detected
-    }
-
     fn build_message(&self) -> ExchangeProgress {
         let founding_id = self.cluster.get_map().replica_plan.founding_id;
         let commits = self.host.list_known_commits().into_iter();
@@ -203,19 +197,24 @@ impl Witnesses {
         now >= *first_time + timeout
     }
 
-    /// Any majority of a group holds each committed entry, unless a disk has lost it.
-    async fn has_majority_lost_entries(&self) -> bool {
+    /// Any majority of a group holds each committed entry, unless a disk has lost it. Returns true if
+    /// the replicas of such a majority run, and could therefore elect a leader.
+    async fn detect_rollback(&self) -> bool {
         let mut replicas = self.host.summarize_replicas();
         replicas.retain(|_, replica| replica.condition == ReplicaCondition::Outdated);
-        if replicas.is_empty() {
-            return false;
+        let (mut is_detected, mut can_elect) = (false, false);
+        if !replicas.is_empty() {
+            let (survey, map) = (Survey::collect(&self.cluster).await, self.cluster.get_map());
+            for (group, own) in replicas {
+                let (running, ids) = (survey.iterate_replicas(group), map.get_replicas(group));
+                if running.clone().all(|(_, replica)| replica.last.index < own.witnessed_index) {
+                    can_elect |= 2 * running.count() > ids.len();
+                    is_detected |= can_elect || 2 * survey.count_answers(ids) > ids.len();
+                }
+            }
         }
-        let (survey, map) = (Survey::collect(&self.cluster).await, self.cluster.get_map());
-        replicas.iter().any(|(group, own)| {
-            let mut replicas = survey.iterate_replicas(*group);
-            2 * replicas.clone().count() > map.get_replicas(*group).len()
-                && replicas.all(|(_, replica)| replica.last.index < own.witnessed_index)
-        })
+        self.is_rollback_detected.store(is_detected, Ordering::Relaxed);
+        can_elect
     }
 
     async fn allow_votes_when_safe(&self) {

@@ -112,11 +112,14 @@ fn timeout_starts_no_outage_if_the_shard_has_answered_meanwhile() {
     run_default_scenario(async |scenario| {
         let (cluster, shard) = (scenario.a.client.get_cluster(), ShardId(0));
         let timeout = cluster.get_settings().request_timeout;
+        call_shard(&scenario.a, shard).await.unwrap();
+        let leader = cluster.get_leader_hint(shard.into()).unwrap();
         // The replicas of `shard` answer this with `NotLeader` until the deadline.
         let request = GetShardStatistics { shard: ShardId(1000) };
         let slow_call = cluster.call_leader(shard, &request, cluster.get_runtime().now() + timeout);
         let other_calls = async {
             scenario.sleep(timeout - Duration::from_secs(1)).await;
+            cluster.note_leader(shard.into(), leader);
             call_shard(&scenario.a, shard).await.unwrap();
             check_short_partition(scenario, shard).await;
         };

@@ -187,6 +187,9 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             if peer.scope.is_restricted() {
                 return Box::pin(grant_permitted_leases(leader, peer.scope, request)).await;
             }
+            let written = request.keys.iter().filter(|key| matches!(key, LeaseKey::Exclusive(_)));
+            let written = written.map(|key| Prefetch::Directory(key.get_directory())).collect();
+            leader.materialize_items(written).await;
             leader.grant_leases(request).await
         },
     );
@@ -451,7 +454,7 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Mutate| request.session.shard,
         |leader, peer, request| async move {
-            let is_disk_full = check_disk_space(&leader, &request).await?;
+            let is_disk_full = prepare_mutation(&leader, &request).await?;
             leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
             leader.mutate(peer.certificate_id, is_disk_full, request).await
         },
@@ -462,7 +465,7 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
             check_length("operations", request.operations.len(), MAX_LOG_LENGTH)?;
             leader.disks.record_logged_operations(&request);
             let is_disk_full = match &request.mutation {
-                Some(mutation) => check_disk_space(&leader, mutation).await?,
+                Some(mutation) => prepare_mutation(&leader, mutation).await?,
                 None => false,
             };
             leader.prefetch(|| Prefetch::list_for_log(&request)).await;
@@ -486,7 +489,8 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
 
 /// Returns true if the disks are too full for `request`. That refusal is logged, because an earlier
 /// attempt can have succeeded.
-async fn check_disk_space(leader: &Leader, request: &Mutate) -> Result<bool> {
+async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool> {
+    leader.materialize_items(Prefetch::list_for_operation(&request.operation)).await;
     match leader.disks.admit_operation(&request.operation).await {
         Err(Error::Posix(Errno::NoSpace)) => Ok(true),
         result => result.map(|()| false),

@@ -104,6 +104,11 @@ pub struct Inode {
 }
 
 impl Inode {
+    /// True for an inode that `ReadTree` has read from an image, and that its shard may not store yet.
+    pub fn is_preview(&self) -> bool {
+        self.is_from_image && self.version == 0
+    }
+
     pub fn check_writable(&self) -> crate::Result<()> {
         if self.is_read_only { Err(crate::Errno::ReadOnly.into()) } else { Ok(()) }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use stripefold_client::ImageWriter;
 use stripefold_protocol::image::{ImageBuilder, ImageInode, ImageTree};
-use stripefold_protocol::{Extent, ExtentData, FileKind, InodeId, Name, Result, Timestamp};
+use stripefold_protocol::{Entry, Extent, ExtentData, FileKind, InodeId, Name, Result, Timestamp};
 
 use crate::{Location, SimulatedMount, create_location, describe_new_inode};
 
@@ -88,22 +88,31 @@ impl TreeModel {
 
     /// The ids of the files are their inodes.
     pub async fn read_tree(mount: &SimulatedMount, root: InodeId) -> Result<Self> {
-        let (mut model, mut pending) = (Self::default(), vec![(String::new(), root)]);
-        while let Some((path, directory)) = pending.pop() {
-            for listed in mount.list_directory(directory).await? {
-                let path = format!("{path}/{}", listed.name.as_bytes().escape_ascii());
-                let inode = listed.entry.inode;
-                let file = if listed.entry.kind == FileKind::Directory {
-                    pending.push((path.clone(), inode));
-                    None
-                } else {
-                    Some(FileModel { id: inode.0, content: mount.read_file(inode).await? })
-                };
-                model.0.insert(path, file);
-            }
+        let mut model = Self::default();
+        for (path, Entry { inode, kind }) in list_tree(mount, root).await? {
+            let file = match kind {
+                FileKind::Directory => None,
+                _ => Some(FileModel { id: inode.0, content: mount.read_file(inode).await? }),
+            };
+            model.0.insert(path, file);
         }
         Ok(model)
     }
+}
+
+/// Each descendant of `root` with its path.
+pub async fn list_tree(mount: &SimulatedMount, root: InodeId) -> Result<Vec<(String, Entry)>> {
+    let (mut entries, mut pending) = (Vec::new(), vec![(String::new(), root)]);
+    while let Some((path, directory)) = pending.pop() {
+        for listed in mount.list_directory(directory).await? {
+            let path = format!("{path}/{}", listed.name.as_bytes().escape_ascii());
+            if listed.entry.kind == FileKind::Directory {
+                pending.push((path.clone(), listed.entry.inode));
+            }
+            entries.push((path, listed.entry));
+        }
+    }
+    Ok(entries)
 }
 
 fn create_image_inode(kind: FileKind) -> ImageInode {

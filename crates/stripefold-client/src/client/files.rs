@@ -86,7 +86,7 @@ impl Client {
     pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
         // The shard asks only sessions for their pins.
         let _session = self.0.metadata.get_session(inode.get_shard()).await?;
-        let inode = self.0.metadata.get_inode(inode).await?;
+        let inode = self.0.metadata.get_inode_for_open(inode).await?;
         match inode.kind {
             FileKind::Regular => {}
             FileKind::Directory => return Err(Errno::IsDirectory.into()),

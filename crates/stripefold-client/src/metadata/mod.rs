@@ -11,6 +11,7 @@ mod log;
 mod maintenance;
 mod mutation;
 mod ownership;
+mod previews;
 mod reads;
 mod renewal;
 mod session;
@@ -63,6 +64,7 @@ pub(crate) struct Metadata {
     pub page_cache: PageCacheVersions,
     pending_accesses: parking_lot::Mutex<access_times::PendingAccesses>,
     pub contended_directories: ContendedDirectories,
+    materializations: previews::Materializations,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     /// Set once a shard has lost changes that this client has seen, or has evicted it.
@@ -126,6 +128,7 @@ impl Metadata {
             page_cache: PageCacheVersions::default(),
             pending_accesses: Default::default(),
             contended_directories: ContendedDirectories::default(),
+            materializations: Default::default(),
             walks: Walks::default(),
             quotas: Default::default(),
             fatal_error: OnceLock::new(),

@@ -20,8 +20,12 @@ const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_WINDOW: usize = 1024;
 /// The window grows by this multiple of each visited directory, which bounds the wasted reads.
 const WINDOW_GROWTH_FACTOR: usize = 8;
+/// Smaller for lookups, since paths lead into only some of the descendants.
+const PATH_GROWTH_FACTOR: usize = 2;
 /// The weight of a directory that is being read.
 const ESTIMATED_WEIGHT: usize = 32;
+/// Free weight accumulates up to this, so that each step does not send a request.
+const MIN_REQUEST_WEIGHT: usize = 512;
 const MAX_BATCH_LENGTH: usize = 256;
 const MAX_REQUEST_COUNT: usize = 32;
 const MAX_PENDING_COUNT: usize = 65_536;
@@ -33,7 +37,9 @@ pub(super) struct WalkWindow {
     /// The latest uncached directories that were looked up, each after its parent.
     recent_misses: VecDeque<(Instant, InodeId, InodeId)>,
     last_step_time: Instant,
-    last_listing_time: Option<Instant>,
+    /// The growth by lookups since the last listing. It can exceed the maximum window, because
+    /// lookups skip directories for good.
+    path_growth: usize,
     /// The limit of `unvisited_weight`.
     window: usize,
     /// A stack, so that the order is close to that of a depth-first walk.
@@ -55,7 +61,6 @@ pub(super) struct TreeRequest {
     pub shard: ShardId,
     pub directories: Vec<InodeId>,
     pub max_weight: usize,
-    pub is_recursive: bool,
 }
 
 impl WalkWindow {
@@ -102,12 +107,8 @@ impl WalkWindow {
         true
     }
 
-    /// True during a walk that looks paths up without listing directories, as `make` does.
-    pub fn is_following_paths(&self, now: Instant) -> bool {
-        let is_recent = |time| now - time < DESCENT_TIMEOUT;
-        self.window > 0
-            && is_recent(self.last_step_time)
-            && !self.last_listing_time.is_some_and(is_recent)
+    pub fn is_walking(&self, now: Instant) -> bool {
+        self.window > 0 && now - self.last_step_time < DESCENT_TIMEOUT
     }
 
     /// Returns true for the first lookup that finds a `directory` that was read ahead.
@@ -116,25 +117,12 @@ impl WalkWindow {
         let weight = item.map_or(0, |item| std::mem::take(&mut item.weight));
         if weight > 0 {
             self.unvisited_weight -= weight;
-            self.window = self.window.saturating_add(weight);
+            self.window = self.window.saturating_add(PATH_GROWTH_FACTOR * weight);
+            self.path_growth = self.path_growth.saturating_add(PATH_GROWTH_FACTOR * weight);
             self.record_step(now);
             self.remove_expired(now);
         }
         weight > 0
-    }
-
-    /// Like [`Self::take_requests`], but for `directories` without their descendants, since paths
-    /// lead into few of those.
-    pub fn take_flat_requests(
-        &mut self,
-        mut directories: Vec<InodeId>,
-        take_requests: impl FnOnce(&mut Self) -> Vec<TreeRequest>,
-    ) -> Vec<TreeRequest> {
-        directories.reverse();
-        let pending = std::mem::replace(&mut self.pending, directories);
-        let requests = take_requests(self);
-        self.pending = pending;
-        requests.into_iter().map(|request| TreeRequest { is_recursive: false, ..request }).collect()
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
@@ -148,7 +136,7 @@ impl WalkWindow {
             let (_, siblings) = self.recent_listings.remove(index).unwrap_or_default();
             self.push_pending(siblings.into_iter().filter(|id| *id != directory));
         }
-        self.last_listing_time = Some(now);
+        self.path_growth = 0;
         self.record_step(now);
         true
     }
@@ -176,7 +164,7 @@ impl WalkWindow {
     }
 
     /// The first of `directories` is read first.
-    fn push_pending(&mut self, directories: impl DoubleEndedIterator<Item = InodeId>) {
+    pub fn push_pending(&mut self, directories: impl DoubleEndedIterator<Item = InodeId>) {
         self.pending.extend(directories.rev());
         if self.pending.len() > MAX_PENDING_COUNT {
             self.pending.drain(..self.pending.len() - MAX_PENDING_COUNT / 2);
@@ -207,10 +195,13 @@ impl WalkWindow {
         now: Instant,
         mut is_cached: impl FnMut(InodeId) -> bool,
     ) -> Vec<TreeRequest> {
-        let free_weight = self.window.min(max_window).saturating_sub(self.unvisited_weight);
+        self.window = self.window.min(max_window + self.unvisited_weight);
+        let window = self.window.min(max_window.saturating_add(self.path_growth));
+        let free_weight = window.saturating_sub(self.unvisited_weight);
         let urgent_count = urgent_count.min(max_window / ESTIMATED_WEIGHT + 1);
         let urgent_start = self.pending.len().saturating_sub(urgent_count);
-        let max_count = match self.request_count < MAX_REQUEST_COUNT {
+        let is_due = urgent_count > 0 || free_weight >= MIN_REQUEST_WEIGHT.min(window / 2);
+        let max_count = match self.request_count < MAX_REQUEST_COUNT && is_due {
             true => free_weight / ESTIMATED_WEIGHT,
             false => 0,
         };
@@ -232,7 +223,7 @@ impl WalkWindow {
         let requests = batches.into_iter().map(|(shard, directories)| {
             let max_weight =
                 weight_share.max(directories.len() * ESTIMATED_WEIGHT).min(MAX_TREE_WEIGHT);
-            TreeRequest { shard, directories, max_weight, is_recursive: true }
+            TreeRequest { shard, directories, max_weight }
         });
         requests.collect()
     }
@@ -251,7 +242,7 @@ impl WalkWindow {
         for &(id, weight) in results {
             self.insert_unvisited(id, Unvisited { weight, request_time: now, is_in_flight: false });
         }
-        if request.is_recursive && !results.is_empty() {
+        if !results.is_empty() {
             let mut remaining = [&request.directories[..], &subdirectories].concat();
             remaining.retain(|id| !self.unvisited.contains_key(id));
             self.push_pending(remaining.into_iter());

@@ -34,7 +34,7 @@ pub(crate) fn list_subdirectories(entries: &[(Name, Entry)]) -> Vec<InodeId> {
     entries.map(|(_, entry)| entry.inode).collect()
 }
 
-fn get_home_partition(directory: InodeId) -> Partition {
+pub(super) fn get_home_partition(directory: InodeId) -> Partition {
     Partition { directory, shard: directory.get_shard(), is_split: false }
 }
 
@@ -62,42 +62,31 @@ impl Metadata {
     pub async fn begin_directory_lookup(self: &Arc<Self>, parent: InodeId, directory: InodeId) {
         {
             let mut window = self.walks.window.lock();
-            if window.is_following_paths(self.get_runtime().now())
+            if window.is_walking(self.get_runtime().now())
                 && window.is_in_flight(directory).is_none()
             {
-                let directories =
-                    [vec![directory], self.list_local_subdirectories(parent)].concat();
-                self.start_flat_reads(&mut window, directories, 1);
+                let siblings = self.list_local_subdirectories(parent);
+                window.push_pending([directory].into_iter().chain(siblings));
+                self.start_tree_reads(&mut window, 1);
             }
         }
         self.wait_for_tree_reads(&[directory]).await;
     }
 
-    /// In a walk, reads the next level below the `directory` that a lookup has found.
+    /// In a walk, reads ahead below the `directory` that a lookup has found.
     pub fn end_directory_lookup(self: &Arc<Self>, directory: InodeId) {
         let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
-        if window.is_following_paths(now) && window.record_lookup(directory, now) {
-            self.start_flat_reads(&mut window, self.list_local_subdirectories(directory), 0);
+        if window.is_walking(now) && window.record_lookup(directory, now) {
+            window.push_pending(self.list_local_subdirectories(directory).into_iter());
+            self.start_tree_reads(&mut window, 0);
         }
     }
 
     /// Those in other shards start other trees, such as the clones of other jobs.
-    fn list_local_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+    pub(super) fn list_local_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
         let mut subdirectories = self.list_cached_subdirectories(directory);
         subdirectories.retain(|id| id.get_shard() == directory.get_shard());
         subdirectories
-    }
-
-    fn start_flat_reads(
-        self: &Arc<Self>,
-        window: &mut WalkWindow,
-        directories: Vec<InodeId>,
-        urgent_count: usize,
-    ) {
-        let take_requests = |window: &mut _| self.take_tree_requests(window, urgent_count);
-        for request in window.take_flat_requests(directories, take_requests) {
-            self.spawn_background(self.clone().read_tree(request));
-        }
     }
 
     /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
@@ -176,7 +165,6 @@ impl Metadata {
             shard: request.shard,
             directories: request.directories.clone(),
             max_weight: request.max_weight,
-            is_recursive: request.is_recursive,
             cache: self.get_cache_id(),
         };
         // A grant takes longer than the read. The shard refuses it where others are making changes.

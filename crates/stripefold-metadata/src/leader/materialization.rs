@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
-use stripefold_protocol::image::{ImageRecord, MAX_IMAGE_RECORD_LENGTH};
-use stripefold_protocol::metadata::DIRECTORY_WEIGHT;
+use futures::future::{Shared, join_all};
+use stripefold_protocol::image::{ImageId, ImageRecord, MAX_IMAGE_RECORD_LENGTH};
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::Leader;
-use crate::state::{Command, DirectoryRecords, ImageSource, Reader};
+use crate::state::{Command, DirectoryRecords, ImageSource, Prefetch, Reader, is_image_id};
 
 /// The records and extents of one entry. Limits the time for which it occupies the state machine.
 const MAX_BATCH_WEIGHT: usize = 2048;
@@ -44,26 +43,19 @@ impl Leader {
         completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
     }
 
-    /// Starts on the leading lazy `directories` up to `max_weight`, so that they share a log write.
-    pub(super) async fn materialize_ahead(
-        self: &Arc<Self>,
-        directories: impl Iterator<Item = InodeId>,
-        max_weight: usize,
-    ) {
-        let directories: Vec<_> = directories.take(max_weight / DIRECTORY_WEIGHT).collect();
-        let list_lazy_directories = move |reader: Reader<'_>| {
-            let mut weight = 0;
-            let is_selected = |directory: &InodeId| {
-                let Ok(Some(source)) = reader.find_lazy_directory(*directory) else { return false };
-                weight += DIRECTORY_WEIGHT + max_weight.min(source.directory.entry_count as usize);
-                weight <= max_weight
-            };
-            Ok(directories.iter().copied().take_while(is_selected).collect::<Vec<_>>())
+    /// Saves a command that needs `items` a refusal per lazy ancestor. It meets any failure itself.
+    pub async fn materialize_items(self: &Arc<Self>, mut items: Vec<Prefetch>) {
+        items.retain(|item| is_image_id(item.get_inode()));
+        let materialize_item = async |item: Prefetch| {
+            let check = Arc::new(move |reader: Reader<'_>| reader.check_materialized(&item));
+            while let Err(Error::LazyDirectory(id)) =
+                self.read_with_disk(check.clone(), false).await
+                && self.materialize_directory(id).await.is_ok()
+            {}
         };
-        if let Ok(lazy) = self.read_with_disk(Arc::new(list_lazy_directories), false).await {
-            lazy.value
-                .into_iter()
-                .for_each(|directory| drop(self.materialize_directory(directory)));
+        if !items.is_empty() {
+            let all = join_all(items.into_iter().map(|item| materialize_item(item).boxed()));
+            drop(self.runtime.run_with_timeout(super::LOCKED_ENTRY_TIMEOUT, all).await);
         }
     }
 
@@ -84,22 +76,31 @@ impl Leader {
         }
     }
 
+    /// The first batch of the records of `directory` in `range`, each with its own range.
+    pub(super) async fn read_records(
+        &self,
+        directory: InodeId,
+        image: ImageId,
+        range: &Range<u64>,
+    ) -> Result<Vec<(Range<u64>, ImageRecord)>> {
+        let end = range.end.min(range.start.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64));
+        let bytes = self.image_reader.read_range(image, range.start..end).await;
+        bytes.and_then(|bytes| decode_batch(range.start, &bytes)).map_err(|error| {
+            tracing::warn!(%image, %directory, %error, "cannot read a directory of an image");
+            Error::Unavailable(format!(
+                "cannot read directory {directory} of image {image}: {error}"
+            ))
+        })
+    }
+
     async fn materialize_batch(
         self: &Arc<Self>,
         directory: InodeId,
         source: ImageSource,
     ) -> Result<()> {
         let ImageSource { image, position, .. } = source;
-        let max_end = position.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64);
-        let range = position..max_end.min(source.directory.range.end);
-        let records = self.image_reader.read_range(image, range).await;
         let records =
-            records.and_then(|bytes| decode_batch(position, &bytes)).map_err(|error| {
-                tracing::warn!(%image, %directory, %error, "cannot read a directory of an image");
-                Error::Unavailable(format!(
-                    "cannot read directory {directory} of image {image}: {error}"
-                ))
-            })?;
+            self.read_records(directory, image, &(position..source.directory.range.end)).await?;
         let byte_count = records.last().map_or(0, |(range, _)| range.end - position);
         self.disks.admit_records(records.len(), byte_count as usize).await?;
         metrics::counter!("stripefold_metadata_materialized_records_total")
@@ -122,7 +123,7 @@ fn decode_batch(mut position: u64, mut bytes: &[u8]) -> Result<Vec<(Range<u64>, 
         let start = std::mem::replace(&mut position, end - bytes.len() as u64);
         records.push((start..position, record));
     }
-    if records.is_empty() {
+    if records.is_empty() && !bytes.is_empty() {
         return Err(Error::Invalid(format!("the record at offset {position} is incomplete")));
     }
     Ok(records)

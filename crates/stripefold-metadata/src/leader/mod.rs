@@ -18,6 +18,7 @@ mod maintenance;
 mod materialization;
 mod pack_compaction;
 mod packing;
+mod previews;
 mod quotas;
 mod recovery;
 mod removal;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{Either, ok, try_join_all};
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{
     DIRECTORY_WEIGHT, LeaseKey, MAX_TREE_WEIGHT, ReadTree, TreeDirectory, TreeItem, Versioned,
@@ -11,6 +11,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{CacheId, InodeId, Permission, Result, Scope};
 
 use super::Leader;
+use super::previews::UnchangedDirectories;
 
 /// Each directory is a query of its own, so that the shard's lock is held for one page at most.
 const MAX_CONCURRENT_QUERIES: usize = 16;
@@ -21,15 +22,26 @@ impl Leader {
         scope: Scope,
         request: ReadTree,
     ) -> Result<Versioned<Vec<TreeItem>>> {
-        let ReadTree { directories, max_weight, is_recursive, cache, .. } = request;
+        let ReadTree { directories, max_weight, cache, .. } = request;
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
+        let mut unchanged = UnchangedDirectories::default();
+        self.query(|_| Ok(())).await?;
         while remaining_weight > 0 && !queue.is_empty() {
-            self.materialize_ahead(queue.iter().copied(), remaining_weight).await;
             let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
             batch.iter().for_each(|id| self.load_samples.record_load(*id, DirectoryLoad::ONE_READ));
-            let queries =
-                batch.iter().map(|directory| self.read_tree_item(scope, *directory, cache));
+            let mut queries = Vec::new();
+            for id in batch {
+                // The checks of a scope need stored inodes.
+                let preview = match scope.is_restricted() {
+                    true => None,
+                    false => self.read_preview(&mut unchanged, id, cache).await?,
+                };
+                queries.push(match preview {
+                    Some(item) => Either::Left(ok(item)),
+                    None => Either::Right(self.read_tree_item(scope, id, cache)),
+                });
+            }
             for item in try_join_all(queries).await? {
                 if remaining_weight == 0 {
                     break;
@@ -37,11 +49,8 @@ impl Leader {
                 let weight =
                     item.content.as_ref().map_or(DIRECTORY_WEIGHT, TreeDirectory::get_weight);
                 remaining_weight = remaining_weight.saturating_sub(weight);
-                let subdirectories = item
-                    .content
-                    .iter()
-                    .filter(|_| is_recursive)
-                    .flat_map(TreeDirectory::list_subdirectories);
+                let subdirectories =
+                    item.content.iter().flat_map(TreeDirectory::list_subdirectories);
                 // A client that holds the lease probably has the listing, and otherwise asks for it.
                 self.read(|reader| {
                     queue.extend(subdirectories.filter(|id| {

@@ -92,7 +92,8 @@ impl Applier<'_> {
         let inode_limit = (self.state.header.inode_count + PRIVATE_TREE_INODE_COUNT)
             .saturating_add(tree.directory.inode_count);
         let private_tree = Some(PrivateTree { creator: self.cache, inode_limit });
-        let mut materializer = Materializer::new(self, pin, attachment, private_tree);
+        let ids = self.reserve_image_ids(tree.directory.inode_count);
+        let mut materializer = Materializer::new(self, pin, attachment, private_tree, ids);
         let entry = materializer.create_directory(parent, tree.root, tree.directory);
         materializer.finish()?;
         let root = self.get_reader().get_inode(entry.inode)?;

@@ -94,7 +94,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn get_partition(&self, directory: InodeId) -> Result<Partition> {
-        self.find_partition(directory)?.ok_or(Errno::NotFound.into())
+        match self.find_partition(directory)? {
+            Some(partition) => Ok(partition),
+            None => self.check_no_lazy_ancestor(directory).and(Err(Errno::NotFound.into())),
+        }
     }
 
     /// Call it before reading entries. A query that fails with `LazyDirectory` is repeated.

@@ -107,6 +107,7 @@ impl Applier<'_> {
             && (is_removal || partition.locked_entry_count == 0)
             && reader.find_fence(directory)?.is_none()
             && !partition.is_read_only
+            && !partition.is_lazy
             && !partition.is_too_large(self.state.header.configuration))
     }
 

@@ -10,7 +10,7 @@ use super::stripes::ReferenceChanges;
 use super::{Applier, Reader};
 
 /// A short map is part of the inode record, so a small file costs one key and no scan.
-const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;
+pub(super) const MAX_EMBEDDED_EXTENT_COUNT: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct VersionedExtent {

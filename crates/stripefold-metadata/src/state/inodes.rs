@@ -57,7 +57,15 @@ impl Reader<'_> {
     }
 
     pub(super) fn get_inode(&self, id: InodeId) -> Result<InodeRecord> {
-        self.find_inode(id)?.ok_or(Errno::Stale.into())
+        self.find_materialized_inode(id)?.ok_or(Errno::Stale.into())
+    }
+
+    /// For an id from a client, which can be that of a preview.
+    pub(super) fn find_materialized_inode(&self, id: InodeId) -> Result<Option<InodeRecord>> {
+        match self.find_inode(id)? {
+            None => self.check_no_lazy_ancestor(id).map(|()| None),
+            record => Ok(record),
+        }
     }
 
     pub fn get_xattrs(&self, id: InodeId) -> Result<Vec<(Bytes, Bytes)>> {
@@ -78,22 +86,25 @@ impl Applier<'_> {
     /// Moves on to the numbers that belong to the present time. A state that was restored from a
     /// copy then reuses none that a mount can still hold.
     pub(super) fn skip_inode_numbers(&mut self) {
+        let (number, header) = (self.compute_present_number(), &mut self.state.header);
+        // The root directory, which the first configuration creates, has number 1.
+        if header.configuration.shard_count > 0 {
+            header.last_inode_number = header.last_inode_number.max(number);
+        }
+    }
+
+    pub(super) fn compute_present_number(&self) -> u64 {
         /// 2026-01-01, in nanoseconds since 1970.
         const START_TIME: i128 = 1_767_225_600_000_000_000;
-        /// Allows a shard a mean of 62,500 numbers per second, and lasts for 71 years.
+        /// Allows a shard a mean of 62,500 numbers per second, and lasts for 35 years.
         const NANOSECONDS_PER_NUMBER: i128 = 16_000;
         /// Leaves half of the numbers if a clock is far ahead.
-        const MAX_SKIPPED_NUMBER: i128 = 1 << 47;
+        const MAX_SKIPPED_NUMBER: i128 = 1 << 46;
         /// The numbers of 203 days, in case the clock was set back together with the state.
         const NUMBERS_PER_TIMELINE: i128 = 1 << 40;
         let number = ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).max(0)
             + i128::from(get_timeline(self.index)) * NUMBERS_PER_TIMELINE;
-        let number = number.min(MAX_SKIPPED_NUMBER);
-        let header = &mut self.state.header;
-        // The root directory, which the first configuration creates, has number 1.
-        if header.configuration.shard_count > 0 {
-            header.last_inode_number = header.last_inode_number.max(number as u64);
-        }
+        number.min(MAX_SKIPPED_NUMBER) as u64
     }
 
     pub(super) fn allocate_inode_id(&mut self) -> InodeId {

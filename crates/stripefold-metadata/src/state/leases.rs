@@ -1,6 +1,7 @@
 //! Lease holders and pending revocations (I7).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -34,7 +35,9 @@ pub struct Leases {
     /// The index of each key's last change. Not replicated: it only shapes replies, and any larger
     /// value is correct too.
     recent_changes: FxHashMap<LeaseKey, u64>,
-    /// No key that is absent from `recent_changes` has changed after this index.
+    /// Likewise for the discarded lazy trees: the start of their ids and the index, by the end.
+    recent_discards: BTreeMap<u64, (u64, u64)>,
+    /// No key that is absent from those two has changed after this index.
     oldest_known_index: u64,
 }
 
@@ -57,6 +60,7 @@ impl Leases {
             revocations,
             revocations_by_key,
             recent_changes: FxHashMap::default(),
+            recent_discards: BTreeMap::new(),
             oldest_known_index: applied_index,
         })
     }
@@ -79,6 +83,7 @@ impl Leases {
     /// Treats every key as changed at `index`.
     pub(super) fn forget_recent_changes(&mut self, index: u64) {
         self.recent_changes.clear();
+        self.recent_discards.clear();
         self.oldest_known_index = index;
     }
 
@@ -87,6 +92,33 @@ impl Leases {
             self.forget_recent_changes(index);
         }
         self.recent_changes.insert(key, index);
+    }
+
+    /// Treats the keys of all directories in `ids` as changed. Such ranges are equal or disjoint.
+    pub(super) fn record_discard(&mut self, ids: Range<u64>, index: u64) {
+        if self.recent_discards.len() >= MAX_RECENT_CHANGES {
+            self.forget_recent_changes(index);
+        }
+        self.recent_discards.insert(ids.end, (ids.start, index));
+    }
+
+    /// See [`Grant::unchanged_since`].
+    fn get_last_change(&self, key: LeaseKey) -> u64 {
+        let id = key.get_directory().0;
+        let discard = self.recent_discards.range(id.saturating_add(1)..).next();
+        let discard_index = discard.and_then(|(_, (start, index))| (*start <= id).then_some(index));
+        *discard_index.max(self.recent_changes.get(&key)).unwrap_or(&self.oldest_known_index)
+    }
+
+    /// Up to `max_count` keys of read leases whose directory is in `ids`.
+    pub(super) fn list_held_keys(&self, ids: &Range<u64>, max_count: usize) -> Vec<LeaseKey> {
+        let rows = [LeaseKey::Contents, LeaseKey::Attributes].into_iter().flat_map(|build_key| {
+            let build_row = |id| (build_key(InodeId(id)), SessionId(0));
+            self.holders.range(build_row(ids.start)..build_row(ids.end))
+        });
+        let mut previous_key = None;
+        let keys = rows.map(|((key, _), _)| *key);
+        keys.filter(|key| previous_key.replace(*key) != Some(*key)).take(max_count).collect()
     }
 
     pub fn count_leases(&self) -> usize {
@@ -247,8 +279,7 @@ impl Applier<'_> {
                 start_index: previous.map_or(self.index, |holder| holder.start_index),
             };
             leases.holders.insert(self.store, (key, session), holder);
-            let last_change = leases.recent_changes.get(&key).copied();
-            let unchanged_since = last_change.unwrap_or(leases.oldest_known_index);
+            let unchanged_since = leases.get_last_change(key);
             let mut owned_tree = None;
             self.revoke_read_leases(key, cache)?;
             if let LeaseKey::Exclusive(directory) = key {

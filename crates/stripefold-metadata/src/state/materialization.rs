@@ -1,6 +1,6 @@
 //! Turns the records of a lazy directory into entries and inodes.
 //!
-//! Nothing can read a lazy directory's entries, so this changes nothing that a lease covers.
+//! The inodes equal their previews, so this changes nothing that a lease covers.
 
 use std::ops::Range;
 
@@ -21,6 +21,7 @@ use super::keys::{
     Prefix, build_entry_key, build_inode_key, build_key, build_partition_key, build_xattrs_key,
 };
 use super::placement::PrivateTree;
+use super::previews::{build_image_inode, take_ids};
 use super::stripes::ReferenceChanges;
 use super::usage::Account;
 use super::{Applier, GarbageQueue, Reader, separate_fatal_error};
@@ -38,6 +39,8 @@ pub struct ImageSource {
     last_file: Option<(InodeId, u64)>,
     /// The part of the directory's usage that no entry has replaced yet.
     pub(super) lazy_usage: TreeUsage,
+    /// Reserved for the descendants from `position` on.
+    pub(super) unused_ids: Range<u64>,
 }
 
 /// A file with names that are not materialized yet.
@@ -89,8 +92,9 @@ impl Applier<'_> {
             return Ok(());
         }
         let queued_usage = self.get_queued_contents(directory);
+        let ids = source.unused_ids.clone();
         let mut materializer =
-            Materializer::new(self, source.attachment, attachment, partition.private_tree);
+            Materializer::new(self, source.attachment, attachment, partition.private_tree, ids);
         let result = separate_fatal_error(records.into_iter().try_for_each(|(range, record)| {
             match record {
                 ImageRecord::Entry(entry) => {
@@ -106,6 +110,7 @@ impl Applier<'_> {
             source.position = range.end;
             Ok(())
         }))?;
+        source.unused_ids = materializer.unused_ids.clone();
         materializer.finish()?;
         partition.is_lazy = source.position < source.directory.range.end;
         let replaced_usage = match partition.is_lazy {
@@ -122,21 +127,31 @@ impl Applier<'_> {
         result
     }
 
-    /// Empties a lazy directory without materializing it. Returns false, and changes nothing, if it
-    /// has entries already or shares hard links with another directory.
-    pub(super) fn discard_lazy_entries(&mut self, directory: InodeId) -> Result<bool> {
+    /// Empties a lazy directory without materializing it, once it has revoked the leases of the
+    /// previews in it. Returns the number of their keys; at `max_key_count` it has to be repeated.
+    /// Fails with `LazyDirectory` if it has entries already or shares hard links with another directory.
+    pub(super) fn discard_lazy_entries(
+        &mut self,
+        directory: InodeId,
+        max_key_count: usize,
+    ) -> Result<usize> {
         let source = self.get_reader().find_lazy_directory(directory)?;
-        if source.is_none_or(|ImageSource { directory, position, .. }| {
-            directory.has_external_links || position > directory.range.start
-        }) {
-            return Ok(false);
+        let source = source.filter(|ImageSource { directory, position, .. }| {
+            !directory.has_external_links && *position == directory.range.start
+        });
+        let ids = source.ok_or(Error::LazyDirectory(directory))?.unused_ids;
+        let keys = self.state.leases.list_held_keys(&ids, max_key_count);
+        keys.iter().for_each(|key| _ = self.revoke_holders(*key, None));
+        if keys.len() == max_key_count {
+            return Ok(max_key_count);
         }
+        self.state.leases.record_discard(ids, self.index);
         let partition = self.get_reader().get_partition(directory)?;
         let partition =
             Partition { is_lazy: false, entry_count: 0, subdirectory_count: 0, ..partition };
         self.write_partition(directory, &partition);
         self.store.delete(build_source_key(directory));
-        Ok(true)
+        Ok(keys.len())
     }
 }
 
@@ -146,6 +161,7 @@ pub(super) struct Materializer<'a, 'b> {
     batch: InodeBatch,
     attachment: Attachment,
     private_tree: Option<PrivateTree>,
+    unused_ids: Range<u64>,
     inode_count: u64,
     references: ReferenceChanges,
 }
@@ -156,10 +172,11 @@ impl<'a, 'b> Materializer<'a, 'b> {
         pin: PinId,
         attachment: Attachment,
         private_tree: Option<PrivateTree>,
+        unused_ids: Range<u64>,
     ) -> Self {
         let batch = InodeBatch { attachment: pin, index: applier.index };
         let references = ReferenceChanges::default();
-        Self { applier, batch, attachment, private_tree, inode_count: 0, references }
+        Self { applier, batch, attachment, private_tree, unused_ids, inode_count: 0, references }
     }
 
     pub fn finish(self) -> Result<()> {
@@ -180,7 +197,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let previous_inode_count = self.inode_count;
         let entry = match target {
             ImageTarget::Directory(content) => self.create_directory(directory, inode, content),
-            ImageTarget::File => self.create_inode(directory, inode, 1, TreeUsage::ZERO),
+            ImageTarget::File => self.create_file(directory, inode, 1),
             ImageTarget::HardLink { id, link_count } => {
                 self.link_inode(directory, inode, id, link_count)?
             }
@@ -205,7 +222,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let key = build_encoded_key(Prefix::PendingLinks, (self.batch.attachment, link_id));
         let reader = self.applier.get_reader();
         let Some(mut links) = reader.store.get_record::<PendingLinks>(&key)? else {
-            let entry = self.create_inode(directory, inode, link_count, TreeUsage::ZERO);
+            let entry = self.create_file(directory, inode, link_count);
             let links = PendingLinks { entry, directory, remaining_count: link_count - 1 };
             self.applier.store.put_new(key, encode(&links));
             return Ok(entry);
@@ -231,6 +248,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         inode: ImageInode,
         mut directory: ImageDirectory,
     ) -> Entry {
+        let (id, unused_ids) = self.allocate_ids(directory.inode_count);
         let Attachment { image, options } = &self.attachment;
         options
             .new_owner
@@ -238,7 +256,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
             .for_each(|user| directory.restrict_to(user, options.inherited_gid));
         let partition = Partition {
             entry_count: directory.entry_count.min(MAX_IMAGE_ENTRY_COUNT as u64),
-            subdirectory_count: directory.subdirectory_count.min(MAX_IMAGE_ENTRY_COUNT as u32),
+            subdirectory_count: directory.count_links() - 2,
             private_tree: self.private_tree,
             is_lazy: !directory.range.is_empty(),
             is_read_only: options.is_read_only,
@@ -253,8 +271,10 @@ impl<'a, 'b> Materializer<'a, 'b> {
             position,
             last_file: None,
             lazy_usage,
+            unused_ids,
         };
-        let entry = self.create_inode(parent, inode, 2 + partition.subdirectory_count, lazy_usage);
+        let entry =
+            self.create_inode((id, parent), inode, source.directory.count_links(), lazy_usage);
         let store = &mut *self.applier.store;
         store.put_new(build_partition_key(entry.inode), encode(&partition));
         if partition.is_lazy || partition.is_read_only {
@@ -263,25 +283,29 @@ impl<'a, 'b> Materializer<'a, 'b> {
         entry
     }
 
+    /// Returns the id of the next entry, and those of its descendants.
+    fn allocate_ids(&mut self, descendant_count: u64) -> (InodeId, Range<u64>) {
+        match take_ids(&mut self.unused_ids, descendant_count) {
+            Some(ids) => (InodeId(ids.end), ids),
+            None => (self.applier.allocate_inode_id(), 0..0),
+        }
+    }
+
+    fn create_file(&mut self, parent: InodeId, source: ImageInode, link_count: u32) -> Entry {
+        let (id, _) = self.allocate_ids(0);
+        self.create_inode((id, parent), source, link_count, TreeUsage::ZERO)
+    }
+
     fn create_inode(
         &mut self,
-        parent: InodeId,
+        (id, parent): (InodeId, InodeId),
         mut source: ImageInode,
         link_count: u32,
         contents: TreeUsage,
     ) -> Entry {
-        let options = &self.attachment.options;
-        options.restrict_inode(&mut source);
-        let (id, kind) = (self.applier.allocate_inode_id(), source.kind);
-        let mut inode =
-            source.to_new_inode().into_inode(id, parent, self.batch.index, source.ctime);
-        (inode.atime, inode.mtime, inode.link_count) = (source.atime, source.mtime, link_count);
-        (inode.is_from_image, inode.is_read_only) = (true, options.is_read_only);
-        if kind == FileKind::Regular {
-            inode.size = source.size;
-        }
-        if !source.xattrs.is_empty() {
-            inode.has_xattrs = true;
+        let (options, index, kind) = (&self.attachment.options, self.batch.index, source.kind);
+        let inode = build_image_inode(&mut source, options, (id, parent), link_count, index);
+        if inode.has_xattrs {
             self.applier.store.put_new(build_xattrs_key(id), encode(&source.xattrs));
         }
         let (batch, account) = (Some(self.batch), Account::new(contents));

@@ -26,6 +26,7 @@ mod ownership;
 mod packs;
 mod placement;
 mod prefetch;
+mod previews;
 mod queries;
 mod reference_scan;
 mod removal;
@@ -91,6 +92,7 @@ pub use self::materialization::{DirectoryRecords, ImageSource};
 pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
+pub use self::previews::{UnchangedDirectory, is_image_id};
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
 pub use self::rewrite::{

@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{FileChange, Operation, ReservedFile, check_n
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
 use super::workflows::Workflow;
-use super::{Applier, Outcome, Progress, separate_fatal_error};
+use super::{Applier, Outcome, Prefetch, Progress, separate_fatal_error};
 
 /// True for the operations that are refused while the metadata disk is nearly full.
 pub fn needs_space(operation: &Operation) -> bool {
@@ -52,6 +52,7 @@ impl Applier<'_> {
         session: SessionId,
         operation: Operation,
     ) -> Result<Option<Workflow>> {
+        self.require_materialized(Prefetch::list_for_operation(&operation))?;
         match operation {
             Operation::Create { directory, name, inode } if inode.kind == FileKind::Directory => {
                 return self.start_tree(directory, name, inode).map(Some);

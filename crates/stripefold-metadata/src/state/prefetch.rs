@@ -1,5 +1,6 @@
 //! The records that a command will probably read. Loading them in advance overlaps their disk reads
-//! with those of other commands.
+//! with those of other commands. The lists of operations and steps must have each id that can be
+//! that of a preview.
 
 use stripefold_protocol::metadata::{ApplyLog, LeaseKey, Operation};
 use stripefold_protocol::{ExtentData, InodeId, Name};
@@ -16,6 +17,11 @@ pub enum Prefetch {
 }
 
 impl Prefetch {
+    pub fn get_inode(&self) -> InodeId {
+        let (Self::Name(id, _) | Self::Directory(id) | Self::Inode(id) | Self::Stripes(id)) = self;
+        *id
+    }
+
     pub(super) fn list_for_command(command: &Command) -> Vec<Self> {
         match command {
             Command::Mutate { request, .. } => Self::list_for_operation(&request.operation),
@@ -56,11 +62,11 @@ impl Prefetch {
             | Operation::SetQuota { directory: inode, .. }
             | Operation::Compact { inode, .. }
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
-            Operation::ChangeOwnership { .. }
-            | Operation::SetPinned { .. }
+            Operation::ChangeOwnership { directory, .. }
+            | Operation::CreateUnlinked { directory, .. } => vec![Self::Inode(*directory)],
+            Operation::SetPinned { .. }
             | Operation::ChangeImage { .. }
             | Operation::ChangeSnapshots(_)
-            | Operation::CreateUnlinked { .. }
             | Operation::AdvanceWatermarks => Vec::new(),
         }
     }
@@ -83,7 +89,10 @@ impl Prefetch {
             | Step::ReplaceEntry { directory, name, .. } => {
                 vec![Self::Name(*directory, name.clone())]
             }
-            Step::DropLink(inode) | Step::TouchInode { inode, .. } => vec![Self::Inode(*inode)],
+            Step::AddLink(entry) => vec![Self::Inode(entry.inode)],
+            Step::ReadParent(inode) | Step::DropLink(inode) | Step::TouchInode { inode, .. } => {
+                vec![Self::Inode(*inode)]
+            }
             _ => Vec::new(),
         }
     }

@@ -69,7 +69,7 @@ impl Reader<'_> {
     }
 
     pub fn read_inode(&self, id: InodeId) -> Result<Option<Inode>> {
-        Ok(self.find_inode(id)?.map(|record| record.inode))
+        Ok(self.find_materialized_inode(id)?.map(|record| record.inode))
     }
 
     pub fn read_extents(&self, id: InodeId, start: u64, end: u64) -> Result<ExtentPage> {

@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
 use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
 
 use super::directories::is_directory;
-use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
+use super::{Applier, Outcome, PartitionSummary, Prefetch, RemovalCheck, separate_fatal_error};
 use crate::requests::ExecuteStep;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -156,6 +156,7 @@ impl Applier<'_> {
     }
 
     fn dispatch_step(&mut self, step: Step) -> Result<StepValue> {
+        self.require_materialized(Prefetch::list_for_step(&step))?;
         match step {
             Step::LockEntry { directory, name, must_exist } => {
                 let state = self.read_changeable_name(directory, name)?;

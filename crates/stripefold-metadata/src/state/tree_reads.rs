@@ -13,20 +13,23 @@ impl Reader<'_> {
         holders.any(|(_, holder)| holder == cache)
     }
 
+    /// Without a pending revocation no cache denies an entry, so none is hidden.
+    pub(super) fn is_directory_idle(&self, directory: InodeId, cache: CacheId) -> bool {
+        !self.has_other_exclusive_holder(directory, cache)
+            && !self.state.leases.has_revocations(LeaseKey::Contents(directory))
+    }
+
     /// `None` unless one page holds the whole directory and no other client has to be waited for.
     pub fn read_idle_directory(
         &self,
         directory: InodeId,
         cache: CacheId,
     ) -> Result<Option<TreeDirectory>> {
-        let is_short = self
-            .find_partition(directory)?
-            .is_some_and(|partition| partition.entry_count <= MAX_PAGE_LENGTH as u64);
-        // Without a pending revocation no cache denies an entry, so none is hidden.
-        if !is_short
-            || self.has_other_exclusive_holder(directory, cache)
-            || self.state.leases.has_revocations(LeaseKey::Contents(directory))
-        {
+        let is_short = match self.get_partition(directory) {
+            Err(Error::Conflict | Error::Posix(_)) => false,
+            result => result?.entry_count <= MAX_PAGE_LENGTH as u64,
+        };
+        if !is_short || !self.is_directory_idle(directory, cache) {
             return Ok(None);
         }
         let request = ReadDirectory {

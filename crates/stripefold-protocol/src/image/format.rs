@@ -157,6 +157,11 @@ impl ImageInode {
 }
 
 impl ImageDirectory {
+    /// The directory's link count.
+    pub fn count_links(&self) -> u32 {
+        2 + self.subdirectory_count.min(super::MAX_IMAGE_ENTRY_COUNT as u32)
+    }
+
     /// Makes the summary describe descendants after [`ImageInode::restrict_to`].
     pub fn restrict_to(&mut self, user: &UserCredentials, inherited_gid: Option<u32>) {
         for rules in self.access_rules.iter_mut().flatten() {

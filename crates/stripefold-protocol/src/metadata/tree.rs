@@ -18,8 +18,6 @@ pub struct ReadTree {
     pub shard: ShardId,
     pub directories: Vec<InodeId>,
     pub max_weight: usize,
-    /// Otherwise no descendants are read.
-    pub is_recursive: bool,
     pub cache: CacheId,
 }
 define_request!(195, ReadTree => Versioned<Vec<TreeItem>>, Role::ANY);

@@ -8,10 +8,13 @@ use parking_lot::Mutex;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::metadata::{RenameMode, Snapshot, SnapshotKey};
-use stripefold_protocol::{Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
+use stripefold_protocol::{
+    Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
+};
 use stripefold_sim_platform::World;
 
 use super::{Workload, WorkloadKind, generate_content, generate_length};
+use crate::tree_model::list_tree;
 use crate::{
     FileModel, Location, SimulatedMount, TreeModel, create_location, locate_path, resolve_path,
 };
@@ -95,12 +98,13 @@ impl Clones {
     async fn import_tree(&self, mount: &SimulatedMount) -> Result<()> {
         let (world, mut model) = (&mount.world, TreeModel::default());
         let mut file = self.generate_file(world);
+        let file_probability = *world.choose_item(&[0.35, 0.65]);
         for _ in 0..world.generate_in_range(1..=12) {
             if world.generate_bool(0.7) {
                 file = self.generate_file(world);
             }
             let path = self.generate_path(world, &model);
-            model.0.insert(path, world.generate_bool(0.65).then(|| file.clone()));
+            model.0.insert(path, world.generate_bool(file_probability).then(|| file.clone()));
         }
         let shard_count = mount.client.get_cluster().get_map().count_writable_shards().max(1);
         let writer =
@@ -160,6 +164,9 @@ impl Clones {
     async fn change_tree(&self, mount: &SimulatedMount, mut tree: Tree) -> Result<()> {
         let world = &mount.world;
         let paths: Vec<_> = tree.model.0.keys().cloned().collect();
+        if world.generate_bool(0.3) {
+            verify_sizes(mount, &tree).await?;
+        }
         if paths.is_empty() || world.generate_bool(0.15) {
             let (path, file) = (self.generate_path(world, &tree.model), self.generate_file(world));
             for content in [Default::default(), file.content.clone()] {
@@ -273,6 +280,23 @@ impl Clones {
             _ => self.change_tree(mount, tree).await,
         }
     }
+}
+
+/// Opens no file, so that the mount keeps previews, which later changes use or revoke.
+async fn verify_sizes(mount: &SimulatedMount, tree: &Tree) -> Result<()> {
+    let mut actual = std::collections::BTreeMap::new();
+    for (path, entry) in list_tree(mount, tree.root).await? {
+        let size = mount.client.get_attributes(entry.inode).await?.inode.size as usize;
+        actual.insert(path, (entry.kind == FileKind::Regular).then_some(size));
+    }
+    let files = tree.model.0.clone().into_iter();
+    let expected = files.map(|(path, file)| (path, file.map(|file| file.content.len()))).collect();
+    assert!(
+        actual == expected,
+        "[clone] tree {} has {actual:?}, expected {expected:?}",
+        tree.index
+    );
+    Ok(())
 }
 
 async fn find_snapshot_root(

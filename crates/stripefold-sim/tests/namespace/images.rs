@@ -9,9 +9,9 @@ use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolv
 
 use super::*;
 
-const RETENTION: Duration = Duration::from_secs(2);
+pub const RETENTION: Duration = Duration::from_secs(2);
 
-fn run_image_scenario(test: impl AsyncFnOnce(&Scenario)) {
+pub fn run_image_scenario(test: impl AsyncFnOnce(&Scenario)) {
     let configure = |settings: &mut Settings| {
         (settings.garbage_retention, settings.shard_count) = (RETENTION, Some(4));
     };
@@ -19,7 +19,7 @@ fn run_image_scenario(test: impl AsyncFnOnce(&Scenario)) {
 }
 
 /// Creates the directories of `paths` too. Equal ids are hard links.
-fn create_model(paths: &[(impl AsRef<str>, u64)], length: usize) -> TreeModel {
+pub fn create_model(paths: &[(impl AsRef<str>, u64)], length: usize) -> TreeModel {
     let mut model = TreeModel::default();
     for &(ref path, id) in paths {
         let path = path.as_ref();
@@ -30,17 +30,17 @@ fn create_model(paths: &[(impl AsRef<str>, u64)], length: usize) -> TreeModel {
     model
 }
 
-async fn attach_clone(mount: &SimulatedMount, name: &str, tree: &ImageTree) -> InodeId {
+pub async fn attach_clone(mount: &SimulatedMount, name: &str, tree: &ImageTree) -> InodeId {
     let location = create_location(ROOT, name);
     mount.attach_image(&location, tree.clone(), AttachOptions::default()).await.unwrap()
 }
 
 impl Scenario {
-    async fn count_inodes(&self) -> u64 {
+    pub async fn count_inodes(&self) -> u64 {
         self.get_shard_statistics().await.iter().map(|shard| shard.inode_count).sum()
     }
 
-    async fn wait_for_reclamation(&self) {
+    pub async fn wait_for_reclamation(&self) {
         let timeout = Duration::from_secs(300);
         self.cluster
             .wait_until_ok("reclamation", timeout, || check_reclamation(&self.cluster))

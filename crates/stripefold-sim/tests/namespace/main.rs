@@ -14,6 +14,7 @@ mod lock_grants;
 mod locks;
 mod outages;
 mod owned_trees;
+mod previews;
 mod quotas;
 mod races;
 mod removal_leases;

@@ -253,7 +253,6 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
         assert_denied(caller.send_operation(directory, build_rename(directory, tenant)));
         assert_denied(caller.send_operation(tenant, build_rename(tenant, directory)));
         let request = ReadTree {
-            is_recursive: true,
             shard,
             directories: vec![directory],
             max_weight: 99,

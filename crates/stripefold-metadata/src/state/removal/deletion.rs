@@ -3,12 +3,12 @@
 
 use std::ops::Bound;
 
-use stripefold_protocol::{Error, FileKind, InodeId, Result};
+use stripefold_protocol::{FileKind, InodeId, Result};
 
 use super::Fence;
 use crate::state::keys::{Prefix, build_key};
 use crate::state::workflows::Workflow;
-use crate::state::{Applier, ShardState};
+use crate::state::{Applier, ShardState, separate_fatal_error};
 
 /// Small, because client requests wait while one log entry is executed.
 const ENTRY_NAME_COUNT: usize = 128;
@@ -39,15 +39,16 @@ impl Applier<'_> {
     pub(in crate::state) fn delete_detached_names(&mut self, end: Bound<InodeId>) -> Result<()> {
         let (mut remaining_count, mut remote_files) = (ENTRY_NAME_COUNT, Vec::new());
         let mut result = Ok(());
-        while remaining_count > 0 {
+        while remaining_count > 0 && result.is_ok() {
             let Some(position) = self.state.list_detached_directories(end).next() else { break };
             let partition = self.get_reader().find_partition(position.0)?.unwrap_or_default();
-            if partition.is_lazy && !self.discard_lazy_entries(position.0)? {
-                result = Err(Error::LazyDirectory(position.0));
-                break;
-            }
-            remaining_count -=
-                self.delete_names(position, remaining_count, &mut remote_files)?.max(1);
+            let count = match partition.is_lazy {
+                true => self.discard_lazy_entries(position.0, remaining_count),
+                false => {
+                    Ok(self.delete_names(position, remaining_count, &mut remote_files)?.max(1))
+                }
+            };
+            result = separate_fatal_error(count)?.map(|count| remaining_count -= count);
         }
         self.lease_keys.clear();
         if !remote_files.is_empty() {

@@ -15,7 +15,7 @@ const PAGE_LENGTH: usize = 2048;
 
 impl Reader<'_> {
     pub fn read_usage(&self, inode: InodeId) -> Result<Option<TreeUsage>> {
-        Ok(self.find_inode(inode)?.map(|record| record.get_usage()))
+        Ok(self.find_materialized_inode(inode)?.map(|record| record.get_usage()))
     }
 
     /// Returns the limit and the usage.

@@ -1,0 +1,88 @@
+//! Replaces previews by stored inodes before their files are opened. Only a stored inode outlives the
+//! removal of its tree, and can have locks and an atime.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_protocol::{Inode, InodeId, Result};
+use tokio::sync::OnceCell;
+
+use super::Metadata;
+use super::walks::get_home_partition;
+
+const MAX_DIRECTORY_COUNT: usize = 1024;
+/// A reader that leaves at most this fraction of a directory unopened probably reads the next ones.
+const UNOPENED_SHARE_DIVISOR: usize = 4;
+/// The directories that are then materialized ahead.
+const MAX_AHEAD_COUNT: usize = 16;
+
+/// The directories that were materialized recently.
+#[derive(Default)]
+pub(super) struct Materializations(Mutex<FxHashMap<InodeId, Materialization>>);
+
+struct Materialization {
+    completion: Arc<OnceCell<()>>,
+    file_count: usize,
+    unopened_files: FxHashSet<InodeId>,
+}
+
+impl Metadata {
+    /// Like `get_inode`, but returns no preview.
+    pub async fn get_inode_for_open(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
+        let mut inode = self.get_inode(id).await?;
+        if inode.is_preview() {
+            Box::pin(self.materialize_files(inode.parent)).await;
+            inode = match self.find_inode(id).filter(|inode| !inode.is_preview()) {
+                Some(inode) => inode,
+                None => Box::pin(self.fetch_inode(id)).await?,
+            };
+        }
+        if inode.is_from_image && self.record_open(&inode) {
+            self.materialize_neighbors(inode.parent);
+        }
+        Ok(inode)
+    }
+
+    /// Returns true once per directory, when most of its files have been opened.
+    fn record_open(&self, file: &Inode) -> bool {
+        self.materializations.0.lock().get_mut(&file.parent).is_some_and(|directory| {
+            directory.unopened_files.remove(&file.id)
+                && directory.unopened_files.len() == directory.file_count / UNOPENED_SHARE_DIVISOR
+        })
+    }
+
+    fn materialize_neighbors(self: &Arc<Self>, directory: InodeId) {
+        let parent = self.find_inode(directory).map(|inode| inode.parent);
+        let neighbors = [directory].into_iter().chain(parent);
+        let has_previews = |id: &InodeId| {
+            let files = self.access_cache(id.get_shard(), |cache| cache.list_cached_files(*id, 1));
+            files.into_iter().filter_map(|id| self.find_inode(id)).any(|file| file.is_preview())
+                && !self.materializations.0.lock().contains_key(id)
+        };
+        let neighbors = neighbors.flat_map(|id| self.list_local_subdirectories(id));
+        for id in neighbors.filter(has_previews).take(MAX_AHEAD_COUNT) {
+            self.spawn_background(self.materialize_files(id));
+        }
+    }
+
+    /// A listing stores all inodes of `directory` and returns them. Concurrent calls share one.
+    fn materialize_files(self: &Arc<Self>, directory: InodeId) -> impl Future<Output = ()> + use<> {
+        let files = self.access_cache(directory.get_shard(), |cache| {
+            cache.list_cached_files(directory, stripefold_protocol::metadata::MAX_PAGE_LENGTH)
+        });
+        let mut directories = self.materializations.0.lock();
+        if directories.len() >= MAX_DIRECTORY_COUNT {
+            directories.clear();
+        }
+        let materialization = directories.entry(directory).or_insert_with(|| Materialization {
+            completion: Arc::default(),
+            file_count: files.len(),
+            unopened_files: files.into_iter().collect(),
+        });
+        let (metadata, completion) = (self.clone(), materialization.completion.clone());
+        async move {
+            completion.get_or_init(|| metadata.fetch_listing(get_home_partition(directory))).await;
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! `stripefold demo`: a parallel build that survives the loss of a storage node, and a job in a clone.
 
+mod job;
 pub mod project;
 
 use std::path::Path;
@@ -8,16 +9,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use project::{PROGRAM_NAME, Project};
+use project::Project;
 
 use crate::interrupt;
 use crate::local::{LaunchOptions, LocalCluster, UpOptions};
-use crate::snapshot::create_snapshot;
 use crate::status::format_lowercase;
-use crate::tree::{clone_tree, remove_tree};
 
 const UNIT_COUNT: usize = 200;
-const EDITED_UNIT_COUNT: usize = 10;
 const MAX_JOB_COUNT: usize = 16;
 const KILLED_NODE: &str = "storage-3";
 
@@ -86,25 +84,8 @@ fn build_during_failure(cluster: &LocalCluster, reference: &Path) -> Result<()> 
         print_line!("    {file_count} files with {} are identical", ByteSize(length));
         Ok(())
     })?;
-    run_job_in_clone(&project, &second_mount, job_count)?;
-    project.compare_files(&first_mount, reference).context("the job has changed its source")?;
+    job::compare_jobs(&project, reference, &cluster.get_mountpoint(1), job_count)?;
     let health = format_lowercase(cluster.get_status()?.cluster.health);
     print_line!("The build is correct. Cluster health without {KILLED_NODE}: {health}.");
     Ok(())
-}
-
-fn run_job_in_clone(project: &Project, source: &Path, job_count: usize) -> Result<()> {
-    let workspace = source.with_file_name("workspace");
-    let snapshot = run_step("Taking a snapshot of the built tree", || {
-        create_snapshot(source, "built".as_ref())
-    })?;
-    run_step("Cloning the snapshot as a job's workspace", || clone_tree(&snapshot, &workspace))?;
-    run_step(&format!("Editing {EDITED_UNIT_COUNT} files there, building and publishing"), || {
-        let edited_units = Project { unit_count: EDITED_UNIT_COUNT, ..*project };
-        edited_units.edit_sources(&workspace)?;
-        edited_units.compile(&workspace, job_count, |_| Ok(()))?;
-        print_line!("    the edited program printed {}", project.link_and_run(&workspace)?);
-        Ok(std::fs::copy(workspace.join(PROGRAM_NAME), source.with_file_name(PROGRAM_NAME))?)
-    })?;
-    run_step("Removing the workspace", || remove_tree(&workspace))
 }

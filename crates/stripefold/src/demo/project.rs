@@ -30,7 +30,7 @@ fn get_unit_path(index: usize, extension: &str) -> PathBuf {
 }
 
 /// Returns the standard output.
-fn run_command(command: &mut Command) -> Result<String> {
+pub(super) fn run_command(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     check_interrupt()?;
     let errors = String::from_utf8_lossy(&output.stderr);

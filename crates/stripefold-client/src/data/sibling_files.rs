@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, ShardId};
+use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, SessionId, ShardId};
 
 use super::stripe_reader::Piece;
 use super::{Context, Files};
@@ -30,6 +30,8 @@ const WALK_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a walk prefetches at a listing: so many directories, and this much of each.
 const MAX_WALK_DIRECTORY_COUNT: usize = 16;
 const MAX_WALK_BATCH_WEIGHT: i64 = 512 << 10;
+/// After misses of the files of so many writers, those of all writers are prefetched.
+const MAX_WRITER_COUNT: usize = 3;
 const MAX_CANDIDATE_COUNT: usize = 4096;
 const MAX_DIRECTORY_COUNT: usize = 256;
 /// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
@@ -56,6 +58,19 @@ struct Directory {
     unread_weight: i64,
     /// The files to prefetch, the next one last.
     candidates: Vec<InodeId>,
+    /// Those of the missed files. In a shared directory, a reader often needs one machine's outputs.
+    writers: Vec<SessionId>,
+}
+
+impl Directory {
+    /// The session that has written `file`, unless its files are prefetched.
+    fn find_other_writer(&self, file: &Inode) -> Option<SessionId> {
+        let ExtentData::Stripe { stripe, .. } = file.extents.as_ref()?.first()?.data else {
+            return None;
+        };
+        (self.writers.len() < MAX_WRITER_COUNT && !self.writers.contains(&stripe.id.session))
+            .then_some(stripe.id.session)
+    }
 }
 
 impl Default for SiblingFiles {
@@ -193,6 +208,10 @@ impl Context {
                 *credit = (*credit + get_weight(inode)).min(INITIAL_CREDIT).max(*credit);
                 *miss_count = miss_count.saturating_add(1);
                 let should_prefetch = *miss_count >= REQUIRED_MISS_COUNT && *credit > 0;
+                if let Some(writer) = directory.find_other_writer(inode) {
+                    directory.writers.push(writer);
+                    directory.candidates.clear();
+                }
                 if should_prefetch && directory.candidates.is_empty() {
                     directory.candidates = self.list_candidates(shard, inode.parent, inode.id);
                 }
@@ -227,6 +246,7 @@ impl Context {
         {
             if !directory.seen_files.contains_key(&id)
                 && let Some(file) = self.metadata.find_inode(id)
+                && (directory.writers.is_empty() || directory.find_other_writer(&file).is_none())
                 && let Some(pieces) = self.list_remote_pieces(&file)
                 && !self.are_on_disk(&pieces)
                 && self.disk_cache.get().is_none_or(|cache| !cache.contains_file(&file))

@@ -266,3 +266,29 @@ fn random_reads_in_a_large_directory_prefetch_a_bounded_amount() {
         },
     );
 }
+
+#[test]
+fn reader_of_one_writers_files_prefetches_no_others() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let mut writers = Vec::new();
+            for name in ["first-writer", "second-writer"] {
+                writers.push(fixture.cluster.add_mount(name).await);
+            }
+            let directory = writers[0].make_directory(InodeId::ROOT, "outputs").await.unwrap();
+            let (content, mut files) = (generate_content(1, FILE_LENGTH), Vec::new());
+            for index in 0..40 {
+                let location = create_location(directory, index.to_string());
+                files.push(writers[index % 2].write_file(&location, &content).await.unwrap());
+            }
+            fixture.sleep_milliseconds(5000).await;
+            list_names(&fixture.reader, directory).await;
+            for file in files.into_iter().step_by(2) {
+                assert!(read_file(&fixture.reader, file).await.unwrap() == content);
+            }
+            assert_eq!(fixture.take_count(FILE_COUNTER), 17, "the 20 files without 3 misses");
+        },
+    );
+}

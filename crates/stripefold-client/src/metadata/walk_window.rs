@@ -125,20 +125,26 @@ impl WalkWindow {
         weight > 0
     }
 
-    /// Call before a page of `directory` is read. Returns true if that is a step of a walk.
-    pub fn begin_listing(&mut self, directory: InodeId, now: Instant) -> bool {
+    /// Call before a page of `directory` is read. If that is a step of a walk, it returns the
+    /// number of urgent pending directories.
+    pub fn begin_listing(&mut self, directory: InodeId, now: Instant) -> Option<usize> {
         self.remove_expired(now);
+        let mut urgent_count = 0;
         if !self.unvisited.contains_key(&directory) {
-            let mut listings = self.recent_listings.iter();
-            let Some(index) = listings.position(|(_, ids)| ids.contains(&directory)) else {
-                return false;
-            };
-            let (_, siblings) = self.recent_listings.remove(index).unwrap_or_default();
-            self.push_pending(siblings.into_iter().filter(|id| *id != directory));
+            if let Some(index) = self.pending.iter().rposition(|id| *id == directory) {
+                // The walk has another order than the reads ahead.
+                self.pending[index..].rotate_left(1);
+                urgent_count = 1;
+            } else {
+                let mut listings = self.recent_listings.iter();
+                let index = listings.position(|(_, ids)| ids.contains(&directory))?;
+                let (_, siblings) = self.recent_listings.remove(index)?;
+                self.push_pending(siblings.into_iter().filter(|id| *id != directory));
+            }
         }
         self.path_growth = 0;
         self.record_step(now);
-        true
+        Some(urgent_count)
     }
 
     /// Call with a page of `entry_count` entries, of which `subdirectories` are directories.

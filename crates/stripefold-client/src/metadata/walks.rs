@@ -93,11 +93,8 @@ impl Metadata {
     pub async fn begin_listing(self: &Arc<Self>, directory: InodeId) -> bool {
         let is_walk = {
             let mut window = self.walks.window.lock();
-            let is_walk = window.begin_listing(directory, self.get_runtime().now());
-            if is_walk {
-                self.start_tree_reads(&mut window, 0);
-            }
-            is_walk
+            let urgent_count = window.begin_listing(directory, self.get_runtime().now());
+            urgent_count.map(|count| self.start_tree_reads(&mut window, count)).is_some()
         };
         self.wait_for_tree_reads(&[directory]).await;
         is_walk

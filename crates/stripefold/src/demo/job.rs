@@ -31,7 +31,7 @@ pub fn compare_jobs(project: &Project, tree: &Path, mount: &Path, job_count: usi
         create_snapshot(&mount.join("built"), "job".as_ref())
     })?;
     print_line!("Running a job that edits {EDITED_UNIT_COUNT} files, once on each file system");
-    print_row("seconds", STEP_NAMES.map(String::from));
+    print_row("seconds", STEP_NAMES.map(String::from))?;
     let clone_output = run_job(
         "tree clone, tree remove",
         (project, job_count),
@@ -62,9 +62,10 @@ fn write_unused_files(tree: &Path) -> Result<()> {
     Ok(())
 }
 
-fn print_row(label: &str, cells: impl IntoIterator<Item = String>) {
+fn print_row(label: &str, cells: impl IntoIterator<Item = String>) -> Result<()> {
     let cells: String = cells.into_iter().map(|cell| format!("{cell:>10}")).collect();
     print_line!("    {label:24}{cells}");
+    Ok(())
 }
 
 /// Prints the time of each step, and returns the published program.
@@ -97,6 +98,6 @@ fn run_job(
         durations.push(start.elapsed().as_secs_f64());
     }
     durations.push(durations.iter().sum());
-    print_row(label, durations.iter().map(|seconds| format!("{seconds:.2}")));
+    print_row(label, durations.iter().map(|seconds| format!("{seconds:.2}")))?;
     Ok(fs::read(published_path)?)
 }

@@ -89,7 +89,7 @@ impl TreeModel {
     /// The ids of the files are their inodes.
     pub async fn read_tree(mount: &SimulatedMount, root: InodeId) -> Result<Self> {
         let mut model = Self::default();
-        for (path, Entry { inode, kind }) in list_tree(mount, root).await? {
+        for (path, Entry { inode, kind }) in list_paths(mount, root).await? {
             let file = match kind {
                 FileKind::Directory => None,
                 _ => Some(FileModel { id: inode.0, content: mount.read_file(inode).await? }),
@@ -101,7 +101,7 @@ impl TreeModel {
 }
 
 /// Each descendant of `root` with its path.
-pub async fn list_tree(mount: &SimulatedMount, root: InodeId) -> Result<Vec<(String, Entry)>> {
+pub async fn list_paths(mount: &SimulatedMount, root: InodeId) -> Result<Vec<(String, Entry)>> {
     let (mut entries, mut pending) = (Vec::new(), vec![(String::new(), root)]);
     while let Some((path, directory)) = pending.pop() {
         for listed in mount.list_directory(directory).await? {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
-use stripefold_protocol::metadata::GetShardStatistics;
+use stripefold_protocol::metadata::{GetInodes, GetShardStatistics, MAX_PAGE_LENGTH};
 use stripefold_protocol::{Entry, FileKind, InodeId, Result};
 
 use super::{list_shards, scan_inodes};
@@ -52,6 +52,13 @@ pub async fn check_namespace(
             *link_counts.entry(directory).or_default() += 1;
             parents.insert(entry.inode, directory);
         }
+    }
+    // A listing can return previews, whose inodes a shard stores when they are requested.
+    let ids = Vec::from_iter(link_counts.keys().copied());
+    let shard_ids = ids.chunk_by(|left, right| left.get_shard() == right.get_shard());
+    for batch in shard_ids.flat_map(|ids| ids.chunks(MAX_PAGE_LENGTH)) {
+        let (shard, inodes) = (batch[0].get_shard(), batch.to_vec());
+        cluster.call_leader(shard, &GetInodes { shard, inodes, cache: Default::default() }).await?;
     }
     for inode in scan_inodes(cluster).await? {
         let expected = link_counts.remove(&inode.id).unwrap_or(0);

@@ -14,7 +14,7 @@ use stripefold_protocol::{
 use stripefold_sim_platform::World;
 
 use super::{Workload, WorkloadKind, generate_content, generate_length};
-use crate::tree_model::list_tree;
+use crate::tree_model::list_paths;
 use crate::{
     FileModel, Location, SimulatedMount, TreeModel, create_location, locate_path, resolve_path,
 };
@@ -285,7 +285,7 @@ impl Clones {
 /// Opens no file, so that the mount keeps previews, which later changes use or revoke.
 async fn verify_sizes(mount: &SimulatedMount, tree: &Tree) -> Result<()> {
     let mut actual = std::collections::BTreeMap::new();
-    for (path, entry) in list_tree(mount, tree.root).await? {
+    for (path, entry) in list_paths(mount, tree.root).await? {
         let size = mount.client.get_attributes(entry.inode).await?.inode.size as usize;
         actual.insert(path, (entry.kind == FileKind::Regular).then_some(size));
     }

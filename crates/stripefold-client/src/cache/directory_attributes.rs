@@ -110,6 +110,10 @@ impl ShardCache {
     /// The valid mode and owner of a directory that many clients are changing.
     pub fn find_hot_directory(&mut self, id: InodeId) -> Option<Arc<Inode>> {
         let inode = self.find_inode(id)?;
+        // That lease is granted only after the changes have stopped.
+        if inode.partitions.is_empty() && self.has_lease(LeaseKey::Contents(id)) {
+            return None;
+        }
         let state = &mut self.scopes.get_mut(&LeaseKey::Attributes(id))?.directory;
         let age = Some(self.now - state.hot_time?).filter(|age| *age < HOT_PERIOD)?;
         if age >= HOT_REFRESH_AGE && !std::mem::replace(&mut state.is_refreshing, true) {

@@ -103,7 +103,8 @@ impl Files {
             batch_buffers: BufferPool::new(batch_capacity, write_buffer_size / batch_capacity),
             prefetches: Prefetches::default(),
             sibling_files: SiblingFiles::default(),
-            written_stripes: ContentCache::new(written_cache_size, 256 << 10),
+            // The batches of a stream are full.
+            written_stripes: ContentCache::new(written_cache_size, batch_capacity - 1),
             cloned_ranges: ContentCache::new(clone_cache_size, 4 << 20),
             disk_cache: OnceLock::new(),
             compactor: Compactor::default(),

@@ -56,6 +56,8 @@ struct Directory {
     /// The files that were read or prefetched, with their weight while they are unread.
     seen_files: FxHashMap<InodeId, i64>,
     unread_weight: i64,
+    /// Set by the hit on its last file.
+    is_exhausted: bool,
     /// The files to prefetch, the next one last.
     candidates: Vec<InodeId>,
     /// Those of the missed files. In a shared directory, a reader often needs one machine's outputs.
@@ -106,11 +108,17 @@ impl Directories {
 }
 
 impl Files {
-    /// Call when a walk lists a directory, with it and its subdirectories. If the walk is reading
-    /// files, this spends the credit that its hits have earned.
+    /// Call when a walk lists a directory, with it and its subdirectories.
     pub fn prefetch_directories(&self, ids: impl Iterator<Item = InodeId>) {
-        let (context, now, mut files) = (&self.0, self.0.runtime.now(), Vec::new());
-        let mut state = context.sibling_files.0.lock();
+        self.0.prefetch_directories(ids);
+    }
+}
+
+impl Context {
+    /// If files are being read, this spends the credit that their hits have earned.
+    fn prefetch_directories(self: &Arc<Self>, ids: impl Iterator<Item = InodeId>) {
+        let (now, mut files) = (self.runtime.now(), Vec::new());
+        let mut state = self.sibling_files.0.lock();
         let State { credit, last_read_time, directories, .. } = &mut *state;
         for id in ids.take(MAX_WALK_DIRECTORY_COUNT) {
             if *credit <= INITIAL_CREDIT || now - *last_read_time > WALK_READ_TIMEOUT {
@@ -118,18 +126,28 @@ impl Files {
             }
             let directory = directories.ensure_directory((id.get_shard(), id), now);
             if directory.seen_files.is_empty() {
-                directory.candidates =
-                    context.list_candidates(id.get_shard(), id, InodeId::default());
-                let budget = MAX_WALK_BATCH_WEIGHT.min(context.get_max_unread_weight());
-                *credit -= context.select_files(directory, budget, &mut files);
+                directory.candidates = self.list_candidates(id.get_shard(), id, InodeId::default());
+                let budget = MAX_WALK_BATCH_WEIGHT.min(self.get_max_unread_weight());
+                *credit -= self.select_files(directory, budget, &mut files);
             }
         }
         drop(state);
-        context.prefetch_files(Vec::new(), files);
+        self.prefetch_files(Vec::new(), files);
     }
-}
 
-impl Context {
+    /// A reader that has used all files of `key` continues nearby, even without a listing.
+    fn prefetch_neighbors(self: &Arc<Self>, key: (ShardId, InodeId)) {
+        let lock_state = || self.sibling_files.0.lock();
+        let take_flag = |directory: &mut Directory| std::mem::take(&mut directory.is_exhausted);
+        if lock_state().directories.0.get_mut(&key).is_some_and(take_flag) {
+            let is_unseen = |id: &InodeId| !lock_state().directories.0.contains_key(&(key.0, *id));
+            let ids = self.metadata.list_neighbors(key.1).filter(is_unseen);
+            self.prefetch_directories(
+                Vec::from_iter(ids.take(MAX_WALK_DIRECTORY_COUNT)).into_iter(),
+            );
+        }
+    }
+
     /// Call when the start of `inode` is read.
     pub(super) fn prefetch_siblings(self: &Arc<Self>, inode: &Inode) {
         let Some(pieces) = self.list_remote_pieces(inode) else { return };
@@ -137,6 +155,7 @@ impl Context {
         if !(is_absent && self.are_on_disk(&pieces)) {
             // In a pack this file lies between its siblings, so it shares their request.
             self.prefetch_files(pieces, self.record_file_read(inode, is_absent));
+            self.prefetch_neighbors((inode.id.get_shard(), inode.parent));
         }
     }
 
@@ -201,6 +220,8 @@ impl Context {
             Some(0) => false,
             Some(weight) if !is_absent => {
                 *credit = (*credit + HIT_CREDIT_FACTOR * weight).min(MAX_CREDIT);
+                directory.is_exhausted =
+                    directory.unread_weight == 0 && directory.candidates.is_empty();
                 // The files follow in batches, whose pieces can share requests.
                 free_weight >= MAX_BATCH_WEIGHT.min(self.get_max_unread_weight() / 2)
             }

@@ -53,15 +53,12 @@ impl Metadata {
     }
 
     fn materialize_neighbors(self: &Arc<Self>, directory: InodeId) {
-        let parent = self.find_inode(directory).map(|inode| inode.parent);
-        let neighbors = [directory].into_iter().chain(parent);
         let has_previews = |id: &InodeId| {
             let files = self.access_cache(id.get_shard(), |cache| cache.list_cached_files(*id, 1));
             files.into_iter().filter_map(|id| self.find_inode(id)).any(|file| file.is_preview())
                 && !self.materializations.0.lock().contains_key(id)
         };
-        let neighbors = neighbors.flat_map(|id| self.list_local_subdirectories(id));
-        for id in neighbors.filter(has_previews).take(MAX_AHEAD_COUNT) {
+        for id in self.list_neighbors(directory).filter(has_previews).take(MAX_AHEAD_COUNT) {
             self.spawn_background(self.materialize_files(id));
         }
     }

@@ -37,9 +37,9 @@ pub(super) struct WalkWindow {
     /// The latest uncached directories that were looked up, each after its parent.
     recent_misses: VecDeque<(Instant, InodeId, InodeId)>,
     last_step_time: Instant,
-    /// The growth by lookups since the last listing. It can exceed the maximum window, because
-    /// lookups skip directories for good.
-    path_growth: usize,
+    /// `unvisited_weight` at the last listing, plus the growth by lookups since. It overrides the
+    /// maximum window, because lookups skip directories for good.
+    path_window: usize,
     /// The limit of `unvisited_weight`.
     window: usize,
     /// A stack, so that the order is close to that of a depth-first walk.
@@ -118,7 +118,7 @@ impl WalkWindow {
         if weight > 0 {
             self.unvisited_weight -= weight;
             self.window = self.window.saturating_add(PATH_GROWTH_FACTOR * weight);
-            self.path_growth = self.path_growth.saturating_add(PATH_GROWTH_FACTOR * weight);
+            self.path_window = self.path_window.saturating_add(PATH_GROWTH_FACTOR * weight);
             self.record_step(now);
             self.remove_expired(now);
         }
@@ -142,7 +142,7 @@ impl WalkWindow {
                 self.push_pending(siblings.into_iter().filter(|id| *id != directory));
             }
         }
-        self.path_growth = 0;
+        self.path_window = self.unvisited_weight;
         self.record_step(now);
         Some(urgent_count)
     }
@@ -202,7 +202,7 @@ impl WalkWindow {
         mut is_cached: impl FnMut(InodeId) -> bool,
     ) -> Vec<TreeRequest> {
         self.window = self.window.min(max_window + self.unvisited_weight);
-        let window = self.window.min(max_window.saturating_add(self.path_growth));
+        let window = self.window.min(max_window.max(self.path_window));
         let free_weight = window.saturating_sub(self.unvisited_weight);
         let urgent_count = urgent_count.min(max_window / ESTIMATED_WEIGHT + 1);
         let urgent_start = self.pending.len().saturating_sub(urgent_count);

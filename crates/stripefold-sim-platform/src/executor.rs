@@ -19,8 +19,8 @@ use crate::process::Process;
 /// Each poll takes virtual time, so that a task that always yields cannot stop the clock.
 const POLL_NANOSECONDS: u64 = 200;
 
-/// The deadline and a unique number.
-pub(crate) type TimerKey = (Duration, u64);
+/// The deadline in nanoseconds and a unique number.
+pub(crate) type TimerKey = (u64, u64);
 
 pub(crate) struct Task {
     pub id: u64,
@@ -109,7 +109,7 @@ impl Executor {
     pub fn add_timer(&self, deadline: Duration, waker: Waker) -> TimerKey {
         let mut queues = self.queues.lock();
         queues.timer_count += 1;
-        let key = (deadline, queues.timer_count);
+        let key = (deadline.as_nanos().try_into().unwrap_or(u64::MAX), queues.timer_count);
         queues.timers.insert(key, waker);
         key
     }
@@ -138,10 +138,10 @@ impl Executor {
         loop {
             let is_idle = queues.runnable.is_empty();
             if let Some(timer) = queues.timers.first_entry()
-                && (is_idle || timer.key().0 <= self.now())
+                && (is_idle || timer.key().0 <= self.nanoseconds.load(Relaxed))
             {
                 let ((deadline, _), waker) = timer.remove_entry();
-                self.nanoseconds.fetch_max(deadline.as_nanos().try_into().ok()?, Relaxed);
+                self.nanoseconds.fetch_max((deadline < u64::MAX).then_some(deadline)?, Relaxed);
                 MutexGuard::unlocked(&mut queues, || waker.wake());
                 continue;
             }

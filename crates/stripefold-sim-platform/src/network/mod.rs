@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use parking_lot::Mutex;
 use rand::Rng;
+use rustc_hash::FxHashMap;
 use stripefold_platform::{IncomingConnection, Network};
 use stripefold_protocol::Peer;
 
@@ -39,11 +40,11 @@ struct NetworkState {
     isolated_hosts: BTreeSet<Host>,
     unpowered_hosts: BTreeSet<Host>,
     listeners: BTreeMap<String, (Host, Peer, mpsc::UnboundedSender<IncomingConnection>)>,
-    sockets: BTreeMap<SocketId, Socket>,
+    sockets: FxHashMap<SocketId, Socket>,
     connection_count: u64,
     /// For each host, how many more of its writes succeed before one resets its connection.
     writes_until_reset: BTreeMap<Host, u32>,
-    sent_bytes: BTreeMap<Host, u64>,
+    sent_bytes: FxHashMap<Host, u64>,
     /// The hosts with a limited rate.
     links: BTreeMap<Host, Link>,
     /// The probability and the duration of a delay of what a host sends.
@@ -160,10 +161,10 @@ impl SimulatedNetwork {
             isolated_hosts: BTreeSet::new(),
             unpowered_hosts: BTreeSet::new(),
             listeners: BTreeMap::new(),
-            sockets: BTreeMap::new(),
+            sockets: FxHashMap::default(),
             connection_count: 0,
             writes_until_reset: BTreeMap::new(),
-            sent_bytes: BTreeMap::new(),
+            sent_bytes: FxHashMap::default(),
             links: BTreeMap::new(),
             send_delays: BTreeMap::new(),
         })))

@@ -28,6 +28,7 @@ pub(crate) struct Load {
     pub is_stopping: AtomicBool,
     pub step_count: AtomicU64,
     pub failed_step_count: AtomicU64,
+    pub slowest_step: Mutex<(Duration, String)>,
 }
 
 #[derive(Clone)]
@@ -85,6 +86,10 @@ impl ClientMachine {
                 panic!("[bounded time] a step of {kind:?} from {start:?} took over {timeout:?}");
             };
             load.step_count.fetch_add(1, Relaxed);
+            let duration = world.now() - start;
+            if duration > load.slowest_step.lock().0 && !self.has_outage_since(&load, start) {
+                *load.slowest_step.lock() = (duration, format!("{kind:?} from {start:.3?}"));
+            }
             if let Err(error) = result {
                 load.failed_step_count.fetch_add(1, Relaxed);
                 self.check_error(&load, &format!("{kind:?}"), &error, start);
@@ -94,6 +99,10 @@ impl ClientMachine {
                     .await;
             }
         }
+    }
+
+    fn has_outage_since(&self, load: &Load, start: Duration) -> bool {
+        self.outages.has_outage_since(start) || load.cluster_outages.has_outage_since(start)
     }
 
     fn check_error(&self, load: &Load, step: &str, error: &Error, start: Duration) {
@@ -106,7 +115,7 @@ impl ClientMachine {
         // Any later call in a directory can be the first to report that an outage has lost its changes.
         let start = if *error == create_loss_error() { Duration::ZERO } else { start };
         assert!(
-            self.outages.has_outage_since(start) || load.cluster_outages.has_outage_since(start),
+            self.has_outage_since(load, start),
             "[availability] a step of {step} from {start:?} failed within the limits: {error}"
         );
     }

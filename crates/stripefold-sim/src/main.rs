@@ -36,6 +36,9 @@ struct Arguments {
     /// Prints the totals of the nodes' and clients' counters.
     #[arg(long)]
     counters: bool,
+    /// Prints each seed with a longer step within the limits. Starvation shows here before it fails a call.
+    #[arg(long, default_value_t = f64::INFINITY, hide_default_value = true)]
+    slow_step_seconds: f64,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -44,6 +47,11 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Result<Report, String> {
     let result = run_seed(seed, &arguments.overrides);
     if arguments.check_replay && run_seed(seed, &arguments.overrides) != result {
         return Err("[replay] the second run differs from the first".to_owned());
+    }
+    if let Ok(Report { slowest_step: (duration, step), .. }) = &result
+        && duration.as_secs_f64() > arguments.slow_step_seconds
+    {
+        println!("seed {seed} took {duration:.1?} for a step of {step}");
     }
     result
 }

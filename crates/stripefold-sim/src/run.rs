@@ -27,6 +27,8 @@ pub struct Report {
     /// Steps that failed during an outage that permits it.
     pub failed_step_count: u64,
     pub fault_count: u64,
+    /// The duration and description of the longest step outside any outage.
+    pub slowest_step: (Duration, String),
 }
 
 /// Returns the description of the first broken promise, panic or livelock, if there is one.
@@ -103,6 +105,7 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
         virtual_time: world.now(),
         step_count: load.step_count.load(Relaxed),
         failed_step_count: load.failed_step_count.load(Relaxed),
+        slowest_step: std::mem::take(&mut load.slowest_step.lock()),
         fault_count: injector.fault_count.load(Relaxed),
     }
 }
@@ -123,6 +126,7 @@ async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
         interruption_probability: plan.interruption_probability,
         cluster_outages: Default::default(),
         is_stopping: Default::default(),
+        slowest_step: Default::default(),
         step_count: Default::default(),
         failed_step_count: Default::default(),
     })
@@ -178,9 +182,10 @@ async fn verify_without_two_storage_nodes(load: &Load, injector: &FaultInjector)
 }
 
 async fn verify_workloads(load: &Load, mount: &SimulatedMount) {
-    for (kind, workload) in &load.workloads {
+    let checks = load.workloads.iter().map(async |(kind, workload)| {
         if let Err(error) = workload.verify_state(mount).await {
             panic!("[durability] {} cannot read {kind:?}: {error}", mount.machine.get_name());
         }
-    }
+    });
+    futures::future::join_all(checks).await;
 }

@@ -5,6 +5,7 @@ mod packs;
 mod stripes;
 mod usage;
 
+use futures::future::try_join_all;
 use stripefold_protocol::metadata::{GetExtents, ScanInodes};
 use stripefold_protocol::{Extent, Inode, Result, ShardId};
 
@@ -13,6 +14,21 @@ pub use namespace::{check_namespace, check_reclamation, list_tree, remove_tree};
 pub use packs::{check_packs, check_staging};
 pub use stripes::{FragmentAudit, audit_fragments, check_references};
 pub use usage::check_usage;
+
+/// Concurrent calls share log writes and take less virtual time, each second of which costs heartbeats.
+const CONCURRENT_CALL_COUNT: usize = 16;
+
+/// Returns the results in the order of `items`.
+async fn call_concurrently<'a, I, T, F: Future<Output = Result<T>>>(
+    items: &'a [I],
+    call: impl Fn(&'a I) -> F,
+) -> Result<Vec<T>> {
+    let mut results = Vec::new();
+    for batch in items.chunks(CONCURRENT_CALL_COUNT) {
+        results.extend(try_join_all(Vec::from_iter(batch.iter().map(&call))).await?);
+    }
+    Ok(results)
+}
 
 fn list_shards(cluster: &SimulatedCluster) -> impl Iterator<Item = ShardId> + use<> {
     (0..cluster.get_admin().get_map().shard_count).map(ShardId)

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use stripefold_protocol::metadata::{GetInodes, GetShardStatistics, MAX_PAGE_LENGTH};
 use stripefold_protocol::{Entry, FileKind, InodeId, Result};
 
-use super::{list_shards, scan_inodes};
+use super::{call_concurrently, list_shards, scan_inodes};
 use crate::{Location, SimulatedCluster, SimulatedMount};
 
 /// Lists everything below `root`, parents first.
@@ -14,26 +14,39 @@ use crate::{Location, SimulatedCluster, SimulatedMount};
 /// # Panics
 /// If a directory is reached twice.
 pub async fn list_tree(mount: &SimulatedMount, root: InodeId) -> Result<Vec<(Location, Entry)>> {
-    let (mut entries, mut pending, mut visited) = (Vec::new(), vec![root], BTreeSet::new());
-    while let Some(directory) = pending.pop() {
-        assert!(visited.insert(directory), "[namespace] directory {directory} has two names");
-        for listed in mount.list_directory(directory).await? {
-            if listed.entry.kind == FileKind::Directory {
-                pending.push(listed.entry.inode);
+    Ok(list_levels(mount, root).await?.concat())
+}
+
+/// The entries below `root`, by depth.
+async fn list_levels(mount: &SimulatedMount, root: InodeId) -> Result<Vec<Vec<(Location, Entry)>>> {
+    let (mut levels, mut pending, mut visited) = (Vec::new(), vec![root], BTreeSet::new());
+    while !pending.is_empty() {
+        let listings = call_concurrently(&pending, |id| mount.list_directory(*id)).await?;
+        let mut entries = Vec::new();
+        for (directory, listing) in std::mem::take(&mut pending).into_iter().zip(listings) {
+            assert!(visited.insert(directory), "[namespace] directory {directory} has two names");
+            for listed in listing {
+                if listed.entry.kind == FileKind::Directory {
+                    pending.push(listed.entry.inode);
+                }
+                entries.push(((directory, listed.name), listed.entry));
             }
-            entries.push(((directory, listed.name), listed.entry));
         }
+        levels.push(entries);
     }
-    Ok(entries)
+    Ok(levels)
 }
 
 /// Removes everything below `root`.
 pub async fn remove_tree(mount: &SimulatedMount, root: InodeId) -> Result<()> {
-    for (location, entry) in list_tree(mount, root).await?.into_iter().rev() {
-        match entry.kind {
-            FileKind::Directory => mount.remove_directory(&location).await?,
-            _ => mount.unlink(&location).await?,
-        }
+    for entries in list_levels(mount, root).await?.iter().rev() {
+        call_concurrently(entries, |(location, entry)| async move {
+            match entry.kind {
+                FileKind::Directory => mount.remove_directory(location).await,
+                _ => mount.unlink(location).await,
+            }
+        })
+        .await?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{FileKind, InodeId};
 
-use super::{list_tree, scan_inodes};
+use super::{call_concurrently, list_tree, scan_inodes};
 use crate::{SimulatedCluster, SimulatedMount};
 
 /// Compares each directory's usage with the names below it. Holds once background work has finished.
@@ -22,8 +22,9 @@ pub async fn check_usage(cluster: &SimulatedCluster, mount: &SimulatedMount) -> 
         *totals.entry(directory).or_default() += usage;
         directories.extend((entry.kind == FileKind::Directory).then_some(entry.inode));
     }
-    for directory in directories {
-        let (actual, expected) = (mount.client.get_usage(directory).await?, totals[&directory]);
+    let usages = call_concurrently(&directories, |id| mount.client.get_usage(*id)).await?;
+    for (directory, actual) in directories.iter().zip(usages) {
+        let expected = totals[directory];
         ensure!(actual == expected, "directory {directory} has {actual:?}, expected {expected:?}");
     }
     Ok(())

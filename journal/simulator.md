@@ -39,6 +39,19 @@ The last is the only wrong answer that a seed has given on unmodified code, and 
 
 A client that could not reach a leader, while the leader's followers could, at first got `EIO` for that shard, and the fault schedule excused this. The relay for steps was later extended to all requests; `tests/partial_partition.rs` covers both ([fault-testing.md](fault-testing.md)).
 
+## Bugs found with trees and procedures
+
+| Frequency | Symptom | Cause | Fix |
+|---|---|---|---|
+| 3 in 2,000, and 15 in 100 aimed seeds | `ENOSPC` in the workloads that write images | An image writer gave up at a refusal that only asked for reclamation | It retries, and a reclamation includes removed trees and images |
+| With `lost-majority` | Stripes were lost | A rolled-back controller did not know that their slots had moved | It takes the storage nodes' map |
+| 1 in about 1,000 | `ESTALE` for a file that was just created in a removed tree | The reply waited for a revocation for longer than `garbage_retention` | The retention starts after the delayed replies |
+| 1 in 300 with a procedure | An unreachable directory | A refused removal unlocked its entry before its last step lifted the fences, which by then were those of the next removal | The fences are lifted first |
+| 1 in 2,200 | A rename timed out | It starved on the cluster-wide lock | [No such lock](directory-moves.md) |
+| 1 in 2,200 | `tree remove` never ended, and its name stayed locked | The leader of a new shard had a cluster map without that shard, and split a directory over the others only. Its own partition stayed `Moving` and empty | A shard's count always includes itself |
+
+The last looked like a split that waited for a revocation, or had no driver. It had finished. The partition's status was the only evidence, and the directory's id showed the cause: the fifth inode of a shard that was added during a partition.
+
 ## Wrong guesses
 
 - Sorting the runnable tasks was thought to be enough for replay. It does not fix the order inside one `FuturesUnordered`. Three replayed seeds did not show that; 120 did.

@@ -36,7 +36,7 @@ impl ShardCache {
         self.start_sending_leases();
     }
 
-    /// Requests the lease of a partition that is being listed, since a `stat` of each entry is
+    /// Requests a lease of a partition that is being listed, since a call for each entry is
     /// likely to follow.
     pub fn request_urgent_lease(&mut self, key: LeaseKey) {
         if !self.has_lease(key) {

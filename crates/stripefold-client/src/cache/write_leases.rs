@@ -108,6 +108,10 @@ impl ShardCache {
             }
             if is_new || visit_count < root_count {
                 self.request_write_lease(directory);
+                let key = LeaseKey::Exclusive(directory);
+                if self.is_lease_requested(key) {
+                    self.request_urgent_lease(key);
+                }
                 let entries = self.list_cached_entries(directory);
                 let subdirectories = entries.filter(|entry| {
                     entry.kind == FileKind::Directory && entry.inode.get_shard() == self.shard

@@ -57,14 +57,26 @@ impl ContentionTracker {
         }
     }
 
+    pub fn should_grant(
+        &self,
+        now: Instant,
+        key: LeaseKey,
+        cache: CacheId,
+        is_urgent: bool,
+    ) -> bool {
+        let is_contended = self.is_contended(now, key, cache);
+        let LeaseKey::Exclusive(directory) = key else {
+            return !is_contended || is_urgent && self.is_idle(now, key);
+        };
+        // A recall costs much more than a revocation, so another writer has to be long gone, unless
+        // a recursive command would otherwise wait for one commit per file.
+        let period = if is_urgent { REFUSAL_PERIOD } else { RETENTION };
+        let history = self.0.get(&LeaseKey::Contents(directory));
+        let change = history.and_then(|history| history.find_other_change(cache));
+        !is_contended && change.is_none_or(|change| now - change >= period)
+    }
+
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
-        // A recall costs much more than a revocation, so another writer has to be long gone.
-        if let LeaseKey::Exclusive(directory) = key
-            && let Some(history) = self.0.get(&LeaseKey::Contents(directory))
-            && history.find_other_change(cache).is_some_and(|change| now - change < RETENTION)
-        {
-            return true;
-        }
         // A recall ends all removal leases of the directory, including those of its requester.
         let is_removal = matches!(key, LeaseKey::Removal(..));
         let key = if is_removal { LeaseKey::Exclusive(key.get_directory()) } else { key };
@@ -76,7 +88,7 @@ impl ContentionTracker {
     }
 
     /// True if `key` has been unchanged for long enough for an urgent request.
-    pub fn is_idle(&self, now: Instant, key: LeaseKey) -> bool {
+    fn is_idle(&self, now: Instant, key: LeaseKey) -> bool {
         self.0.get(&key).is_none_or(|history| {
             let was_revoked =
                 history.last_revocation.is_some_and(|time| now - time < MIN_REVOCATION_INTERVAL);

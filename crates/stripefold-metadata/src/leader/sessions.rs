@@ -283,8 +283,7 @@ impl Leader {
         let is_eligible: Vec<bool> = {
             let (contention, now) = (self.contention.lock(), self.runtime.now());
             let is_eligible = |key: &LeaseKey| {
-                !contention.is_contended(now, *key, cache)
-                    || urgent_keys.contains(key) && contention.is_idle(now, *key)
+                contention.should_grant(now, *key, cache, urgent_keys.contains(key))
             };
             requested_keys.iter().map(is_eligible).collect()
         };

@@ -221,7 +221,16 @@ async fn traverse_tree(mount: &SimulatedMount, directory: InodeId, is_removal: b
 
 #[test]
 fn recursive_commands_lease_an_idle_tree_from_its_readers() {
-    run_default_scenario(async |scenario| {
+    check_recursive_commands(LEASE_TERM);
+}
+
+#[test]
+fn recursive_commands_lease_a_tree_that_another_client_has_just_written() {
+    check_recursive_commands(Duration::from_millis(500));
+}
+
+fn check_recursive_commands(idle_duration: Duration) {
+    run_default_scenario(async move |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let mut directories = vec![a.make_directory(ROOT, "tree").await.unwrap()];
         for index in 0..80 {
@@ -233,7 +242,7 @@ fn recursive_commands_lease_an_idle_tree_from_its_readers() {
         cluster.get_world().get_network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
         for (mount, reader, is_removal, max_round_trips) in [(b, a, false, 0.6), (a, b, true, 0.6)]
         {
-            scenario.sleep(LEASE_TERM).await;
+            scenario.sleep(idle_duration).await;
             let traversal = async {
                 let item_count = traverse_tree(mount, directories[0], is_removal).await;
                 mount.client.sync_all().await.map(|()| item_count).unwrap()

@@ -63,9 +63,26 @@ So the gain can be smaller on other machines. The limits, in one run of three ro
   first deleted its files. Running first, the unchanged code wrote 1424, 1323 and 1272 with 8 streams.
 - `O_DIRECT` is slower than buffered writes here, and would send the first read to the disk.
 - One write stream spends about 1 ms per MiB: 0.26 in the kernel's copy, 0.2 in pinning the FUSE buffer's pages, 0.13
-  in the copy to the batch and 0.15 in the benchmark. Zeroing the parity is 0.4% of the cluster's CPU time. Why
-  commit `7573d55` was 9% faster was not found.
+  in the copy to the batch and 0.15 in the benchmark. Zeroing the parity is 0.4% of the cluster's CPU time.
 - Reads have no dominant cost: copies in the kernel and in TLS are about a quarter of their CPU time.
+
+## Why `7573d55` wrote one stream faster
+
+It used direct I/O for write-only handles from Linux 6.6 on. `b83c02e` limited that to FUSE 7.46, to protect mappings. The development
+machine has that version, so its profiles showed nothing; the benchmark machine has Linux 6.18. Since
+[direct writes are safe beside mappings](mappings.md), all kernels use them again.
+
+| MiB/s on an idle VM with Linux 6.18, three alternating runs | Page cache | Direct I/O | And one polling reader | MooseFS |
+|---|---|---|---|---|
+| `5a84f5b` with only that condition changed; `bench run stream-write`, 1 GiB | 773, 675, 677 | 1089, 929, 971 | | |
+| This version; one buffer written 512 times, first file of a mount | 726, 736, 692 | 969, 953, 938 | 1086, 1113, 1080 | 503, 476, 446 |
+| Its second file | 1052, 964, 905 | 1086, 1050, 1039 | 1216, 1320, 1212 | |
+
+A long WRITE used to add a reader, so two sleeping threads took turns at one writer. Now only a request of another thread does.
+The wrong guess was huge pages, which `7573d55` still had: on tmpfs a MiB took 699 us with them and 634 us without.
+
+Eight read streams are limited by CPU time. At 5,200 MiB/s the cluster used 21 cores, 3.1 ms per MiB, beside the 8 reading threads.
+Copies are 30% of that, TLS 10%, pinning the reply's pages 4% and checksums 4%. Twice MooseFS's rate needs a fifth less.
 
 ## Hedges cost space: large writes are no longer hedged for slowness
 

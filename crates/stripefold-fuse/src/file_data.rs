@@ -84,9 +84,8 @@ impl Adapter {
         // another mount can take. For other write-only handles it only adds a copy.
         let is_direct = match open_flags.acc_mode() {
             OpenAccMode::O_RDONLY => false,
-            _ if open_flags.0 & libc::O_APPEND != 0 => true,
-            OpenAccMode::O_WRONLY => self.is_direct_io_coherent.load(Relaxed),
-            OpenAccMode::O_RDWR => false,
+            OpenAccMode::O_WRONLY => true,
+            OpenAccMode::O_RDWR => open_flags.0 & libc::O_APPEND != 0,
         };
         // Without coherence, `finish_write` drops only the pages that were read after this open.
         let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);

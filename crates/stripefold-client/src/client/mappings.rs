@@ -99,6 +99,8 @@ impl Client {
     /// file's attributes get no timeout, because a store does not invalidate them.
     pub fn allow_mapping(&self, handle: FileHandle) -> Result<()> {
         let handle = self.0.file_handles.get(handle.0)?;
+        // A write through it can fill a page without a READ.
+        handle.inode.padding.record_reader();
         if !handle.is_mappable.swap(true, SeqCst) {
             handle.inode.mappings.handle_count.fetch_add(1, SeqCst);
         }

@@ -183,6 +183,15 @@ fn direct_writes_replace_cached_pages() {
         expected[0] = value;
         assert_eq!(fs::read(&path).unwrap(), expected);
     }
+
+    // A page that a buffered write has filled, without a READ.
+    let direct_file = File::create(&path).unwrap();
+    let buffered_file = File::options().read(true).write(true).open(&path).unwrap();
+    rustix::io::pwrite(&buffered_file, &[1; 4096], 0).unwrap();
+    rustix::io::pwrite(&direct_file, &[2], 0).unwrap();
+    let mut bytes = [0; 2];
+    rustix::io::pread(&buffered_file, &mut bytes, 0).unwrap();
+    assert_eq!(bytes, [2, 1]);
 }
 
 #[test]

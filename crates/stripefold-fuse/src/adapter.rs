@@ -80,6 +80,7 @@ fn get_required_access(flags: OpenFlags) -> u16 {
 impl Adapter {
     pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
         let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open()));
+        let runtime = client.get_runtime().clone();
         Self {
             coherence: Coherence::start(client.clone(), kernel, threads.clone()),
             commands: CommandServer::new(),
@@ -87,7 +88,7 @@ impl Adapter {
             client,
             invalidator,
             pending_requests: PendingRequests::default(),
-            readers: Readers::new(options.thread_count.max(1), options.poll_duration),
+            readers: Readers::new(runtime, options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),

@@ -201,9 +201,7 @@ impl Call {
                 self.adapter.pending_requests.0.lock().remove(&self.caller.request_id);
             }
         };
-        let mut is_answered = false;
-        runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
-        adapter.readers.leave_handler(is_answered);
+        adapter.readers.finish_handler(task);
     }
 
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {

@@ -94,7 +94,8 @@ impl RequestHandler {
     }
 
     fn begin_copy(&self, opcode: Opcode, request: &Request, inode: INodeNo, length: usize) -> Call {
-        self.0.readers.enter_handler(length);
+        let writer = Some(request.pid()).filter(|id| *id != 0 && matches!(opcode, Opcode::Write));
+        self.0.readers.enter_handler(length, writer);
         Call::new(&self.0, opcode, request, self.0.invalidator.to_kernel_id(inode))
     }
 
@@ -124,6 +125,15 @@ impl RequestHandler {
     /// For a handler that changes state and answers at once.
     fn run_immediate_change(&self, handler: impl FnOnce()) {
         self.0.readers.run_handler(|| self.0.invalidator.get_admission().run_admitted(handler));
+    }
+
+    /// Each inode is paired with its lookup count.
+    fn forget_inodes(&self, inodes: impl IntoIterator<Item = (INodeNo, u64)>) {
+        self.0.readers.run_handler(|| {
+            for (inode, lookup_count) in inodes {
+                self.0.coherence.forget_inode(self.0.invalidator.to_kernel_id(inode), lookup_count);
+            }
+        });
     }
 
     fn make_node(
@@ -214,7 +224,11 @@ impl Filesystem for RequestHandler {
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        self.0.coherence.forget_inode(self.0.invalidator.to_kernel_id(inode), lookup_count);
+        self.forget_inodes([(inode, lookup_count)]);
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+        self.forget_inodes(nodes.iter().map(|node| (node.ino(), node.nlookup())));
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {

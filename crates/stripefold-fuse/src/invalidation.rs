@@ -9,12 +9,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
+use futures::channel::oneshot;
 use rustix::time::ClockId;
 use stripefold_coherence::{KernelId, NameInvalidation, Notifications};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::admission::{Admission, Gate};
+use crate::inline_notifications::schedule_notification;
 use crate::root_binding::BOUND_ROOT_NODE;
 use crate::suspend;
 
@@ -42,7 +44,17 @@ impl State {
         job: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let permit = self.admission.acquire_permit(gate).await;
-        self.runtime.run_blocking(move || (job(), permit).0).await
+        let (runtime, (sender, receiver)) = (self.runtime.clone(), oneshot::channel());
+        let notification = Box::new(move || {
+            let result = (job(), permit).0;
+            runtime.run_woken_tasks(|| drop(sender.send(result)));
+        });
+        match gate {
+            Gate::PageInvalidations => schedule_notification(&self.runtime, notification),
+            // These often wait for a directory lock.
+            _ => self.runtime.spawn_blocking(notification),
+        }
+        receiver.await.map_err(io::Error::other)?
     }
 }
 

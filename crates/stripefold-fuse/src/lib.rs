@@ -13,6 +13,7 @@ mod exclusive_creates;
 mod file_data;
 mod filesystem;
 mod handover;
+mod inline_notifications;
 mod inode_filter;
 mod invalidation;
 mod locks;

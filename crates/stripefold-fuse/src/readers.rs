@@ -11,8 +11,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use stripefold_platform::{Runtime, is_readable};
 
+use crate::inline_notifications::InlineNotifications;
 use crate::request_barrier::parse_thread_index;
 
 /// Handlers that block for this long get a replacement. One can depend on another request, as when it
@@ -28,6 +29,8 @@ const MAX_POLL_CREDIT: u32 = 8;
 const POLL_PROBE_INTERVAL: u64 = 32;
 
 pub struct Readers {
+    runtime: Runtime,
+    notifications: InlineNotifications,
     device: OnceLock<OwnedFd>,
     poll_duration: Duration,
     state: Mutex<State>,
@@ -46,6 +49,8 @@ struct State {
     /// How many handlers each thread has completed.
     handler_counts: Vec<u64>,
     backlog_count: u32,
+    /// The calling thread of the last request, if that was a WRITE.
+    last_writer: Option<u32>,
     poll_credit: u32,
     is_monitor_idle: bool,
     is_closed: bool,
@@ -80,15 +85,16 @@ fn add_reader(mut state: MutexGuard<'_, State>) {
 }
 
 impl Readers {
-    pub fn new(thread_count: usize, poll_duration: Duration) -> Arc<Self> {
+    pub fn new(runtime: Runtime, thread_count: usize, poll_duration: Duration) -> Arc<Self> {
         let state = State {
             reader_count: thread_count,
             unseen_count: thread_count,
             handler_counts: vec![0; thread_count],
             ..State::default()
         };
-        let (device, monitor_wakeup) = Default::default();
-        Arc::new(Self { device, poll_duration, state: Mutex::new(state), monitor_wakeup })
+        let ((notifications, device, monitor_wakeup), state) =
+            (Default::default(), Mutex::new(state));
+        Arc::new(Self { runtime, notifications, device, poll_duration, state, monitor_wakeup })
     }
 
     pub fn start(self: &Arc<Self>, device: OwnedFd) -> io::Result<()> {
@@ -106,8 +112,8 @@ impl Readers {
     }
 
     /// Call before a handler can block. A handler that returns without [`Self::leave_handler`] only
-    /// causes a superfluous replacement.
-    pub fn enter_handler(self: &Arc<Self>, copy_length: usize) {
+    /// causes a superfluous replacement. `writer` is the calling thread of a WRITE.
+    pub fn enter_handler(self: &Arc<Self>, copy_length: usize, writer: Option<u32>) {
         THREAD.with_borrow_mut(|thread| {
             let mut state = self.state.lock();
             let thread = thread.get_or_insert_with(|| {
@@ -118,7 +124,11 @@ impl Readers {
             });
             state.reader_count -= usize::from(!thread.is_in_handler);
             state.request_count += 1;
-            (thread.is_in_handler, thread.is_copying) = (true, copy_length > MAX_SHORT_COPY_LENGTH);
+            // One thread's writes are serial, and faster on one reader that polls.
+            let is_serial =
+                std::mem::replace(&mut state.last_writer, writer) == writer && writer.is_some();
+            thread.is_copying = copy_length > MAX_SHORT_COPY_LENGTH && !is_serial;
+            thread.is_in_handler = true;
             if std::mem::take(&mut state.is_monitor_idle) {
                 self.monitor_wakeup.notify_one();
             }
@@ -130,7 +140,7 @@ impl Readers {
 
     /// Returns when this thread should read the next request. If the last one `is_answered`, its
     /// caller can send another at once.
-    pub fn leave_handler(&self, is_answered: bool) {
+    fn leave_handler(&self, is_answered: bool) {
         THREAD.with_borrow_mut(|thread| {
             let Some(thread) = thread.as_mut().filter(|thread| thread.is_in_handler) else {
                 return;
@@ -152,16 +162,31 @@ impl Readers {
             if state.backlog_count == BACKLOG_LIMIT {
                 state.backlog_count = 0;
                 add_reader(state);
-            } else if !has_backlog && is_answered && may_poll && state.reader_count == 1 {
+            } else if !has_backlog && state.reader_count == 1 {
                 drop(state);
-                self.poll_for_request();
+                if !(is_answered && may_poll && self.poll_for_request()) {
+                    while self.runtime.should_poll() && !self.has_request() {
+                        std::thread::yield_now();
+                    }
+                }
             }
         });
     }
 
+    /// Starts `task`, which answers the request, and leaves the handler.
+    pub fn finish_handler(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let (runtime, mut is_answered) = (&self.runtime, false);
+        // The first replacement can block in a handler too.
+        let can_block = || self.state.lock().parked.len() >= 2;
+        let has_notified = self.notifications.run_handler(runtime, can_block, || {
+            runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
+        });
+        self.leave_handler(is_answered || has_notified);
+    }
+
     /// For a handler that answers at once.
     pub fn run_handler(self: &Arc<Self>, handler: impl FnOnce()) {
-        self.enter_handler(0);
+        self.enter_handler(0, None);
         handler();
         self.leave_handler(true);
     }
@@ -172,13 +197,11 @@ impl Readers {
 
     /// Also true after the connection has ended.
     pub fn has_request(&self) -> bool {
-        self.device.get().is_none_or(|device| {
-            poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
-        })
+        self.device.get().is_none_or(is_readable)
     }
 
     /// Does not yield: behind a compiler, the only reader would wait for a whole time slice.
-    fn poll_for_request(&self) {
+    fn poll_for_request(&self) -> bool {
         let deadline = Instant::now() + self.poll_duration;
         let mut is_found = false;
         while !is_found && Instant::now() < deadline {
@@ -187,6 +210,7 @@ impl Readers {
         let credit = &mut self.state.lock().poll_credit;
         *credit =
             if is_found { MAX_POLL_CREDIT.min(*credit + 1) } else { credit.saturating_sub(1) };
+        is_found
     }
 
     fn replace_blocked_readers(&self) {
@@ -221,7 +245,9 @@ mod tests {
     #[test]
     fn parked_threads_replace_blocked_handlers_and_exit_with_the_connection() {
         let (device, mut kernel) = io::pipe().unwrap();
-        let readers = Readers::new(THREAD_COUNT, Duration::from_micros(100));
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let readers = Readers::new(runtime, THREAD_COUNT, Duration::from_micros(100));
         readers.start(device.try_clone().unwrap().into()).unwrap();
         let barrier = Barrier::new(THREAD_COUNT);
         let (reply_sender, replies) = mpsc::channel();

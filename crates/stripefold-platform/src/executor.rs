@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::coop::has_budget_remaining;
+
+use crate::polling::PollingPolicy;
 
 /// After this time a thread hands its remaining tasks to the others.
 const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
@@ -30,9 +33,8 @@ pub struct ThreadingOptions {
     /// log write or FUSE request. Off because it costs context switches and CPU time. Turn it on if
     /// reads of the metadata disk often stall. See journal/threading.md.
     pub always_hands_off: bool,
-    /// How long a thread polls for more work before it sleeps, which saves a wake-up if that work
-    /// arrives in time. Zero by default, because it costs up to twice the CPU time and gained at most
-    /// 27%. Try it with one worker thread on nodes with spare cores. See journal/threading.md.
+    /// How long threads poll for the next of several serial commits, while the machine has idle cores.
+    /// Zero disables that. See journal/serial-commits.md.
     pub busy_poll_duration: Duration,
 }
 
@@ -125,7 +127,7 @@ pub(crate) fn hand_off_task(task: Task) {
     let state = task.metadata();
     match state.own_thread.clone() {
         Some(queue) => drop(queue.send(task)),
-        None => drop(state.executor.clone().handle.spawn(async { run_task(task) })),
+        None => state.executor.clone().spawn_job(|_| async { run_task(task) }),
     }
 }
 
@@ -151,13 +153,29 @@ pub(crate) fn schedule_task(task: Task) {
 pub(crate) struct Executor {
     pub handle: Handle,
     pub options: ThreadingOptions,
-    /// `Some` while a pool thread is about to take the tasks.
-    shared_tasks: Mutex<Option<VecDeque<Task>>>,
+    pub polling: PollingPolicy,
+    /// Not empty while a pool thread is about to take the tasks.
+    shared_tasks: Mutex<VecDeque<Task>>,
+    /// Counts the jobs that Tokio has been given.
+    job_count: AtomicU32,
 }
 
 impl Executor {
-    pub fn new(handle: Handle, options: ThreadingOptions) -> Arc<Self> {
-        Arc::new(Self { handle, options, shared_tasks: Mutex::default() })
+    pub fn new(handle: Handle, options: ThreadingOptions, polling: PollingPolicy) -> Arc<Self> {
+        let (shared_tasks, job_count) = Default::default();
+        Arc::new(Self { handle, options, polling, shared_tasks, job_count })
+    }
+
+    /// `create_job` gets the job's number.
+    fn spawn_job<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        create_job: impl FnOnce(u32) -> F,
+    ) {
+        self.handle.spawn(create_job(self.job_count.fetch_add(1, Relaxed).wrapping_add(1)));
+    }
+
+    pub fn should_poll(&self) -> bool {
+        self.polling.should_poll(Instant::now())
     }
 
     pub fn create_task(
@@ -182,55 +200,38 @@ impl Executor {
     /// Tokio would wake a second thread for two sockets that become readable together.
     fn share_task(self: Arc<Self>, task: Task) {
         let mut shared_tasks = self.shared_tasks.lock();
-        let needs_thread = shared_tasks.is_none();
-        shared_tasks.get_or_insert_default().push_back(task);
+        let needs_thread = shared_tasks.is_empty();
+        shared_tasks.push_back(task);
         drop(shared_tasks);
         if needs_thread {
-            self.handle.spawn(self.clone().run_shared_tasks());
+            self.spawn_job(|job_number| self.clone().run_shared_tasks(job_number));
         }
     }
 
-    async fn run_shared_tasks(self: Arc<Self>) {
-        let busy_poll_duration = self.options.busy_poll_duration;
-        loop {
-            let tasks = self.shared_tasks.lock().take().unwrap_or_default();
-            if tasks.is_empty() {
-                return;
-            }
-            WakeScope::enter(WakeMode::Collect(tasks)).run_tasks();
-            if busy_poll_duration.is_zero() || !self.claim_shared_tasks() {
-                return;
-            }
-            let deadline = Instant::now() + busy_poll_duration;
-            while Instant::now() < deadline {
-                // The worker polls the sockets before it resumes this task.
-                tokio::task::yield_now().await;
-                if self.shared_tasks.lock().as_ref().is_some_and(|tasks| !tasks.is_empty()) {
-                    break;
-                }
-                std::thread::yield_now();
-            }
+    async fn run_shared_tasks(self: Arc<Self>, job_number: u32) {
+        let tasks = std::mem::take(&mut *self.shared_tasks.lock());
+        WakeScope::enter(WakeMode::Collect(tasks)).run_tasks();
+        // A later job can be queued behind this one. Timers wait for the end of the loop.
+        while self.job_count.load(Relaxed) == job_number
+            && self.should_poll()
+            && !self.polling.has_reactor_event()
+        {
+            thread::yield_now();
         }
-    }
-
-    /// Returns false if another thread is about to take the shared tasks.
-    fn claim_shared_tasks(&self) -> bool {
-        let mut shared_tasks = self.shared_tasks.lock();
-        let is_unclaimed = shared_tasks.is_none();
-        shared_tasks.get_or_insert_default();
-        is_unclaimed
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::thread::{self, ThreadId};
+    use std::thread::ThreadId;
 
     use futures::channel::oneshot;
     use futures::executor::block_on;
 
     use super::*;
     use crate::Runtime;
+    use crate::polling::tests::create_idle_policy;
+    use crate::system::SystemScheduler;
 
     /// A preempted poll counts as long, so a short task can need several attempts to run inline.
     const ATTEMPT_COUNT: usize = 100;
@@ -272,15 +273,24 @@ mod tests {
     fn no_wake_is_lost_between_tasks_and_threads() {
         const ROUND_COUNT: u32 = 200;
         let tokio = tokio::runtime::Runtime::new().unwrap();
-        for busy_poll_duration in [Duration::ZERO, Duration::from_micros(50)] {
-            let options = ThreadingOptions { busy_poll_duration, ..Default::default() };
-            let runtime = Runtime::from_tokio_with_options(tokio.handle().clone(), options);
+        for poll_duration in [0, 10].map(Duration::from_millis) {
+            let polling = create_idle_policy(tokio.handle(), poll_duration);
+            let executor = Executor::new(tokio.handle().clone(), Default::default(), polling);
+            let runtime = Runtime::new(Arc::new(SystemScheduler(executor)));
             let (first_sender, mut receiver) = mpsc::unbounded_channel();
             for stage in 0..9 {
                 let (sender, next_receiver) = mpsc::unbounded_channel();
                 let mut input = std::mem::replace(&mut receiver, next_receiver);
+                let task_runtime = runtime.clone();
                 let task = async move {
                     while let Some(round) = input.recv().await {
+                        if stage == 1 {
+                            task_runtime.record_commit(false);
+                        }
+                        if (round + stage) % 20 == 0 {
+                            // The reactor wakes the task.
+                            task_runtime.sleep(Duration::from_micros(1)).await;
+                        }
                         if (round + stage) % 50 == 0 {
                             thread::sleep(LONG_POLL_DURATION);
                         }

@@ -55,6 +55,10 @@ pub trait Scheduler: Send + Sync + 'static {
     fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
         wake_tasks();
     }
+    fn record_commit(&self, _is_concurrent: bool) {}
+    fn should_poll(&self) -> bool {
+        false
+    }
 }
 
 /// The result of a spawned task. Dropping it cancels the task.
@@ -119,6 +123,22 @@ impl Runtime {
     pub fn run_woken_tasks(&self, wake_tasks: impl FnOnce()) {
         let mut wake_tasks = Some(wake_tasks);
         self.0.run_woken_tasks(&mut || wake_tasks.take().map_or((), |wake_tasks| wake_tasks()));
+    }
+
+    /// Call at the end of a commit. Among serial ones, the reactor polls for the next, and so does the
+    /// calling thread if it is from [`Self::spawn_thread`].
+    pub fn record_commit(&self, is_concurrent: bool) {
+        self.0.record_commit(is_concurrent);
+    }
+
+    /// True while another serial commit is expected, and the machine has idle cores.
+    pub fn should_poll(&self) -> bool {
+        self.0.should_poll()
+    }
+
+    /// Like [`Self::run_blocking`], without waiting for `job`.
+    pub fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(job);
     }
 
     /// Runs `job`, which may block on the disk, in a thread pool.

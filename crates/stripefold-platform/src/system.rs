@@ -1,22 +1,22 @@
 //! The scheduler of real processes.
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use stripefold_protocol::Timestamp;
 use tokio::runtime::Handle;
-use tokio::task::coop::has_budget_remaining;
 
 use crate::executor::{Executor, hand_off_task, run_task, schedule_task};
+use crate::polling::PollingPolicy;
 use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
 
 /// The log target of the reason for which a process exits. No log level hides it.
 pub const FATAL_LOG_TARGET: &str = "stripefold::fatal";
 
-struct SystemScheduler(Arc<Executor>);
+pub(crate) struct SystemScheduler(pub Arc<Executor>);
 
 impl Runtime {
     pub fn from_tokio(handle: Handle) -> Self {
@@ -24,22 +24,24 @@ impl Runtime {
     }
 
     pub fn from_tokio_with_options(handle: Handle, options: ThreadingOptions) -> Self {
-        Self::new(Arc::new(SystemScheduler(Executor::new(handle, options))))
+        let polling = PollingPolicy::new(&handle, options.busy_poll_duration);
+        Self::new(Arc::new(SystemScheduler(Executor::new(handle, options, polling))))
     }
 }
 
-/// Polls `task` for `duration` before each sleep of its thread.
-async fn poll_busily(mut task: BoxFuture<'static, ()>, duration: Duration) {
+thread_local! {
+    static HAS_RECORDED_COMMIT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `task` without a sleep of its thread while that takes part in serial commits.
+async fn poll_busily(mut task: BoxFuture<'static, ()>, executor: Arc<Executor>) {
     std::future::poll_fn(|context| {
-        let mut deadline = None;
-        while task.as_mut().poll(context).is_pending() {
-            let now = std::time::Instant::now();
-            if now >= *deadline.get_or_insert(now + duration) || !has_budget_remaining() {
-                return Poll::Pending;
-            }
+        let poll = task.as_mut().poll(context);
+        if HAS_RECORDED_COMMIT.get() && executor.should_poll() {
             std::thread::yield_now();
+            context.waker().wake_by_ref();
         }
-        Poll::Ready(())
+        poll
     })
     .await
 }
@@ -55,7 +57,7 @@ impl Scheduler for SystemScheduler {
 
     fn spawn_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
         let handle = self.0.handle.clone();
-        let task = poll_busily(task, self.0.options.busy_poll_duration);
+        let task = poll_busily(task, self.0.clone());
         let builder = std::thread::Builder::new().name(name.to_owned());
         if let Err(error) = builder.spawn(move || handle.block_on(task)) {
             self.exit_process(&format!("cannot start thread {name}: {error}"));
@@ -76,6 +78,15 @@ impl Scheduler for SystemScheduler {
 
     fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
         self.0.run_woken_tasks(wake_tasks);
+    }
+
+    fn record_commit(&self, is_concurrent: bool) {
+        HAS_RECORDED_COMMIT.set(true);
+        self.0.polling.record_commit(std::time::Instant::now(), is_concurrent);
+    }
+
+    fn should_poll(&self) -> bool {
+        self.0.should_poll()
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {

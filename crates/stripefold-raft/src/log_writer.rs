@@ -205,6 +205,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
         queue.durable_counter.store(own_counter, Ordering::Release);
         queue.durable_batch.store(batch, Ordering::Release);
         queue.state.lock().is_writing = false;
+        let entry_count: u64 = runs.iter().map(|run| run.last.index - run.previous_index).sum();
         node.runtime.run_woken_tasks(|| {
             queue.batch_finished.notify_waiters();
             for WrittenRun { group, record_index, previous_index, last } in runs {
@@ -213,5 +214,6 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
             }
             queue.first_unindexed_segment.store(log.get_end().segment, Ordering::Release);
         });
+        node.runtime.record_commit(entry_count > 1);
     }
 }

@@ -46,9 +46,9 @@ pub struct DaemonOptions {
     /// Hand every woken task to another thread, instead of running short ones where they are woken
     #[arg(long = "always-hand-off", env = "STRIPEFOLD_ALWAYS_HAND_OFF")]
     always_hands_off: bool,
-    /// Poll for more work for this long before a thread sleeps; for machines with spare cores
+    /// Poll for this long between serial commits while half of the cores are idle; 0s disables it
     #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
-    #[arg(default_value = "0s", value_parser = parse_busy_poll_duration)]
+    #[arg(default_value = "5ms", value_parser = parse_busy_poll_duration)]
     busy_poll_duration: Duration,
 }
 

@@ -1,0 +1,94 @@
+//! Lets a reader thread send the page invalidations that its request waits for.
+//!
+//! The hand-off to the thread pool and back takes ten times as long as an invalidation that meets no
+//! locked or dirty page. One that does waits for a READ or WRITE, which a replacement reader serves
+//! only after some milliseconds, so the following invalidations use the pool.
+
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use stripefold_platform::Runtime;
+
+const STALL_DURATION: Duration = Duration::from_millis(2);
+/// The number of notifications after a stall that use the pool.
+const STALL_PENALTY: u32 = 1024;
+
+pub type Notification = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// `Some` while the thread runs a handler.
+    static COLLECTED: RefCell<Option<Vec<Notification>>> = const { RefCell::new(None) };
+}
+
+/// Sends `notification` after the handler that this thread is running, or else in the pool.
+pub fn schedule_notification(runtime: &Runtime, notification: Notification) {
+    COLLECTED.with_borrow_mut(|collected| match collected {
+        Some(notifications) => notifications.push(notification),
+        None => runtime.spawn_blocking(notification),
+    });
+}
+
+/// The remaining penalty. It is locked during a notification, so that at most one reader blocks.
+#[derive(Default)]
+pub struct InlineNotifications(Mutex<u32>);
+
+impl InlineNotifications {
+    /// Runs `handler` and the notifications that it schedules. `can_block` tells whether other
+    /// threads can replace this one. Returns true if this thread has sent a notification.
+    pub fn run_handler(
+        &self,
+        runtime: &Runtime,
+        can_block: impl Fn() -> bool,
+        handler: impl FnOnce(),
+    ) -> bool {
+        let mut has_notified = false;
+        COLLECTED.set(Some(Vec::new()));
+        handler();
+        while let Some(notification) = COLLECTED.with_borrow_mut(|list| list.as_mut()?.pop()) {
+            match self.0.try_lock().filter(|_| can_block()).as_deref_mut() {
+                Some(penalty @ 0) => {
+                    let start = Instant::now();
+                    notification();
+                    has_notified = true;
+                    *penalty = if start.elapsed() < STALL_DURATION { 0 } else { STALL_PENALTY };
+                }
+                penalty => {
+                    penalty.into_iter().for_each(|penalty| *penalty -= 1);
+                    runtime.spawn_blocking(notification);
+                }
+            }
+        }
+        COLLECTED.set(None);
+        has_notified
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn pool_is_used_after_a_stall_and_without_a_replacement_thread() {
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let notifications = InlineNotifications::default();
+        let is_sent_inline = |can_block: bool, duration: Duration| {
+            let (sender, receiver) = mpsc::channel();
+            let notification = Box::new(move || {
+                thread::sleep(duration);
+                sender.send(thread::current().id()).unwrap();
+            });
+            let handler = || schedule_notification(&runtime, notification);
+            notifications.run_handler(&runtime, || can_block, handler);
+            receiver.recv().unwrap() == thread::current().id()
+        };
+        assert!(!is_sent_inline(false, Duration::ZERO));
+        assert!(is_sent_inline(true, STALL_DURATION));
+        assert!((0..STALL_PENALTY).all(|_| !is_sent_inline(true, Duration::ZERO)));
+        assert!(is_sent_inline(true, Duration::ZERO));
+    }
+}

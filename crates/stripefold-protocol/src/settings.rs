@@ -144,7 +144,7 @@ impl Default for Settings {
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
-            min_rebuild_rate: ByteSize::mib(10),
+            min_rebuild_rate: ByteSize::mib(9),
 
             inline_limit: ByteSize::kib(64),
             min_fragment_size: ByteSize::kib(16),

@@ -122,6 +122,7 @@ async fn send_heartbeat(
     is_starting: bool,
 ) -> Result<HeartbeatVerdict> {
     let map = node.cluster.get_map();
+    node.pacer.set_excluded(map.policy.slow_nodes.contains(&node.id));
     let end = node.store.index.lock_summary().cursors.applied;
     // After damage the node presents itself as rolled back, so that all its slots are rebuilt.
     let is_rolled_back = is_starting && node.store.has_damage;

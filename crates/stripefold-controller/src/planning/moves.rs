@@ -149,6 +149,7 @@ impl Planner<'_> {
             return;
         }
         let successor_ids = list_unconfirmed_successors(self.state);
+        let slow_ids = self.state.map.policy.slow_nodes.clone();
         let mut positions = self.list_slots(|position| self.get_holder(position).is_gone());
         positions.sort_by_cached_key(|position| Reverse(self.count_lost_slots(position.0)));
         for position in positions {
@@ -162,7 +163,9 @@ impl Planner<'_> {
                 (is_eligible && domain_count < parity_count).then(|| {
                     let is_new = !previous_holders.contains(&node.id);
                     let backlog = f64::from(node.incoming_count + 1) / node.weight;
-                    (domain_count, node.is_full, is_new, backlog, node.compute_load(cohort, 1))
+                    let (is_slow, load) =
+                        (slow_ids.contains(&node.id), node.compute_load(cohort, 1));
+                    (domain_count, node.is_full, is_new, is_slow, backlog, load)
                 })
             });
             if let Some(receiver_index) = receiver {

@@ -3,6 +3,7 @@
 mod damage;
 mod integrity;
 mod rebuild;
+mod rebuild_rate;
 mod requests;
 mod space;
 

@@ -12,7 +12,7 @@ use stripefold_sim::{SimulatedNode, generate_content};
 
 use crate::{Fixture, TIMEOUT, run_scenario};
 
-fn delay_sweep(settings: &mut Settings) {
+pub fn delay_sweep(settings: &mut Settings) {
     settings.garbage_retention = Duration::from_secs(3600);
 }
 
@@ -20,7 +20,7 @@ fn get_group(fixture: &Fixture) -> Arc<PlacementGroup> {
     fixture.cluster.get_admin().get_map().placement_groups[0].clone()
 }
 
-fn create_stripe(sequence: u64, length: u32) -> Stripe {
+pub fn create_stripe(sequence: u64, length: u32) -> Stripe {
     Stripe {
         id: StripeId { shard: ShardId(0), session: SessionId(1), sequence },
         group: PlacementGroupId(0),
@@ -34,7 +34,7 @@ fn create_stripe(sequence: u64, length: u32) -> Stripe {
 }
 
 /// The request and payload for one fragment in `group`.
-fn create_write(
+pub fn create_write(
     group: &PlacementGroup,
     stripe: Stripe,
     fragment_index: u8,
@@ -55,7 +55,7 @@ fn create_write(
     )
 }
 
-async fn call_node<R: Request>(
+pub async fn call_node<R: Request>(
     fixture: &Fixture,
     node: NodeId,
     request: &R,

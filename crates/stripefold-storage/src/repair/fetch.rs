@@ -14,7 +14,7 @@ use stripefold_protocol::{Result, StripeId};
 use super::decoder::decode_remotely;
 use super::listing::ListedFragment;
 use super::pacer::Activity;
-use super::source::{MAX_PULL_LENGTH, Source};
+use super::source::{MAX_PULL_LENGTH, Source, get_full_source_count};
 use crate::node::Node;
 use crate::store::{Fragment, MAX_PLAN_BYTES, SlotId, measure_parts};
 
@@ -42,7 +42,7 @@ impl Pull {
     }
 
     /// Needs one previous holder of `slot` if there is one, otherwise k sources of distinct slots.
-    fn from_fewest_sources(listed: &ListedFragment, slot: SlotId) -> Self {
+    fn from_fewest_sources(listed: &ListedFragment, slot: SlotId, source_count: u32) -> Self {
         let stripe = listed.fragment.stripe;
         if let Some(copy) = listed.sources.iter().find(|source| source.slot == slot) {
             return Self::from_all_sources(stripe.id, vec![*copy]);
@@ -51,7 +51,7 @@ impl Pull {
         sources.retain(|source| stripe.find_fragment_index(source.slot.index.into()).is_some());
         sources.sort_by_key(|source| source.slot);
         sources.dedup_by_key(|source| source.slot);
-        let cost_bytes = listed.fragment.get_payload_length() / u32::from(stripe.data_count);
+        let cost_bytes = listed.fragment.get_payload_length() / source_count;
         Self { stripe: stripe.id, sources, missing_count: stripe.data_count.into(), cost_bytes }
     }
 }
@@ -89,8 +89,9 @@ async fn restore_batch(
 ) -> Result<Vec<ListedFragment>> {
     let _permit = node.rebuild_batches.acquire().await;
     let (mut pulls, mut restored_bytes, mut source_bytes) = (Vec::new(), 0, 0);
+    let source_count = get_full_source_count(node, slot);
     for listed in &batch {
-        let pull = Pull::from_fewest_sources(listed, slot);
+        let pull = Pull::from_fewest_sources(listed, slot, source_count);
         let length = u64::from(listed.fragment.get_payload_length());
         restored_bytes += length;
         source_bytes += length * pull.missing_count as u64;

@@ -12,13 +12,20 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BURST: Duration = Duration::from_millis(2);
 /// The lower limit keeps a slot that cannot complete from slowing all others.
 const MIN_RESTORE_SHARE: f64 = 0.5;
-const MAX_RESTORE_SHARE: f64 = 4.0;
+/// A slot that was filled on 24 nodes is 16 times the mean after a growth to 400. Its receiver then
+/// gets as many bytes as a decoder may pull.
+const MAX_RESTORE_SHARE: f64 = 16.0;
+/// The mean age of the reports in the controller's mean.
+const MEAN_REPORT_AGE: Duration = Duration::from_millis(500);
 /// Receivers set the rate. Some sources are in twice as many of the affected groups as the mean.
 const SERVING_SHARE: f64 = 2.0;
 const MAX_RATE_FACTOR: f64 = 16.0;
 /// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
 const TAIL_INCREASE: f64 = 1.1;
 const TAIL_DECREASE: f64 = 0.999;
+/// The p99 needs thousands of requests to fall after a busy period, so the median limits it.
+const MEDIAN_STEP: f64 = 1.05;
+const MAX_TAIL_PER_MEDIAN: f64 = 3.0;
 /// A request is slow if it takes longer than this multiple of the normal p99.
 const SLOW_FACTOR: f64 = 1.2;
 /// These steps balance when 0.7% of the requests are slow.
@@ -38,39 +45,63 @@ pub enum Activity {
     Scrub,
 }
 
+const ACTIVITY_COUNT: usize = Activity::Scrub as usize + 1;
+
 pub struct Pacer {
     runtime: Runtime,
     min_bytes_per_second: f64,
     state: Mutex<State>,
+    queues: [tokio::sync::Mutex<()>; ACTIVITY_COUNT],
 }
 
 #[derive(Default)]
 struct State {
     /// The estimated p99 of each class of client requests without rebuild traffic, in microseconds.
     normal_tail_latencies: [f64; LatencySample::CLASS_COUNT],
+    normal_medians: [f64; LatencySample::CLASS_COUNT],
     /// The rate as a multiple of the minimum.
     rate_factor: f64,
     /// A further factor for [`Activity::Restoring`].
     restore_share: f64,
+    had_remaining_bytes: bool,
     clients_active_until: Instant,
+    is_excluded: bool,
     rebuild_active_until: Instant,
-    next_start: [Instant; 5],
+    next_start: [Instant; ACTIVITY_COUNT],
 }
 
 impl Pacer {
     pub fn new(runtime: Runtime, min_bytes_per_second: u64) -> Self {
         let state = Mutex::new(State { rate_factor: 1.0, restore_share: 1.0, ..State::default() });
-        Self { runtime, min_bytes_per_second: min_bytes_per_second as f64, state }
+        Self {
+            runtime,
+            min_bytes_per_second: min_bytes_per_second as f64,
+            state,
+            queues: Default::default(),
+        }
     }
 
     /// Slots do not divide evenly among the nodes. At rates in proportion to the remaining bytes
     /// all nodes finish together, and the total rate stays constant.
     pub fn set_restore_share(&self, remaining_bytes: u64, mean_remaining_bytes: u64) {
-        self.state.lock().restore_share = match remaining_bytes {
-            0 => 1.0,
-            _ => (remaining_bytes as f64 / mean_remaining_bytes.max(1) as f64)
-                .clamp(MIN_RESTORE_SHARE, MAX_RESTORE_SHARE),
+        let state = &mut *self.state.lock();
+        // At the first report, the mean still lacks the reports of other nodes.
+        let is_mean_complete =
+            std::mem::replace(&mut state.had_remaining_bytes, remaining_bytes > 0);
+        let restored_bytes = self.min_bytes_per_second * MEAN_REPORT_AGE.as_secs_f64();
+        let mean_bytes =
+            (mean_remaining_bytes as f64 - restored_bytes).max(mean_remaining_bytes as f64 / 2.0);
+        state.restore_share = match is_mean_complete && remaining_bytes > 0 {
+            true => {
+                (remaining_bytes as f64 / mean_bytes).clamp(MIN_RESTORE_SHARE, MAX_RESTORE_SHARE)
+            }
+            false => 1.0,
         };
+    }
+
+    /// Clients avoid a node that is excluded as slow, but they use the sources of its rebuild.
+    pub fn set_excluded(&self, is_excluded: bool) {
+        self.state.lock().is_excluded = is_excluded;
     }
 
     pub fn record_client_request(&self, now: Instant, sample: Option<LatencySample>) {
@@ -82,6 +113,9 @@ impl Pacer {
         if now >= state.rebuild_active_until {
             // The estimate starts low, which keeps the rate at its minimum.
             *tail = tail.max(1.0) * if latency > *tail { TAIL_INCREASE } else { TAIL_DECREASE };
+            let median = &mut state.normal_medians[usize::from(class)];
+            *median = latency.clamp(*median / MEDIAN_STEP, median.max(1.0) * MEDIAN_STEP);
+            *tail = tail.min(*median * MAX_TAIL_PER_MEDIAN);
             state.rate_factor = 1.0;
         } else {
             let step = if latency > *tail * SLOW_FACTOR { RATE_DECREASE } else { RATE_INCREASE };
@@ -91,6 +125,8 @@ impl Pacer {
 
     /// Waits until `activity` may transfer `length` bytes.
     pub async fn wait_for_budget(&self, activity: Activity, length: u64) {
+        // Only the first waiter holds a reservation, so a new rate applies to all others.
+        let _turn = self.queues[activity as usize].lock().await;
         let now = self.runtime.now();
         let start = self.reserve_budget(now, activity, length);
         if start > now {
@@ -101,7 +137,7 @@ impl Pacer {
     fn reserve_budget(&self, now: Instant, activity: Activity, length: u64) -> Instant {
         let state = &mut *self.state.lock();
         let mut start = now;
-        if now < state.clients_active_until {
+        if state.is_excluded || now < state.clients_active_until {
             let share = match activity {
                 Activity::Restoring => state.restore_share,
                 Activity::Serving | Activity::Pulling => SERVING_SHARE,
@@ -137,8 +173,9 @@ mod tests {
         Simulation::new(0).run(async |world| {
             let runtime = world.get_runtime();
             let pacer = Pacer::new(runtime.clone(), MIN_RATE);
-            for _ in 0..1000 {
-                pacer.record_client_request(runtime.now(), create_sample(0, NORMAL_LATENCY));
+            // A busy period precedes the normal one.
+            for latency in [[100 * NORMAL_LATENCY; 1000], [NORMAL_LATENCY; 1000]].concat() {
+                pacer.record_client_request(runtime.now(), create_sample(0, latency));
                 pacer.record_client_request(runtime.now(), create_sample(1, 100 * NORMAL_LATENCY));
             }
             world.sleep(ACTIVITY_TIMEOUT).await;
@@ -158,14 +195,17 @@ mod tests {
         for (remaining_bytes, mean_remaining_bytes, expected_share) in [
             (0, 50, 1.0),
             (1, 50, MIN_RESTORE_SHARE),
-            (80, 50, 1.6),
-            (2, 0, 2.0),
+            (79 * MIN_RATE, 40 * MIN_RATE, 2.0),
+            (80, 50, 3.2),
+            (2, 0, MAX_RESTORE_SHARE),
             (900, 50, MAX_RESTORE_SHARE),
         ] {
             Simulation::new(0).run(async move |world| {
                 let runtime = world.get_runtime();
                 let now = runtime.now();
                 let pacer = Pacer::new(runtime.clone(), MIN_RATE);
+                pacer.set_restore_share(remaining_bytes, 0);
+                assert_eq!(pacer.state.lock().restore_share, 1.0);
                 pacer.set_restore_share(remaining_bytes, mean_remaining_bytes);
                 pacer.record_client_request(now, None);
                 let measure_share = |activity| {

@@ -181,6 +181,13 @@ pub async fn serve_listing(node: &Node, request: ListFragments) -> Result<Fragme
     })
 }
 
+/// The transferred bytes that count as one restored byte in the rate limits. It is the group's k and
+/// not the stripe's, so that the few sources of narrow stripes may send as much as any others.
+pub fn get_full_source_count(node: &Node, slot: SlotId) -> u32 {
+    let map = node.cluster.get_map();
+    map.get_placement_group(slot.group).map_or(1, |group| group.code.data_count.max(1).into())
+}
+
 pub async fn serve_fragments(
     node: &Node,
     request: PullFragments,
@@ -193,12 +200,8 @@ pub async fn serve_fragments(
     let keys = stripes.into_iter().map(move |stripe| FragmentKey { slot, stripe });
     let reads = node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
     reads.suspects.into_iter().for_each(|key| node.damage.add_suspect(key));
-    let restored_lengths = reads.fragments.iter().map(|fragment| {
-        let source_count = if is_copy { 1 } else { fragment.stripe.data_count.max(1) };
-        u64::from(fragment.get_payload_length()) / u64::from(source_count)
-    });
-    let restored_bytes = restored_lengths.sum();
-    node.pacer.wait_for_budget(Activity::Serving, restored_bytes).await;
+    let source_count = if is_copy { 1 } else { get_full_source_count(node, slot) };
+    node.pacer.wait_for_budget(Activity::Serving, reads.length / u64::from(source_count)).await;
     Ok((reads.fragments, reads.payloads))
 }
 

@@ -43,6 +43,7 @@ pub struct Store {
     runtime: Runtime,
     client_queue: mpsc::Sender<Submission>,
     background_queue: mpsc::Sender<Submission>,
+    restore_queue: mpsc::Sender<Submission>,
     client_bytes: Semaphore,
 }
 
@@ -66,6 +67,7 @@ impl Store {
             recovery::recover_store(platform, limits.segment_size, is_index_corrupt).await?;
         let (client_sender, client_queue) = mpsc::channel(CLIENT_QUEUE_LENGTH);
         let (background_sender, background_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
+        let (restore_sender, restore_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
         let store = Self {
             index: Arc::new(index),
             segments: log.get_segments().clone(),
@@ -74,10 +76,12 @@ impl Store {
             runtime: platform.runtime.clone(),
             client_queue: client_sender,
             background_queue: background_sender,
+            restore_queue: restore_sender,
             client_bytes: Semaphore::new(MAX_QUEUED_CLIENT_BYTES),
         };
         let (runtime, index) = (store.runtime.clone(), store.index.clone());
-        let writer = Writer { runtime, log, index, limits, client_queue, background_queue };
+        let writer =
+            Writer { runtime, log, index, limits, client_queue, background_queue, restore_queue };
         platform.runtime.spawn_thread("storage-writer", writer.run());
         Ok(store)
     }
@@ -111,10 +115,7 @@ impl Store {
         &self,
         plan: impl FnOnce(&Index, &mut Batch) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let (reply, result) = oneshot::channel();
-        let submission = Submission { plan: Box::new(plan), reply };
-        self.background_queue.send(submission).await.map_err(|_| Error::Busy)?;
-        result.await.map_err(|_| Error::Busy)?
+        submit_plan(&self.background_queue, plan).await
     }
 
     /// On return, every write of an older epoch is either in the index or will be rejected.
@@ -128,7 +129,7 @@ impl Store {
 
     /// Stores verified fragments from rebuild or repair, in place of any earlier copies.
     pub async fn restore_fragments(&self, fragments: Vec<(Fragment, Vec<Bytes>)>) -> Result<()> {
-        self.commit_plan(|_, batch| {
+        submit_plan(&self.restore_queue, |_, batch| {
             let length = fragments.iter().map(|(_, parts)| measure_parts(parts)).sum();
             batch.require_space(length, batch.space.available_bytes)?;
             for (fragment, payload) in fragments {
@@ -154,6 +155,16 @@ impl Store {
         }
         Ok(())
     }
+}
+
+async fn submit_plan(
+    queue: &mpsc::Sender<Submission>,
+    plan: impl FnOnce(&Index, &mut Batch) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let (reply, result) = oneshot::channel();
+    let submission = Submission { plan: Box::new(plan), reply };
+    queue.send(submission).await.map_err(|_| Error::Busy)?;
+    result.await.map_err(|_| Error::Busy)?
 }
 
 impl ClientWrite {

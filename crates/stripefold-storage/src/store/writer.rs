@@ -15,6 +15,8 @@ use super::space::{Space, SpaceLimits};
 /// Limits the time that a write waits for the batch before it.
 const MAX_BATCH_BYTES: u64 = 8 << 20;
 const MAX_BATCH_LENGTH: usize = 1024;
+/// Restored fragments that queue behind a slow sync share the next one, up to this length.
+const MAX_RESTORE_BATCH_BYTES: u64 = 2 << 20;
 
 /// Decides which records to write. It runs on the writer's thread and sees the index as of the
 /// previous batch. A batch has at most one background plan, so those see each other's effects.
@@ -62,6 +64,8 @@ pub struct Writer {
     pub limits: SpaceLimits,
     pub client_queue: mpsc::Receiver<Submission>,
     pub background_queue: mpsc::Receiver<Submission>,
+    /// Background plans that do not read the index, so that several can end one batch.
+    pub restore_queue: mpsc::Receiver<Submission>,
 }
 
 impl Writer {
@@ -73,6 +77,7 @@ impl Writer {
                 biased;
                 Some(submission) = self.client_queue.recv() => (Some(submission), None),
                 Some(submission) = self.background_queue.recv() => (None, Some(submission)),
+                Some(submission) = self.restore_queue.recv() => (None, Some(submission)),
                 else => return,
             };
             let mut replies = Vec::new();
@@ -123,6 +128,12 @@ impl Writer {
         }
         if let Some(submission) = background.or_else(|| self.background_queue.try_recv().ok()) {
             run_plan(submission, &mut batch);
+        }
+        while let Ok(submission) = self.restore_queue.try_recv() {
+            run_plan(submission, &mut batch);
+            if batch.length >= max_bytes.min(MAX_RESTORE_BATCH_BYTES) {
+                break;
+            }
         }
         Ok(batch)
     }

@@ -33,6 +33,10 @@ const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
 /// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCLUSION_DURATION: Duration = Duration::from_secs(32 * 60);
+const HALF_LIVES_PER_EXCLUSION: f64 = 12.0;
+/// A successor can be overloaded until the leaders are balanced again. Its exclusion must not return
+/// the shards to the node that caused that.
+const MIN_METADATA_EXCLUSION_AGE: Duration = Duration::from_secs(10);
 /// Assumed for the exclusions of an earlier controller leader.
 const INHERITED_LATENCY: Duration = Duration::from_millis(50);
 
@@ -50,6 +54,19 @@ struct Exclusion {
     duration: Duration,
     /// The median of the late requests that caused it.
     latency: Duration,
+}
+
+impl Exclusion {
+    fn get_age(&self, now: Instant) -> Duration {
+        self.duration.saturating_sub(self.end - now)
+    }
+
+    /// The node may have recovered, so its latency decays until another slow node can replace it.
+    /// Two nodes that stay slow replace each other at doubling intervals.
+    fn estimate_latency(&self, now: Instant) -> Duration {
+        let elapsed_share = self.get_age(now).div_duration_f64(self.duration);
+        self.latency.div_f64((HALF_LIVES_PER_EXCLUSION * elapsed_share).exp2())
+    }
 }
 
 /// The latency and the period index of each request to one node, in ascending order.
@@ -113,21 +130,27 @@ impl SlowNodes {
         let excluded_peers = peers.filter_map(|peer| {
             let exclusion =
                 self.exclusions.get(&peer.id).filter(|exclusion| now < exclusion.end)?;
-            Some((exclusion.latency, peer.id))
+            Some((exclusion.estimate_latency(now), peer.id))
         });
         // The new leaders of an excluded node's shards would otherwise be excluded in turn.
         let is_blocking = |(_, peer): (_, NodeId)| {
-            let Exclusion { end, duration, .. } = self.exclusions[&peer];
-            has_extra_load || end - now > duration - METADATA_EXCLUSION_SPACING
+            has_extra_load || self.exclusions[&peer].get_age(now) < METADATA_EXCLUSION_SPACING
         };
         if node.kind == NodeKind::Metadata && excluded_peers.clone().any(is_blocking) {
             return;
         }
         if excluded_peers.clone().count() >= limit {
             // A slightly slow node must not keep a much slower one in service.
-            let fastest = excluded_peers.min().filter(|fastest| fastest.0 < latency / 2);
+            let is_replaceable = |(_, peer): &(_, NodeId)| {
+                node.kind == NodeKind::Storage
+                    || self.exclusions[peer].get_age(now) >= MIN_METADATA_EXCLUSION_AGE
+            };
+            let fastest = excluded_peers
+                .filter(is_replaceable)
+                .min()
+                .filter(|fastest| fastest.0 < latency / 2);
             let Some((_, fastest_id)) = fastest else { return };
-            self.exclusions.remove(&fastest_id);
+            self.exclusions.entry(fastest_id).and_modify(|exclusion| exclusion.end = now);
         }
         self.exclusions.insert(id, Exclusion { end: now + duration, duration, latency });
         tracing::warn!(node = ?node.name, ?latency, ?duration, "excluding a slow node");
@@ -250,8 +273,26 @@ mod tests {
             let last = if period < 20 { NORMAL } else { (10, 2000) };
             [vec![NORMAL; 5], vec![(10, 300), SLOW, last]].concat()
         };
-        let exclusions = list_exclusions(40, get_loads);
-        assert_eq!((&exclusions[19][..], &exclusions[39][..]), (&[5, 6][..], &[6, 7][..]));
+        let exclusions = list_exclusions(80, get_loads);
+        assert_eq!(exclusions[39], [5, 6]);
+        assert!(exclusions[60..].iter().all(|ids| ids.len() == 2 && ids.contains(&7)));
+    }
+
+    #[test]
+    fn a_slow_node_replaces_an_old_exclusion_with_a_higher_latency() {
+        let get_loads = |period| match period {
+            ..72 => vec![NORMAL, NORMAL, NORMAL, SLOW, NORMAL],
+            _ => vec![NORMAL, NORMAL, NORMAL, NORMAL, (10, 100)],
+        };
+        let exclusions = list_exclusions(80, get_loads);
+        assert!(exclusions[71] == [3] && exclusions[75..].iter().all(|ids| *ids == [4]));
+    }
+
+    #[test]
+    fn two_nodes_that_stay_slow_rarely_replace_each_other() {
+        let exclusions = list_exclusions(4 * 900, |_| vec![NORMAL, NORMAL, NORMAL, SLOW, SLOW]);
+        let run_count = exclusions[4 * 420..].chunk_by(|left, right| left == right).count();
+        assert!(run_count <= 8, "{run_count} exclusions in 8 minutes");
     }
 
     #[test]

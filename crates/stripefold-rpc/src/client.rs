@@ -201,8 +201,13 @@ impl RpcClient {
         frame: OutgoingFrame,
     ) -> Result<PendingCall> {
         self.check_own_certificate()?;
+        self.ensure_connection(address).start_call(method, frame)
+    }
+
+    /// Starts a handshake unless a connection is open, opening or in its reconnect delay.
+    pub(crate) fn ensure_connection(&self, address: &Address) -> Arc<ClientConnection> {
         let is_usable = |connection: &Arc<ClientConnection>| !connection.needs_replacement();
-        let connection = self.find_connection(address).filter(is_usable).unwrap_or_else(|| {
+        self.find_connection(address).filter(is_usable).unwrap_or_else(|| {
             let mut connections = self.0.connections.write();
             let previous = connections.get(address);
             previous.cloned().filter(is_usable).unwrap_or_else(|| {
@@ -212,8 +217,7 @@ impl RpcClient {
                 connections.insert(address.clone(), connection.clone());
                 connection
             })
-        });
-        connection.start_call(method, frame)
+        })
     }
 
     fn get_metrics<R: Request>(&self) -> Arc<MethodMetrics> {

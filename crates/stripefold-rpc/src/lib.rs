@@ -19,6 +19,7 @@ mod leader;
 mod method_metrics;
 mod outage;
 mod peer_certificates;
+mod preconnect;
 mod quorum;
 mod relay;
 mod resolver;

@@ -139,6 +139,7 @@ impl Metadata {
         });
         metadata.spawn_background(metadata.clone().run_maintenance());
         metadata.spawn_background(metadata.cluster.clone().report_latencies());
+        metadata.spawn_background(metadata.cluster.clone().connect_to_preferred_leaders());
         metadata.spawn_background(metadata.clock.cluster_clock.clone().maintain_time());
         metadata
     }

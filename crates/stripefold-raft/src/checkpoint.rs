@@ -151,11 +151,12 @@ async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
         .collect::<Result<_>>()?;
     let mut log_length: u64 = lengths.iter().sum();
     gauge!("stripefold_raft_log_bytes").set(log_length as f64);
+    let catch_up_retention = node.log_limits.get_catch_up_retention(node.store.get_disk_bytes());
     for (&number, length) in sealed_numbers.iter().zip(lengths) {
         if log_length <= node.log_limits.retention {
             break;
         }
-        let keeps_for_followers = log_length <= node.log_limits.catch_up_retention;
+        let keeps_for_followers = log_length <= catch_up_retention;
         let groups = node.list_groups();
         let is_pinned_by = |group: &&Arc<GroupCore>| {
             !group

@@ -261,6 +261,7 @@ async fn recover_node(
         timer_wakeup: Notify::new(),
         commit_advanced: Notify::new(),
         request_token: Arc::default(),
+        snapshot_admission: Default::default(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),
         counters: Counters::register(),
         runtime,

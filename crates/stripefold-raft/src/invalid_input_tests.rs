@@ -13,6 +13,7 @@ use stripefold_sim_platform::{Simulation, World};
 use crate::entry::{EntryId, EntryRun, Payload};
 use crate::log_record::{LogRecord, ReplayedLog};
 use crate::message::{Body, Envelope, Header, Heartbeat, Message, SnapshotChunk, VoteKind};
+use crate::packed_pairs::PackedPairs;
 use crate::witness::LogCounter;
 use crate::{GroupMembers, GroupStatus, GroupStore, MembershipChange, RaftHost, StateMachine};
 
@@ -107,7 +108,7 @@ impl Generator<'_> {
             sequence: self.world.generate_in_range(0..2),
             applied: self.generate_id(),
             members: GroupMembers { voters: generate_nodes(3), learners: generate_nodes(1) },
-            pairs: vec![Default::default(); self.world.generate_in_range(0..3)],
+            pairs: PackedPairs([[0; 8]].repeat(self.world.generate_in_range(0..3)).concat().into()),
             is_last: self.world.generate_bool(0.7),
         }
     }

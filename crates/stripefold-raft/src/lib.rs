@@ -27,10 +27,12 @@ mod message;
 mod migration;
 mod node;
 mod overlay_key;
+mod packed_pairs;
 mod replica;
 mod rollback;
 mod separate_stores;
 mod snapshot;
+mod snapshot_admission;
 mod space;
 mod state_store;
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::acknowledgement::Ticket;
@@ -10,6 +9,7 @@ use stripefold_protocol::{NodeId, RaftGroupId, Role, define_request, encode};
 
 use crate::GroupMembers;
 use crate::entry::{EntryId, EntryRun, MAX_NUMBER, Payload};
+use crate::packed_pairs::PackedPairs;
 use crate::witness::LogCounter;
 
 /// Part of every request and response.
@@ -78,7 +78,7 @@ pub(crate) struct SnapshotChunk {
     pub sequence: u64,
     pub applied: EntryId,
     pub members: GroupMembers,
-    pub pairs: Vec<(Bytes, Bytes)>,
+    pub pairs: PackedPairs,
     pub is_last: bool,
 }
 
@@ -87,6 +87,8 @@ pub(crate) enum SnapshotAnswer {
     Continue,
     /// The replica holds all entries of the snapshot.
     Complete,
+    /// The receiver has too many running transfers.
+    Postponed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

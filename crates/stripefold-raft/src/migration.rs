@@ -247,7 +247,7 @@ mod tests {
             ..get_log_options(LogLimits {
                 min_separate_snapshot_size: u64::MAX,
                 retention: 4000,
-                catch_up_retention: 4000,
+                max_catch_up_retention: 4000,
                 window_size: 4000,
             })
         }

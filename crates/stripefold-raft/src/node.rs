@@ -20,6 +20,7 @@ use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
 use crate::log_window::LogWindow;
 use crate::log_writer::LogQueue;
+use crate::snapshot_admission::SnapshotAdmission;
 use crate::space::LogLimits;
 use crate::state_store::StateStore;
 use crate::transport::Peer;
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     /// Each request with Raft messages holds a clone while it is in flight.
     pub request_token: Arc<()>,
     pub snapshot_permits: Semaphore,
+    pub snapshot_admission: SnapshotAdmission,
     pub counters: Counters,
 }
 

@@ -10,6 +10,7 @@ use stripefold_protocol::{Error, RaftGroupId, Result};
 use crate::checkpoint::write_checkpoint;
 use crate::entry::EntryId;
 use crate::node::Node;
+use crate::packed_pairs::{PackedPairs, append_pair};
 use crate::snapshot::install_snapshot;
 use crate::{GroupMembers, RaftHost};
 
@@ -82,7 +83,9 @@ async fn restart_log(
     if let Some(pairs) = initial_pairs {
         let write_pairs = move |node: &Node| {
             let key_space = node.store.allocate_key_space(id)?;
-            node.store.write_bulk(key_space, &pairs).map(|()| key_space)
+            let mut buffer = Vec::new();
+            pairs.into_iter().for_each(|(key, value)| append_pair(&mut buffer, &key, &value));
+            node.store.write_bulk(key_space, &[PackedPairs(buffer.into())]).map(|()| key_space)
         };
         key_space = node.run_disk_job(write_pairs).await?;
     }

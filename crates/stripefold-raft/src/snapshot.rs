@@ -8,17 +8,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{OptionFuture, join};
 use metrics::counter;
 use stripefold_platform::KeyValueReader;
 use stripefold_protocol::{Error, NodeId, Result};
+use tokio::sync::mpsc;
 
 use crate::checkpoint::write_checkpoint;
 use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::message::{SnapshotAnswer, SnapshotChunk, is_valid_term};
 use crate::node::Node;
+use crate::packed_pairs::{PackedPairs, append_pair};
 use crate::state_store::{Checkpoint, KeySpace};
 use crate::transport::{Peer, WRITE_TIMEOUT};
 use crate::{GroupMembers, GroupStore};
@@ -26,22 +26,24 @@ use crate::{GroupMembers, GroupStore};
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
 /// The memory of the pairs that the receiver ingests as one table.
 pub(crate) const WRITE_SIZE: u64 = 32 << 20;
+/// What a pair adds to its bytes in a write batch.
+const PAIR_OVERHEAD: usize = 64;
+/// The sender continues to read while the receiver writes a table.
+const READ_AHEAD_CHUNK_COUNT: usize = 32;
 /// For a receiver that answers heartbeats. A large store can halt its writes for a whole compaction.
 const STALLED_CHUNK_TIMEOUT: Duration = Duration::from_secs(1800);
+
+/// Each attempt writes a checkpoint and sends a chunk.
+const POSTPONEMENT: Duration = Duration::from_millis(500);
 
 pub(crate) struct IncomingSnapshot {
     transfer: u64,
     next_sequence: u64,
     pub key_space: KeySpace,
-    unwritten: Pairs,
+    last_key: Option<Vec<u8>>,
+    unwritten: Vec<PackedPairs>,
     unwritten_size: u64,
     has_written: bool,
-}
-
-type Pairs = Vec<(Bytes, Bytes)>;
-
-fn measure_pair(key: &[u8], value: &[u8]) -> usize {
-    size_of::<(Bytes, Bytes)>() + key.len() + value.len()
 }
 
 impl IncomingSnapshot {
@@ -73,24 +75,42 @@ impl SnapshotSource {
         Ok(Self { reader, checkpoint, next_key: Some(Vec::new()) })
     }
 
-    fn read_chunk(&mut self, node: &Node) -> Result<Pairs> {
-        let (mut pairs, mut length) = (Vec::new(), 0);
+    fn read_chunk(&mut self, node: &Node) -> Result<PackedPairs> {
+        let mut buffer = Vec::new();
         let start = self.next_key.take().unwrap_or_default();
         node.store.scan_to_end(
             &*self.reader,
             self.checkpoint.key_space,
             &start,
             &mut |key, value| {
-                if length >= TARGET_CHUNK_LENGTH {
+                if buffer.len() >= TARGET_CHUNK_LENGTH {
                     self.next_key = Some(key.to_vec());
                     return ControlFlow::Break(());
                 }
-                length += measure_pair(key, value);
-                pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+                append_pair(&mut buffer, key, value);
                 ControlFlow::Continue(())
             },
         )?;
-        Ok(pairs)
+        Ok(PackedPairs(buffer.into()))
+    }
+
+    /// Sends each chunk with whether it is the last one. Ends after an error.
+    async fn read_chunks(
+        mut self,
+        node: Arc<Node>,
+        chunks: mpsc::Sender<Result<(PackedPairs, bool)>>,
+    ) {
+        while self.next_key.is_some()
+            && let Ok(permit) = chunks.reserve().await
+        {
+            let pairs;
+            (pairs, self) =
+                match node.run_disk_job(move |node| Ok((self.read_chunk(node)?, self))).await {
+                    Ok(result) => result,
+                    Err(error) => return permit.send(Err(error)),
+                };
+            permit.send(Ok((pairs, self.next_key.is_none())));
+        }
     }
 }
 
@@ -103,7 +123,6 @@ pub(crate) async fn send_snapshot(
     while group.replica.lock().is_snapshot_delayed(term, peer.id) {
         node.runtime.sleep(node.timing.heartbeat_interval).await;
     }
-    let _permit = node.snapshot_permits.acquire().await;
     let index = stream_chunks(&node, &group, &peer, term).await?;
     if let Some(index) = index {
         tracing::info!(group = %group.id, peer = %peer.id, index, "sent a Raft snapshot");
@@ -120,15 +139,15 @@ async fn stream_chunks(
     peer: &Peer,
     term: u64,
 ) -> Result<Option<u64>> {
+    let permit = node.snapshot_permits.acquire().await;
     let job_group = group.clone();
     let source = node.run_disk_job(move |node| SnapshotSource::open(node, &job_group)).await?;
     let Checkpoint { applied, members, .. } = source.checkpoint.clone();
     let transfer = node.runtime.generate_u64();
-    let read_chunk = |mut source: SnapshotSource| {
-        node.run_disk_job(move |node| Ok((source.read_chunk(node)?, source)))
-    };
-    let (mut sequence, mut next_chunk) = (0, Some(read_chunk(source).await));
-    while let Some((pairs, source)) = next_chunk.transpose()?
+    let (sender, mut chunks) = mpsc::channel(READ_AHEAD_CHUNK_COUNT);
+    let _reader = node.runtime.spawn_scoped(source.read_chunks(node.clone(), sender));
+    let mut sequence = 0;
+    while let Some((pairs, is_last)) = chunks.recv().await.transpose()?
         && members.contains(peer.id)
         && group.replica.lock().is_sending_snapshot(term, peer.id)
     {
@@ -140,14 +159,16 @@ async fn stream_chunks(
             applied,
             members: members.clone(),
             pairs,
-            is_last: source.next_key.is_none(),
+            is_last,
         };
-        let next_read = OptionFuture::from((!chunk.is_last).then(|| read_chunk(source)));
-        let answer;
-        (next_chunk, answer) = join(next_read, send_chunk(node, group, peer, chunk)).await;
-        match answer {
+        match send_chunk(node, group, peer, chunk).await {
             Ok(SnapshotAnswer::Continue) => sequence += 1,
             Ok(SnapshotAnswer::Complete) => return Ok(Some(applied.index)),
+            Ok(SnapshotAnswer::Postponed) => {
+                drop(permit);
+                node.runtime.sleep(node.runtime.add_jitter(POSTPONEMENT)).await;
+                break;
+            }
             Err(error) => {
                 tracing::info!(group = %group.id, peer = %peer.id, %error, "Raft snapshot failed");
                 break;
@@ -199,6 +220,9 @@ pub(crate) async fn receive_chunk(
     if !is_needed {
         return Ok(SnapshotAnswer::Complete);
     }
+    if !node.snapshot_admission.admit_chunk(&chunk, node.runtime.now()) {
+        return Ok(SnapshotAnswer::Postponed);
+    }
     if chunk.sequence == 0 {
         let key_space =
             node.run_disk_job(move |node| node.store.allocate_key_space(chunk.group)).await?;
@@ -206,6 +230,7 @@ pub(crate) async fn receive_chunk(
             transfer: chunk.transfer,
             next_sequence: 0,
             key_space,
+            last_key: None,
             unwritten: Vec::new(),
             unwritten_size: 0,
             has_written: false,
@@ -217,18 +242,16 @@ pub(crate) async fn receive_chunk(
     let state = incoming.as_mut().filter(is_next).ok_or(Error::Busy)?;
     state.next_sequence += 1;
     let key_space = state.key_space;
-    let last_position = state.unwritten.len().saturating_sub(1);
-    state.unwritten_size +=
-        chunk.pairs.iter().map(|(key, value)| measure_pair(key, value) as u64).sum::<u64>();
-    state.unwritten.append(&mut chunk.pairs);
-    if !state.unwritten[last_position..].is_sorted_by(|left, right| left.0 < right.0) {
-        *incoming = None;
-        node.store.delete_key_space(key_space);
-        return Err(Error::Invalid(format!(
-            "snapshot of group {} has unordered keys",
-            chunk.group
-        )));
-    }
+    let pair_count = match chunk.pairs.validate_pairs(&mut state.last_key) {
+        Ok(count) => count,
+        Err(error) => {
+            *incoming = None;
+            node.store.delete_key_space(key_space);
+            return Err(error);
+        }
+    };
+    state.unwritten_size += (chunk.pairs.0.len() + pair_count * PAIR_OVERHEAD) as u64;
+    state.unwritten.extend((pair_count > 0).then(|| std::mem::take(&mut chunk.pairs)));
     if !chunk.is_last && state.unwritten_size < WRITE_SIZE {
         return Ok(SnapshotAnswer::Continue);
     }

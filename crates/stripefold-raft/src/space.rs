@@ -15,9 +15,11 @@ use crate::snapshot::WRITE_SIZE;
 /// `raft_log_retention` is at most this share of the disk.
 const RETENTION_DIVISOR: u64 = 32;
 const MIN_RETENTION: u64 = 16 << 10;
-/// How far the log can outgrow the retention for a follower that is catching up, and its limit as
-/// a share of the disk.
+/// For a follower that is catching up, the log can grow to a multiple of the retention or of the
+/// state, up to a share of the disk. A snapshot is useless without the entries that were appended
+/// during its transfer, and that takes longer for a larger state.
 const CATCH_UP_RETENTION_FACTOR: u64 = 8;
+const CATCH_UP_STATE_FACTOR: u64 = 4;
 const CATCH_UP_DIVISOR: u64 = 16;
 /// The size of the log window, as a share of the disk.
 const WINDOW_DIVISOR: u64 = 32;
@@ -36,7 +38,7 @@ const FULL_DISK_DELAY: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy)]
 pub(crate) struct LogLimits {
     pub retention: u64,
-    pub catch_up_retention: u64,
+    pub max_catch_up_retention: u64,
     pub window_size: u64,
     /// From this size on, a received snapshot gets a store of its own.
     pub min_separate_snapshot_size: u64,
@@ -46,8 +48,6 @@ impl LogLimits {
     pub fn new(settings: &Settings, disk: DiskSpace) -> Self {
         let get_share = |divisor: u64| (disk.capacity_bytes / divisor).max(MIN_RETENTION);
         let retention = settings.raft_log_retention.as_u64().min(get_share(RETENTION_DIVISOR));
-        let catch_up_retention =
-            (retention * CATCH_UP_RETENTION_FACTOR).min(get_share(CATCH_UP_DIVISOR));
         let min_separate_snapshot_size = match disk.capacity_bytes {
             MIN_SEPARATE_STORE_DISK_BYTES.. => {
                 WRITE_SIZE.min(retention / SEPARATE_SNAPSHOT_DIVISOR)
@@ -56,10 +56,16 @@ impl LogLimits {
         };
         Self {
             retention,
-            catch_up_retention,
+            max_catch_up_retention: get_share(CATCH_UP_DIVISOR),
             window_size: get_share(WINDOW_DIVISOR),
             min_separate_snapshot_size,
         }
+    }
+
+    pub fn get_catch_up_retention(&self, state_bytes: u64) -> u64 {
+        (self.retention * CATCH_UP_RETENTION_FACTOR)
+            .max(state_bytes * CATCH_UP_STATE_FACTOR)
+            .min(self.max_catch_up_retention)
     }
 }
 
@@ -83,7 +89,7 @@ impl Node {
         let disk = self.disk.clone();
         let disk = self.runtime.run_blocking(move || disk.get_space()).await?;
         let stores = self.store.list_stores();
-        let stored_bytes: u64 = stores.iter().map(|store| store.get_disk_bytes()).sum();
+        let stored_bytes = self.store.get_disk_bytes();
         // A compaction that finds the disk full is repeated, so the stores can share this space.
         let compaction_bytes =
             stores.iter().map(|store| store.get_reserve_bytes()).fold(0, u64::max);
@@ -93,7 +99,7 @@ impl Node {
         let pending_bytes = self.checkpoints.get_overlay_size() as u64;
         let required_bytes = compaction_bytes + 2 * pending_bytes + 2 * reserve_bytes;
         let fixed_bytes =
-            disk.capacity_bytes / FILE_SYSTEM_DIVISOR + self.log_limits.catch_up_retention;
+            disk.capacity_bytes / FILE_SYSTEM_DIVISOR + self.log_limits.max_catch_up_retention;
         let usable_bytes = disk.capacity_bytes.saturating_sub(fixed_bytes);
         let own_available_bytes = usable_bytes.saturating_sub(stored_bytes + required_bytes);
         let available_bytes = disk.available_bytes.saturating_sub(required_bytes);

@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::task::Poll;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, RaftGroupId, Result, decode, encode};
@@ -23,6 +23,7 @@ use crate::GroupMembers;
 use crate::cache_misses::RecentMisses;
 use crate::entry::EntryId;
 use crate::lifecycle::Lifecycle;
+use crate::packed_pairs::PackedPairs;
 use crate::separate_stores::SeparateStores;
 
 const PREFIX_LENGTH: usize = 8;
@@ -106,6 +107,10 @@ impl StateStore {
         [self.separate.list_stores(), vec![self.shared.clone()]].concat()
     }
 
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.list_stores().iter().map(|store| store.get_disk_bytes()).sum()
+    }
+
     pub fn create_snapshot(&self, key_space: KeySpace) -> Arc<dyn KeyValueReader> {
         self.access_key_space(key_space, |store| store.create_snapshot())
     }
@@ -151,11 +156,21 @@ impl StateStore {
         )
     }
 
-    pub fn write_bulk(&self, key_space: KeySpace, pairs: &[(Bytes, Bytes)]) -> Result<()> {
-        let batch =
-            pairs.iter().map(|(key, value)| (key_space.add_prefix(key), Some(value.clone())));
+    pub fn write_bulk(&self, key_space: KeySpace, chunks: &[PackedPairs]) -> Result<()> {
+        let create_batch = || {
+            let mut batch = WriteBatch::new();
+            for chunk in chunks {
+                let mut keys = BytesMut::with_capacity(chunk.0.len());
+                for (key, value) in chunk.iterate_pairs() {
+                    keys.put_u64(key_space.0);
+                    keys.put_slice(key);
+                    batch.push((keys.split().freeze(), Some(chunk.0.slice_ref(value))));
+                }
+            }
+            batch
+        };
         self.run_write(|| {
-            self.access_key_space(key_space, |store| store.write_bulk(batch.clone().collect()))
+            self.access_key_space(key_space, |store| store.write_bulk(create_batch()))
         })
     }
 

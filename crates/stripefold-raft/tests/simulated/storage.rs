@@ -137,6 +137,34 @@ fn a_snapshot_completes_although_its_receiver_stalls_repeatedly() {
     });
 }
 
+/// The log grows by more than the usual catch-up retention during each transfer.
+#[test]
+fn a_follower_with_large_snapshots_catches_up_under_load() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 5, create_small_log_settings()).await;
+        cluster.machines[2].kill();
+        world.sleep(Duration::from_secs(2)).await;
+        for &id in &cluster.group_ids {
+            cluster.write_many(id, 40, 100_000).await;
+        }
+        world.sleep(Duration::from_secs(3)).await;
+        world.get_network().set_link_rate(&cluster.machines[2], 20_000_000);
+        cluster.start_node(2);
+        let write_and_measure_lag = async |&id| {
+            for _ in 0..100 {
+                cluster.write_many(id, 1, 100_000).await;
+                world.sleep(Duration::from_millis(100)).await;
+            }
+            140 - cluster.find_group(2, id).unwrap().read(|ledger, _, _| ledger.length)
+        };
+        let lags = join_all(cluster.group_ids.iter().map(write_and_measure_lag)).await;
+        assert!(lags.iter().all(|lag| *lag <= 2), "lags in entries: {lags:?}");
+        for &id in &cluster.group_ids {
+            cluster.check_convergence(id).await;
+        }
+    });
+}
+
 #[test]
 fn a_learner_is_promoted_only_after_it_has_caught_up() {
     Simulation::new(3).run(|world| async move {

@@ -1,7 +1,7 @@
 //! Backups: their instant, their stripes, and restores that are refused or interrupted.
 
 use std::cell::Cell;
-use std::io::Cursor;
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 
 use stripefold_controller::recovery::recover_all_groups;
 use stripefold_metadata::recovery::{
@@ -138,24 +138,35 @@ fn damaged_backup_file_changes_nothing() {
     });
 }
 
+/// Loses its last byte after the restore has verified it, and so interrupts the rewrite.
+struct ShrinkingFile(Cursor<Vec<u8>>);
+
+impl Read for ShrinkingFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Seek for ShrinkingFile {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.0.get_mut().pop();
+        self.0.seek(position)
+    }
+}
+
 #[test]
 fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
     run_scenario(async |fixture| {
         let (admin, runtime) = (fixture.cluster.get_admin(), fixture.world.get_runtime());
         let (_, old_file) = fixture.create_backup().await;
         fixture.write_files(&fixture.writer, 10..20).await;
-        let (new_id, new_file) = fixture.create_backup().await;
+        let (_, new_file) = fixture.create_backup().await;
         fixture.restore_backup(&old_file).await.unwrap();
         fixture.check_repair_is_required().await;
         fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
 
-        let wait_for_first_write =
-            async { while !list_backups(admin).await.unwrap().contains_key(&new_id) {} };
-        tokio::select! {
-            biased;
-            result = fixture.restore_backup(&new_file) => panic!("the restore has ended: {result:?}"),
-            () = wait_for_first_write => {}
-        }
+        let file = ShrinkingFile(Cursor::new(new_file.clone()));
+        restore_backup(admin, file, false).await.unwrap_err();
         assert!(
             fixture
                 .repair_shards()

@@ -21,6 +21,9 @@ use crate::request_barrier::parse_thread_index;
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A reader is added after this many consecutive handlers that ended with a request waiting.
 const BACKLOG_LIMIT: u32 = 16;
+/// A backlog of this length shows concurrent callers, who keep two readers for the next requests.
+const CONCURRENT_BACKLOG_COUNT: u32 = 6;
+const CONCURRENT_REQUEST_COUNT: u64 = 256;
 /// Longer copies take more time than a wake-up, so concurrent streams get a reader each.
 const MAX_SHORT_COPY_LENGTH: usize = 64 << 10;
 /// A poll that finds a request earns one credit, and one that finds none costs one.
@@ -46,6 +49,8 @@ struct State {
     /// The last one has the warmest caches.
     parked: Vec<Arc<Condvar>>,
     request_count: u64,
+    /// Two threads stay readers until `request_count` reaches this.
+    concurrency_end: u64,
     /// How many handlers each thread has completed.
     handler_counts: Vec<u64>,
     backlog_count: u32,
@@ -150,7 +155,11 @@ impl Readers {
             let mut state = self.state.lock();
             thread.index.into_iter().for_each(|index| state.handler_counts[index] += 1);
             state.backlog_count = if has_backlog { state.backlog_count + 1 } else { 0 };
-            let is_needed = has_backlog || thread.is_copying || state.reader_count == 0;
+            if state.backlog_count >= CONCURRENT_BACKLOG_COUNT {
+                state.concurrency_end = state.request_count + CONCURRENT_REQUEST_COUNT;
+            }
+            let min_count = if state.request_count < state.concurrency_end { 2 } else { 1 };
+            let is_needed = has_backlog || thread.is_copying || state.reader_count < min_count;
             if !is_needed && state.unseen_count == 0 && !state.is_closed {
                 state.parked.push(thread.wakeup.clone());
                 // parking_lot has no spurious wake-ups.

@@ -241,7 +241,9 @@ impl Metadata {
                     CacheRequest::FetchFileBlock(directory, block) => {
                         metadata.fetch_file_block(shard, directory, block).await
                     }
-                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_directory(id).await),
+                    CacheRequest::RefreshDirectory(id) => {
+                        drop(metadata.fetch_directory(id, true).await)
+                    }
                     CacheRequest::MaintainWriteLeases => {
                         metadata.maintain_write_leases(shard).await
                     }

@@ -47,7 +47,7 @@ impl DirectoryWriters {
 impl Leader {
     pub async fn report_partition(
         self: Arc<Self>,
-        GetPartitionReport { directory, cache, .. }: GetPartitionReport,
+        GetPartitionReport { directory, cache, is_prefetch, .. }: GetPartitionReport,
     ) -> Result<Versioned<PartitionReport>> {
         let leader = self.clone();
         self.query(move |reader| {
@@ -57,7 +57,8 @@ impl Leader {
                 .lock()
                 .list_recent_writers(leader.runtime.now(), directory);
             // A client does not use the times of a hot directory.
-            if !HotThreshold::GENERAL.is_reached(recent_writers.iter())
+            if !is_prefetch
+                && !HotThreshold::GENERAL.is_reached(recent_writers.iter())
                 && reader.check_no_silent_owner(directory, cache).is_ok()
             {
                 leader.check_no_logged_changes(reader, directory, cache)?;

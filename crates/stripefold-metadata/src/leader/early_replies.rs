@@ -20,13 +20,21 @@ const MAX_PENDING_COUNT: usize = 16;
 /// Each query that has waited for an entry suspends early replies for this many commit latencies.
 const SUSPENSION_FACTOR: u32 = 2;
 const MAX_COUNTED_QUERY_COUNT: u32 = 32;
+/// Each early reply offsets one commit latency of a later suspension.
+const MAX_CREDIT: u32 = 32;
 
 /// An early reply saves its client half a round trip, and costs each concurrent query about as much.
 #[derive(Default)]
 pub(super) struct EarlyReplies {
     pending_count: AtomicUsize,
     delayed_query_count: AtomicU32,
-    suspension_end: Mutex<Instant>,
+    suspension: Mutex<Suspension>,
+}
+
+#[derive(Default)]
+struct Suspension {
+    end: Instant,
+    credit: u32,
 }
 
 impl EarlyReplies {
@@ -38,15 +46,17 @@ impl EarlyReplies {
 
     fn admit_entry(&self, now: Instant) -> bool {
         let add_entry = |count| (count < MAX_PENDING_COUNT).then_some(count + 1);
-        now >= *self.suspension_end.lock()
+        now >= self.suspension.lock().end
             && self.pending_count.fetch_update(Relaxed, Relaxed, add_entry).is_ok()
     }
 
     fn finish_entry(&self, start: Instant, now: Instant) {
         self.pending_count.fetch_sub(1, Relaxed);
         let query_count = self.delayed_query_count.swap(0, Relaxed).min(MAX_COUNTED_QUERY_COUNT);
-        let mut end = self.suspension_end.lock();
-        *end = (*end).max(now + (now - start) * SUSPENSION_FACTOR * query_count);
+        let (Suspension { end, credit }, cost) =
+            (&mut *self.suspension.lock(), SUSPENSION_FACTOR * query_count);
+        *end = (*end).max(now + (now - start) * cost.saturating_sub(*credit));
+        *credit = MAX_CREDIT.min((*credit + 1).saturating_sub(cost));
     }
 }
 

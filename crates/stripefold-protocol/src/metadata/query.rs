@@ -69,6 +69,8 @@ pub struct GetPartitionReport {
     pub directory: InodeId,
     /// The request recalls the write lease of any other cache.
     pub cache: CacheId,
+    /// No call uses the times without a later lease, so the request recalls no removal lease.
+    pub is_prefetch: bool,
 }
 define_request!(191, GetPartitionReport => Versioned<PartitionReport>, Role::ANY);
 

@@ -272,7 +272,8 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
 
     let (shard, inodes) = (InodeId::ROOT.get_shard(), vec![InodeId::ROOT]);
     assert_denied(caller.call_shard(shard, usage::GetUsage { shard, inodes: inodes.clone() }));
-    let request = GetPartitionReport { shard, directory: InodeId::ROOT, cache: CACHE };
+    let request =
+        GetPartitionReport { shard, directory: InodeId::ROOT, cache: CACHE, is_prefetch: false };
     assert_denied(caller.call_shard(shard, request));
     let reply = caller.call_shard(shard, GetInodes { shard, inodes, cache: CACHE }).unwrap();
     let ancestor = reply.value[0].as_ref().unwrap();

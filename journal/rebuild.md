@@ -141,6 +141,46 @@ We also expected the bursts of 8 simultaneous responses to matter. These variant
 
 So the spacing gains about a tenth, and staying at the floor the rest.
 
+## What limits 400 nodes
+
+Four rebuilds on 400 nodes gave 1.5 to 3.1 MB/s per survivor. Each survivor had 6 to 12 MB to restore, about 1 s at the floor. The rest was fixed time: a node pauses
+0.8 s between map updates, and its counter moves once per heartbeat. The simulator gives 2.3 MB/s for such a loss (four nodes, 2.3 GB in 16 KiB fragments) with free CPU time, before and
+after the changes below. So those runs said nothing about a long rebuild. From 24 to 400 nodes a node is in as many groups as there are nodes: each survivor receives one slot and is a source of about ten.
+
+The real limit was **uneven slots**. Groups never split, so a slot that was filled on 24 nodes is 16 times the mean after a growth to 400. Its receiver was limited to 4 times the floor,
+and to twice the floor if the stripes had one data fragment. Simulated at a floor of 1 MiB, with client requests on every node and data only in the lost node's groups; mean rate as a share of the floor, one seed:
+
+| Slots | Before | Share up to 16, corrected mean, shared syncs | And pulls limited by the group's k |
+|---|---|---|---|
+| 400 nodes, even, 6 s of data | 0.75 | 0.83 | |
+| 400 nodes, six slots 16 times as large, k = 1 | 0.14 | | 0.84 |
+| 48 nodes, exponential sizes | 0.75 | 0.90 | |
+| 48 nodes, one slot 21 times as large, k = 8 | 0.25 | 0.76 | |
+| The same, k = 1 | 0.13 | 0.14 | 0.91 |
+| 24 nodes, exponential sizes, syncs of 50 ms, floor 10 MiB | 0.13 | 0.27 | |
+
+The first row is due to the mean, which is half a heartbeat old, and to reservations that no longer keep an old rate. The last is due to restored batches that share a sync.
+A slot still gets at most 2 to 3 MiB per sync. In the other rows 1 to 3 s are left, which is nothing in an hour. A slot above 16 times the mean still limits a rebuild.
+
+On machines, at 8+3, with two machines destroyed 5 to 12 s apart. The data were streams and files of 2 KiB to 4 MiB, and the open loop created files of 2 KiB to 1 MiB. One run each:
+
+| Storage machines | Floor | Rate | Duration | p99 before, during, after | Busy; stolen |
+|---|---|---|---|---|---|
+| 14 of 2 cores | 10 MiB | 12.3 MB/s | 42 s, with some rebalancing | 37, 188 ms | 66%; 13% |
+| 13 of 2 cores, with the two fixes below | 9 MiB | 9.2 MB/s | 34 s | 41, 111, 98 ms | 65%; 8% |
+| 30 of 4 cores | 9 MiB | 9.4 MB/s | 39 s | 70, 70, 55 ms | 34%; 4% |
+
+The first run exceeded its floor while clients suffered. We found two causes in the code, and measured their fixes only together. The estimate of the normal p99 needed 3,500 requests to
+fall after the saturating fill; three times a fast median now limits it. And a node that was excluded as slow had no clients, so it rebuilt without a limit. The default floor fell to 9 MiB, which is 54 minutes for 12 TB.
+
+**Two cores remain a miss.** A restored MB costs about 115 ms of machine time, 39 of them in our process, so 8.4 MB/s take one of the two cores and the goal of 25 MB/s needs three cores for itself.
+The profile is flat: the tunnel and its kernel workers have 43% of the busy samples, and TLS, checksums and decoding 8%. A node sent 8.1 bytes per restored byte, so hedges waste nothing.
+
+We expected shorter responses to shorten the queues, and pulled fragments in parts. The variants alternated every 4 s within the second run. The p99 was 123 ms with whole fragments, 102 ms with 264 KiB and 111 ms
+with 132 KiB, but the medians of the seconds' p99 were 92, 94 and 104 ms. That was removed again.
+
+In the third run the longest create took 786 and 590 ms when the machines were destroyed, against a goal of 100 ms more than normal. That was not traced.
+
 ## Mistakes
 
 - The first scheduler ran retried slots last, so that a failing slot could not interrupt others. But

@@ -56,6 +56,36 @@ A slow metadata disk changes nothing, since any quorum commits. A hedge cancels 
 At the start of a storm, the exclusion followed the one hot shard from node to node. It now needs samples of most of the tier.
 At full size the limit of four exclusions was often used up by machines that were slow by themselves: a node with packet loss was not excluded in one run, and after 1.2 s in the other.
 
+### One fault after another
+
+1,000 clients made 800 creates/s of 2 to 256 KiB on 5 metadata machines of 2 cores. Each fault lasted 7 s on another node. The cells have the range of each second's p99 in ms, from 2 s after the fault's start.
+Without a fault that is 50 to 120, with single seconds of up to 230. The first two runs had 14 storage machines of 2 cores, and the third had 8 of 4 cores.
+
+| Fault | Before | Old exclusions can be replaced | And only after 10 s |
+|---|---|---|---|
+| Metadata, 10% loss | 74 to 111 | 90 to **459** | 51 to 86 |
+| Metadata, 80 ms | **360 to 557** | 78 to 111 | 47 to 98 |
+| Metadata, 50 disk operations/s | 53 to 70 | 61 to 82 | |
+| Metadata, 8 busy loops at nice -5 | | **1,442 to 3,277** | **1,180** in the third second, then 49 to 74 |
+| Storage, 10% loss | 66 to 123 | 70 to 90 | 70 to 98 |
+| Storage, 80 ms | 90 to 119 | 66 to 102 | 45 to 123 |
+| Storage, 50 disk operations/s | **139 to 213** | 66 to 78 | 47 to 82 |
+| Storage, busy loops | | 74 to 180 | |
+
+The worst fault was the limit: a node that had recovered kept the only exclusion for a minute, unless the next one was twice as slow. The recorded latency now halves every twelfth of the exclusion.
+With a twenty-fourth and no minimum age, that made the busy loops worse. Their node's transfers timed out, one follower won all three elections, was overloaded and excluded, and the shards returned to the first node.
+
+The busy loops still take 3 s instead of 2: 0.8 s to the exclusion, 1.1 s until the last transfer, and the backlog. The first needs three periods of 250 ms. The second runs on the node without CPU time;
+a transfer that the successor starts would need one leader lease, 140 ms, and was not built. We also sent `TimeoutNow` when a transfer timed out, and removed that again:
+none timed out in the third run, and with a simulated slow target the old leader won the election anyway.
+
+### A node's return
+
+There are two stalls. At the transfer, a client that has no connection to the restarted node needs a handshake, so clients now connect to a preferred leader in advance. The longest create there took 180 ms before (one run), and 119 and 119 ms after.
+
+The larger stall comes within 1.5 s of the restart, seconds before the transfer: 328 ms before, and 295 and 311 ms after. **It is not fixed.** We suspected the log's catch-up, but that was only 4 to 8 MB per leader.
+In that second the leaders are 70 to 85% busy, start to compare the replicas, and each client machine spends half a core more, probably on handshakes. Samples of one second cannot separate these.
+
 ## A congestion collapse
 
 At 50,000 creates/s on 24 nodes, the tier had 16 to 82 elections per 10 s, and one shard went through 46 terms in 50 s. Mutations timed out. Three loops fed each other:

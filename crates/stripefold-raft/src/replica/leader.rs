@@ -308,10 +308,6 @@ impl Replica {
             self.election.record_contact_loss(now);
             self.step_down(node, self.raft.term, "no quorum");
         } else if leader.transfer_deadline.is_some_and(|deadline| now >= deadline) {
-            // A slow leader can have sent its whole log without having read the acknowledgement.
-            if let Some(target) = self.raft.lead_transferee {
-                self.raft.send_timeout_now(target);
-            }
             self.step_down(node, self.raft.term, "leadership transfer timed out");
         } else if let Some(start) = node
             .log_queue

@@ -65,6 +65,10 @@ impl File {
             let mut state = self.state.lock();
             let (batch_count, result) = match result {
                 Ok((commit, effects)) => {
+                    if effects.has_space {
+                        let batches = state.batches.iter_mut().take(commit.parts.len());
+                        batches.for_each(|batch| batch.reservation.return_grant());
+                    }
                     self.apply_effects(&mut state, &commit, effects);
                     (commit.parts.len(), Ok(()))
                 }

@@ -174,9 +174,12 @@ impl OpenFile {
         let charge = budget.charge(&file.budget, data.len(), seal_batches).await;
         let (space, settings) = (&file.context.space, file.context.get_settings());
         let demand = Demand::for_data(data.len(), 1, settings);
+        let needs_window =
+            !space.can_skip_window(data.len()) || !file.state.lock().batches.is_empty();
+        let start_commits = || file.context.seal_open_batches();
         let reservation =
-            space.reserve(file.id.get_shard(), demand, || file.context.seal_open_batches()).await?;
-        let stored = match reservation.covers_stripes() {
+            space.reserve(file.id.get_shard(), demand, needs_window, start_commits).await?;
+        let stored = match reservation.covers_stripes() || !needs_window {
             true => None,
             false => Some(Box::pin(file.store_before_acknowledging(data)).await?),
         };
@@ -185,7 +188,7 @@ impl OpenFile {
         let open_batch = state.batches.back().filter(|batch| batch.is_open());
         if open_batch.is_some_and(|batch| {
             !batch.get_bytes().is_empty()
-                && (stored.is_some()
+                && (!reservation.covers_stripes()
                     || batch.get_bytes().len() + data.len() > budget.batch_capacity)
         }) {
             file.seal_batch(&mut state);

@@ -32,6 +32,12 @@ impl Grant {
         Self { state: Mutex::new(state), renewal: Arc::default() }
     }
 
+    /// True if only uncommitted changes use the grant, so that a renewal would add nothing.
+    fn is_current(&self) -> bool {
+        let state = self.state.lock();
+        state.granted_bytes > 0 && state.limit == state.committed_bytes + state.granted_bytes
+    }
+
     pub fn get_remaining_bytes(&self) -> u64 {
         let state = self.state.lock();
         state.limit.saturating_sub(state.used_bytes)
@@ -53,7 +59,7 @@ impl GrantShare {
         self.bytes = self.bytes.max(total_bytes);
     }
 
-    /// Returns bytes that no commit will use.
+    /// Returns bytes that no commit takes from the reserve.
     pub fn cancel(mut self) {
         self.session.grant.state.lock().used_bytes -= std::mem::take(&mut self.bytes);
     }
@@ -118,6 +124,9 @@ pub(super) async fn take_share(
             runtime.run_until(metadata.create_deadline(), session.grant.renewal.lock()).await?;
         if let Some(share) = try_take_share(metadata, session.clone(), bytes) {
             return Ok(share);
+        }
+        if session.grant.is_current() {
+            continue;
         }
         match renew_grant(metadata, &session).await {
             Err(Error::SessionExpired) => metadata.record_session_expiry(session.get_handle()),

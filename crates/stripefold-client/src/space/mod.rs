@@ -65,6 +65,14 @@ impl Reservation {
         self.window.is_some()
     }
 
+    /// Saves a renewal. With thousands of sessions, a grant is smaller than one commit.
+    pub fn return_grant(&mut self) {
+        [self.grant.take(), self.staged_grant.take()]
+            .into_iter()
+            .flatten()
+            .for_each(GrantShare::cancel);
+    }
+
     /// Takes the space for `total` from `admitted`, and returns the rest of that. Changes that share
     /// a commit need less than the sum of their demands.
     pub fn grow(&mut self, admitted: Self, total: Demand) {
@@ -94,12 +102,19 @@ impl Space {
         &self,
         shard: ShardId,
         demand: Demand,
+        needs_window: bool,
         start_commits: impl Fn(),
     ) -> Result<Reservation> {
         let grant = grant::take_share(&self.metadata, shard, demand.metadata_bytes, start_commits);
         let grant = Some(grant.await?);
-        let window = self.window.take_share(demand.stripe_bytes).await;
+        let window = self.window.take_share(demand.stripe_bytes, needs_window).await;
         Ok(Reservation { window, grant, staged_grant: None })
+    }
+
+    /// True if `length` bytes that are committed alone need not wait for the window's first probe.
+    pub fn can_skip_window(&self, length: usize) -> bool {
+        is_always_inline(length as u64, self.metadata.get_cluster().get_settings())
+            && self.window.is_unprobed()
     }
 
     /// Returns true if the `length` bytes of `reservation` may travel in their commit.
@@ -132,7 +147,7 @@ impl Space {
 
     /// Fails with `NoSpace` unless the storage nodes have room for `length` more user bytes now.
     pub async fn check_allocation(&self, length: u64) -> Result<()> {
-        match self.window.take_share(length).await {
+        match self.window.take_share(length, true).await {
             Some(_) => Ok(()),
             None => storage::check_allocation(self.metadata.get_cluster(), length).await,
         }

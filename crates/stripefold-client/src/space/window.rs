@@ -39,6 +39,8 @@ struct State {
     close_count: u64,
     probe_time: Option<Instant>,
     has_probe_failed: bool,
+    /// A probe has ended before its timeout.
+    has_probe_result: bool,
 }
 
 impl State {
@@ -82,9 +84,14 @@ impl Window {
         state.probe_time = Some(self.metadata.get_runtime().now());
     }
 
-    /// Waits for the probe of a closed window, unless the last probe has failed.
-    pub async fn take_share(self: &Arc<Self>, bytes: u64) -> Option<WindowShare> {
-        let should_wait = {
+    pub fn is_unprobed(&self) -> bool {
+        let state = self.state.lock();
+        !state.has_probe_result && state.close_count == 0
+    }
+
+    /// With `may_wait`, waits for the probe of a closed window, unless the last probe has failed.
+    pub async fn take_share(self: &Arc<Self>, bytes: u64, may_wait: bool) -> Option<WindowShare> {
+        let should_wait = may_wait && {
             let state = self.state.lock();
             state.find_session().is_none() && !state.has_probe_failed
         };
@@ -117,6 +124,7 @@ impl Window {
         let result = runtime.run_with_timeout(PROBE_TIMEOUT, self.compute_size()).await.flatten();
         let mut state = self.state.lock();
         (state.probe_time, state.has_probe_failed) = (Some(runtime.now()), result.is_err());
+        state.has_probe_result |= !matches!(result, Err(Error::Timeout));
         // After a failure an open window stays valid until it is closed.
         if let Ok((session, size)) = result
             && state.close_count == close_count

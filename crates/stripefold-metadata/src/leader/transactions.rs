@@ -71,7 +71,9 @@ impl Leader {
                 .stop_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
             reply = progress.map_or(Reply::Done, Reply::Progress);
         }
-        Ok(self.finish_reply(reply, cache).await?.map(|output| output.effects))
+        let result = self.finish_reply(reply, cache).await?;
+        let has_space = self.disks.get_available_bytes() > 0;
+        Ok(result.map(|output| Effects { has_space, ..output.effects }))
     }
 
     pub async fn execute_step(

@@ -340,6 +340,9 @@ pub struct Effects {
     /// Several clients are adding entries to the directory of a new file at a high rate.
     #[serde(default)]
     pub is_directory_contended: bool,
+    /// The shard has space beyond its reserves, so the mutation has used none of the session's grant.
+    #[serde(default)]
+    pub has_space: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,6 +22,8 @@ pub struct NodeLatency {
     pub node: NodeId,
     pub class: LatencyClass,
     pub latency: Duration,
+    /// The node has asked its clients to send fewer packets.
+    pub is_congested: bool,
 }
 
 /// The requests that have just completed. Returns the pause before the client collects more.

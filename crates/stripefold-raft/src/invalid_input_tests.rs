@@ -36,7 +36,13 @@ impl StateMachine for Discard {
 /// The receiver is node 1.
 pub(crate) fn create_request<T>(sender: NodeId, body: T) -> Envelope<T> {
     let sender_counter = LogCounter { incarnation: 0, at_start: 0, current: 0 };
-    let header = Header { sender, receiver: NodeId(1), sender_counter, receiver_counter: None };
+    let header = Header {
+        sender,
+        receiver: NodeId(1),
+        sender_counter,
+        receiver_counter: None,
+        sender_delay: Default::default(),
+    };
     Envelope { header, body: Some(body) }
 }
 

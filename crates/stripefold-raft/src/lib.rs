@@ -30,6 +30,7 @@ mod overlay_key;
 mod packed_pairs;
 mod replica;
 mod rollback;
+mod round_trips;
 mod separate_stores;
 mod snapshot;
 mod snapshot_admission;

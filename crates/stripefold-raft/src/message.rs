@@ -20,6 +20,8 @@ pub(crate) struct Header {
     pub sender_counter: LogCounter,
     /// What the sender has witnessed of the receiver (I8).
     pub receiver_counter: Option<LogCounter>,
+    /// See [`stripefold_rpc::Congestion`].
+    pub sender_delay: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

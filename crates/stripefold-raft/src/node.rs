@@ -88,6 +88,8 @@ pub(crate) const MAX_LEASE: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy)]
 pub(crate) struct Timing {
     pub election_timeout: Duration,
+    /// Lost contacts and congestion extend the timeout up to this.
+    pub max_election_timeout: Duration,
     pub heartbeat_interval: Duration,
     /// How long a heartbeat can bind a follower.
     pub max_lease: Duration,
@@ -103,6 +105,7 @@ impl Timing {
         let max_lease = MAX_LEASE.min(election_timeout * 2 / 5);
         Self {
             election_timeout,
+            max_election_timeout: election_timeout * 8,
             heartbeat_interval: election_timeout / 5,
             max_lease,
             granted_lease: if settings.leader_lease_reads { max_lease } else { Duration::ZERO },
@@ -163,9 +166,25 @@ impl Node {
         result.inspect_err(|error| self.lifecycle.report_failure(error))
     }
 
+    /// Also true while a peer is congested.
+    pub fn is_congested(&self) -> bool {
+        !self.rpc.get_congestion().get_max_delay().is_zero()
+    }
+
+    /// The lower median over the peers, since a slow or dead peer delays only its own answers.
+    fn measure_queue_delay(&self, now: Instant) -> Duration {
+        let measure_peer = |peer: &Arc<Peer>| {
+            let round_trip = peer.round_trips.lock().estimate_round_trip(now)?;
+            Some(round_trip.saturating_sub(self.rpc.get_min_round_trip(&peer.address)?))
+        };
+        let mut delays: Vec<_> = self.peers.read().values().filter_map(measure_peer).collect();
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     pub async fn run_timer(self: Arc<Self>) -> Result<()> {
         let mut deadline = self.runtime.now();
-        let mut was_late = false;
+        let (mut was_late, mut period_end) = (false, deadline);
         loop {
             let _ = self.runtime.run_until(deadline, self.timer_wakeup.notified()).await;
             let now = self.runtime.now();
@@ -173,6 +192,9 @@ impl Node {
             let is_late = !was_late && now - deadline > self.timing.heartbeat_interval;
             was_late = is_late;
             deadline = self.timing.get_next_tick(now);
+            if std::mem::replace(&mut period_end, deadline) < deadline {
+                self.rpc.get_congestion().end_period(self.measure_queue_delay(now));
+            }
             for group in self.list_groups() {
                 let campaign_time =
                     group.update(&self, |replica| replica.tick(&self, now, is_late));

@@ -11,7 +11,8 @@ const HEAD_LENGTH: usize = 23;
 pub(crate) struct OverlayKey {
     /// The first bytes, padded with zeros, and then their count, as big-endian words.
     head: [u64; 3],
-    tail: Box<[u8]>,
+    /// Never empty: glibc's `memcmp` of a dangling pointer takes a microcode assist.
+    tail: Option<Box<[u8]>>,
 }
 
 impl OverlayKey {
@@ -21,7 +22,7 @@ impl OverlayKey {
         let bytes = words.as_flattened_mut();
         bytes[..head.len()].copy_from_slice(head);
         bytes[HEAD_LENGTH] = head.len() as u8;
-        Self { head: words.map(u64::from_be_bytes), tail: tail.into() }
+        Self { head: words.map(u64::from_be_bytes), tail: (!tail.is_empty()).then(|| tail.into()) }
     }
 
     /// Returns the key's bytes, which replace the content of `buffer`.
@@ -30,7 +31,7 @@ impl OverlayKey {
         let bytes = words.as_flattened();
         buffer.clear();
         buffer.extend_from_slice(&bytes[..bytes[HEAD_LENGTH].into()]);
-        buffer.extend_from_slice(&self.tail);
+        buffer.extend_from_slice(self.tail.as_deref().unwrap_or_default());
         buffer
     }
 }

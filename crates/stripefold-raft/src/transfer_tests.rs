@@ -28,6 +28,7 @@ fn answer_request<T, U>(
     let sender_counter = LogCounter { incarnation: 0, at_start: 0, current: 0 };
     Envelope {
         header: Header {
+            sender_delay: Default::default(),
             sender: FOLLOWER,
             receiver: LEADER,
             sender_counter,

@@ -16,8 +16,9 @@ use tokio::sync::Notify;
 use crate::group::GroupCore;
 use crate::log_writer::BatchNumber;
 use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, Message};
-use crate::node::Node;
+use crate::node::{Node, Timing};
 use crate::replica::{Answers, HeartbeatOutcome};
+use crate::round_trips::RoundTrips;
 use crate::witness::Rollback;
 use crate::{comparison, snapshot};
 
@@ -49,6 +50,7 @@ pub(crate) struct Peer {
     /// Groups whose reads wait for a heartbeat.
     reading_groups: Mutex<BTreeSet<RaftGroupId>>,
     heartbeat_wakeup: Notify,
+    pub round_trips: Mutex<RoundTrips>,
 }
 
 impl Peer {
@@ -61,6 +63,7 @@ impl Peer {
             outbox_wakeup: Notify::new(),
             reading_groups: Mutex::default(),
             heartbeat_wakeup: Notify::new(),
+            round_trips: Mutex::default(),
         });
         let Node { runtime, lifecycle, .. } = &**node;
         let tasks = vec![
@@ -194,10 +197,19 @@ impl Peer {
     }
 
     /// A follower also sends heartbeats to its leader, empty ones, to notice a failed connection.
+    /// During congestion they do not wait for answers, which queue behind the requests of clients.
     async fn send_heartbeats(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
         let mut next_tick = node.runtime.now();
+        let mut exchanges = FuturesUnordered::new();
         loop {
-            let _ = node.runtime.run_until(next_tick, self.heartbeat_wakeup.notified()).await;
+            let may_send = exchanges.is_empty() || node.is_congested();
+            tokio::select! {
+                biased;
+                Some(()) = exchanges.next() => continue,
+                () = self.heartbeat_wakeup.notified(), if exchanges.is_empty() => {}
+                () = node.runtime.sleep_until(next_tick), if may_send => {}
+                () = node.runtime.sleep(node.timing.heartbeat_interval), if !may_send => continue,
+            }
             let now = node.runtime.now();
             let is_periodic = now >= next_tick;
             let reading_groups = std::mem::take(&mut *self.reading_groups.lock());
@@ -207,7 +219,7 @@ impl Peer {
             } else {
                 reading_groups.into_iter().filter_map(|id| node.find_group(id)).collect()
             };
-            self.exchange_heartbeats(&node, groups, is_periodic).await;
+            exchanges.push(self.exchange_heartbeats(&node, groups, is_periodic));
         }
     }
 
@@ -231,7 +243,12 @@ impl Peer {
             return;
         }
         let heartbeats: Vec<Heartbeat> = sent.iter().map(|(_, sent)| sent.heartbeat).collect();
-        match self.exchange(node, heartbeats, node.timing.election_timeout).await {
+        self.round_trips.lock().record_start(now);
+        let Timing { election_timeout, max_election_timeout, .. } = node.timing;
+        let timeout = if node.is_congested() { max_election_timeout } else { election_timeout };
+        let result = self.exchange(node, heartbeats, timeout).await;
+        self.round_trips.lock().record_end(now, result.is_ok().then(|| node.runtime.now()));
+        match result {
             Ok(answers) => {
                 for ((group, sent), answer) in sent.into_iter().zip(answers) {
                     let outcome = group.update(node, |replica| {
@@ -265,6 +282,7 @@ fn create_header(node: &Node, receiver: NodeId) -> Header {
         receiver,
         sender_counter: node.log_queue.get_counter(),
         receiver_counter: node.witnesses.lock().get_counter(receiver),
+        sender_delay: node.rpc.get_congestion().get_own_delay(),
     }
 }
 
@@ -274,6 +292,7 @@ fn check_header(node: &Node, header: &Header) -> Result<()> {
     if header.receiver != node.id || sender == node.id || sender.0 == raft::INVALID_ID {
         return Err(Error::WrongNode);
     }
+    node.rpc.get_congestion().record_peer_delay(header.sender_delay);
     let own_counter = node.log_queue.get_counter();
     if let Some(witnessed) = header.receiver_counter
         && own_counter.is_rolled_back(witnessed)

@@ -10,13 +10,13 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::{Instant, Network, Runtime};
 use stripefold_protocol::{Address, ClusterId, Error, Request, Result, Scope, decode};
 
-use crate::CapabilityTable;
 use crate::call_statistics::{CallStatistics, CallTimer};
 use crate::client_connection::{ClientConnection, PING_DELAY, PendingCall};
 use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
 use crate::handshake::OwnCertificateRevoked;
 use crate::method_metrics::MethodMetrics;
+use crate::{CapabilityTable, Congestion};
 
 /// Connections open lazily. Calls to one address are sent in the order of their first poll.
 /// Dropping a call is safe. A closed connection fails its calls at once with `Unreachable`, and a
@@ -48,6 +48,7 @@ impl RpcClient {
             capabilities: network.get_scope().needs_capabilities().then(Default::default),
             network,
             cluster_id,
+            congestion: Arc::default(),
             revoked_certificates,
             is_own_certificate_revoked,
             connections,
@@ -107,6 +108,11 @@ impl RpcClient {
 
     pub(crate) fn get_network(&self) -> &dyn Network {
         &*self.0.dialer.network
+    }
+
+    /// Shared with the siblings and with the server of this process.
+    pub fn get_congestion(&self) -> &Arc<Congestion> {
+        &self.0.dialer.congestion
     }
 
     pub fn get_statistics(&self) -> &CallStatistics {
@@ -188,6 +194,10 @@ impl RpcClient {
     /// The shortest call on the present connection to `address`.
     pub fn get_min_round_trip(&self, address: &Address) -> Option<Duration> {
         self.find_connection(address)?.get_min_round_trip()
+    }
+
+    pub(crate) fn is_congested(&self, address: &Address) -> bool {
+        self.find_connection(address).is_some_and(|connection| connection.is_congested())
     }
 
     fn find_connection(&self, address: &Address) -> Option<Arc<ClientConnection>> {

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -15,10 +16,12 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::{Connection, Instant, Runtime};
 use stripefold_protocol::{Address, Error, Result};
 
+use crate::congestion::decode_delay;
 use crate::dialer::Dialer;
 use crate::frame::{
     FrameKind, Header, OutgoingFrame, Reader, SendQueue, Writer, create_protocol_error,
 };
+use crate::pacing::Pacing;
 
 /// A caller writes to the socket itself, which saves a thread wake-up, if at most this many calls
 /// are outstanding and its frame is short. Otherwise the connection's task writes in batches.
@@ -59,6 +62,7 @@ struct State {
     needs_write: bool,
     /// Each call has its start time.
     calls: FxHashMap<u64, (Instant, oneshot::Sender<Response>)>,
+    pacing: Pacing,
     min_round_trip: Option<Duration>,
     last_call_id: u64,
     last_call_time: Instant,
@@ -135,6 +139,7 @@ impl ClientConnection {
         state.calls.insert(call_id, (start, sender));
         state.queue.push(FrameKind::Request, method, call_id, frame);
         let should_write_inline = !state.needs_write
+            && !state.pacing.is_congested()
             && state.calls.len() <= MAX_INLINE_CALL_COUNT
             && state.queue.get_length() <= MAX_INLINE_LENGTH;
         drop(state);
@@ -148,6 +153,10 @@ impl ClientConnection {
         self.state.lock().min_round_trip
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().pacing.is_congested()
+    }
+
     pub fn get_last_receive_time(&self) -> Instant {
         self.state.lock().last_receive_time
     }
@@ -159,7 +168,7 @@ impl ClientConnection {
             return now < closure.suspicion_end;
         }
         let ping_age = self.ping_if_silent(&mut state, min_silence);
-        state.is_suspected || ping_age >= SUSPICION_DELAY
+        state.is_suspected || ping_age >= SUSPICION_DELAY + state.pacing.get_tolerated_silence()
     }
 
     /// Closes the connection without suspecting the peer.
@@ -193,7 +202,10 @@ impl ClientConnection {
     /// Returns the age of the unanswered ping.
     fn ping_if_silent(&self, state: &mut State, min_silence: Duration) -> Duration {
         let now = self.runtime.now();
-        if state.ping_time.is_none() && now - state.last_receive_time >= min_silence {
+        if state.ping_time.is_none()
+            && now - state.last_receive_time >= min_silence
+            && state.pacing.may_ping(state.needs_write, now)
+        {
             state.ping_time = Some(now);
             state.queue.push(FrameKind::Ping, 0, 0, OutgoingFrame::create_empty());
             self.request_write(state);
@@ -259,6 +271,7 @@ impl ClientConnection {
 
     async fn write_requests(&self) -> io::Result<Infallible> {
         let (mut is_writing, mut has_yielded) = (false, false);
+        let mut pacing_timer = None;
         poll_fn(|context| {
             self.task_waker.register(context.waker());
             let state = self.state.lock();
@@ -266,6 +279,13 @@ impl ClientConnection {
                 return Poll::Ready(Err(io::Error::other(closure.reason.clone())));
             }
             if !is_writing && !state.needs_write {
+                return Poll::Pending;
+            }
+            let write_time = state.pacing.get_next_write_time().filter(|_| !is_writing);
+            pacing_timer = write_time
+                .filter(|time| *time > self.runtime.now())
+                .map(|time| self.runtime.sleep_until(time));
+            if pacing_timer.as_mut().is_some_and(|timer| timer.poll_unpin(context).is_pending()) {
                 return Poll::Pending;
             }
             // Callers that are ready to run get one turn to add their frames to the batch.
@@ -293,6 +313,7 @@ impl ClientConnection {
         }
         let mut state = self.state.lock();
         state.needs_write = false;
+        state.pacing.record_write(self.runtime.now());
         batch.append(&mut state.queue);
         drop(state);
         batch.poll_write(writer, context)
@@ -308,8 +329,10 @@ impl ClientConnection {
             let response = header.read_body(&mut reader, on_progress).await?;
             let mut state = self.state.lock();
             self.record_receipt(&mut state);
+            let now = state.last_receive_time;
+            state.pacing.record_receipt(decode_delay(header.method), now);
             if let Some((start, sender)) = state.calls.remove(&header.call_id) {
-                let duration = state.last_receive_time - start;
+                let duration = now - start;
                 state.min_round_trip = Some(duration.min(state.min_round_trip.unwrap_or(duration)));
                 drop(state);
                 drop(sender.send(response));

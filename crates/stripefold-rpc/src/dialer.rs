@@ -20,6 +20,7 @@ pub(crate) struct Dialer {
     /// Present if the scope of the process needs capabilities.
     pub capabilities: Option<crate::CapabilityTable>,
     pub cluster_id: ClusterId,
+    pub congestion: Arc<crate::Congestion>,
     pub revoked_certificates: RwLock<Vec<u64>>,
     pub is_own_certificate_revoked: AtomicBool,
     /// The established connections, each with the certificate id of its server.

@@ -28,6 +28,7 @@ pub(crate) enum FrameKind {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
     pub kind: FrameKind,
+    /// In a frame from a server, its [delay](crate::Congestion) instead.
     pub method: u16,
     pub call_id: u64,
     pub message_length: usize,

@@ -58,7 +58,8 @@ impl ClusterClient {
         let response = call.await?;
         if let Some(node) = leader.filter(|_| self.get_leader_hint(shard.into()) == leader) {
             let latency = self.get_runtime().now() - start;
-            self.record_latency(NodeLatency { node, class, latency });
+            let is_congested = self.is_node_congested(node);
+            self.record_latency(NodeLatency { node, class, latency, is_congested });
         }
         Ok(response)
     }

@@ -107,6 +107,7 @@ impl ClusterClient {
         let route = self.get_route(group);
         let is_worthwhile = call_count < MAX_CONCURRENT_CALL_COUNT
             && self.is_leader_distant(group)
+            && !self.get_leader_hint(group).is_some_and(|leader| self.is_node_congested(leader))
             // An early reply would bypass the authorizer.
             && !self.get_rpc().get_scope().is_restricted()
             && route.ticket_backoff.admit_call(session_rank, self.get_runtime().now());

@@ -79,6 +79,11 @@ impl ClusterClient {
         self.get_address(first_hop).is_ok_and(|address| self.get_rpc().is_suspected(&address))
     }
 
+    /// True if the last response of `node` has announced a [delay](crate::Congestion).
+    pub(crate) fn is_node_congested(&self, node: NodeId) -> bool {
+        self.get_address(node).is_ok_and(|address| self.get_rpc().is_congested(&address))
+    }
+
     pub(crate) fn find_relay(&self, node: NodeId) -> Option<NodeId> {
         let (relay, end_time) = self.state.relays.lock().0.get(&node)?.relay?;
         (self.get_runtime().now() < end_time).then_some(relay)

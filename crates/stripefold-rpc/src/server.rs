@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
 use crate::server_connection::{RequestBudget, serve_connection};
-use crate::{ClusterClient, Router};
+use crate::{ClusterClient, Congestion, Router};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const LISTEN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,6 +27,7 @@ pub(crate) struct ServerState {
     pub runtime: Runtime,
     pub router: Router,
     pub budget: RequestBudget,
+    pub congestion: Arc<Congestion>,
     /// Closed when the [`Server`] is dropped.
     pub revoked_certificates: watch::Receiver<Vec<u64>>,
     cluster_id: ClusterId,
@@ -42,7 +43,7 @@ impl Server {
         router: Router,
     ) -> Result<Self> {
         let listener = listen(&runtime, &*network, listen_address).await?;
-        let (sender, state) = ServerState::create(&runtime, cluster_id, router);
+        let (sender, state) = ServerState::create(&runtime, cluster_id, router, Arc::default());
         let _accept_task = runtime.spawn_scoped(accept_connections(state, listener));
         Ok(Self { revoked_certificates: sender, _accept_task })
     }
@@ -58,7 +59,9 @@ impl Server {
     ) -> Result<Self> {
         let runtime = cluster.get_runtime();
         let listener = listen(runtime, network, listen_address).await?;
-        let (sender, state) = ServerState::create(runtime, cluster.get_config().cluster_id, router);
+        let congestion = cluster.get_rpc().get_congestion().clone();
+        let (sender, state) =
+            ServerState::create(runtime, cluster.get_config().cluster_id, router, congestion);
         let (cluster, revoked_certificates) = (cluster.clone(), sender.clone());
         let _accept_task = runtime.spawn_scoped(async move {
             let mut map = cluster.wait_for_map(|map| map.version >= min_map_version).await;
@@ -89,10 +92,21 @@ impl ServerState {
         runtime: &Runtime,
         cluster_id: ClusterId,
         router: Router,
+        congestion: Arc<Congestion>,
     ) -> (watch::Sender<Vec<u64>>, Arc<Self>) {
         let (sender, revoked_certificates) = watch::channel(Vec::new());
         let (runtime, budget) = (runtime.clone(), RequestBudget::create_for_server());
-        (sender, Arc::new(Self { runtime, router, budget, revoked_certificates, cluster_id }))
+        (
+            sender,
+            Arc::new(Self {
+                runtime,
+                router,
+                budget,
+                congestion,
+                revoked_certificates,
+                cluster_id,
+            }),
+        )
     }
 }
 

@@ -11,9 +11,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::{BoxFuture, Join, Ready, join, ready};
+use futures::future::{BoxFuture, Fuse, FusedFuture, Join, Ready, join, ready};
 use futures::stream::{FuturesUnordered, unfold};
+use futures::{FutureExt, StreamExt};
 use stripefold_platform::{Connection, Instant, Runtime};
 use stripefold_protocol::{Error, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -39,6 +39,8 @@ const REQUEST_OVERHEAD: usize = 2048;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
 /// While long requests arrive, a pong at this interval lets the peer tell a slow link from silence.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+/// During congestion, a response waits this long for others to share its packet.
+const COALESCING_DURATION: Duration = Duration::from_millis(2);
 
 /// Limits the bytes of unanswered requests.
 ///
@@ -144,7 +146,10 @@ async fn serve_requests(
     let Connection { reader, mut writer, peer } = connection;
     let connection_budget = &RequestBudget::create_for_connection();
     // Clients' requests wait for Raft and repair traffic, so they must not be able to block it.
-    let server_budget = (peer.role != Role::Node).then_some(&state.budget);
+    let is_client = peer.role != Role::Node;
+    let server_budget = is_client.then_some(&state.budget);
+    let get_delay = || if is_client { state.congestion.encode_own_delay() } else { 0 };
+    let _client_token = is_client.then(|| state.congestion.client_token.clone());
     let is_pong_due = &AtomicBool::new(false);
     let mut frames =
         pin!(unfold((reader, Instant::default()), |(mut reader, mut pong_time)| async move {
@@ -167,8 +172,12 @@ async fn serve_requests(
         }));
     let mut queue = SendQueue::default();
     let (mut needs_flush, mut unflushed_request_count) = (false, 0);
+    let mut coalescing_timer = Fuse::terminated();
     let (mut idle_timer, mut is_idle) = (state.runtime.sleep(IDLE_TIMEOUT), true);
     loop {
+        if !needs_flush && queue.get_length() > 0 && !running.is_empty() && get_delay() > 0 {
+            coalescing_timer = state.runtime.sleep(COALESCING_DURATION).fuse();
+        }
         needs_flush |= queue.get_length() > 0;
         if needs_flush
             && (unflushed_request_count >= FLUSH_REQUEST_COUNT
@@ -178,6 +187,7 @@ async fn serve_requests(
             needs_flush = futures::poll!(write)?.is_pending();
             unflushed_request_count = 0;
         }
+        let can_flush = needs_flush && coalescing_timer.is_terminated();
         let can_read = queue.get_length() < MAX_UNSENT_LENGTH;
         tokio::select! {
             biased;
@@ -186,7 +196,7 @@ async fn serve_requests(
                 if queue.get_length() >= MAX_QUEUED_LENGTH && response.get_length() > REQUEST_OVERHEAD {
                     response = OutgoingFrame::encode_error(Error::Busy);
                 }
-                queue.push(FrameKind::Response, header.method, header.call_id, response);
+                queue.push(FrameKind::Response, get_delay(), header.call_id, response);
             }
             Some(frame) = frames.next(), if can_read => {
                 let IncomingFrame { header, message, payload, admission } = frame?;
@@ -201,10 +211,10 @@ async fn serve_requests(
                     }
                     (FrameKind::Request, None) => {
                         let response = OutgoingFrame::encode_error(Error::Busy);
-                        queue.push(FrameKind::Response, header.method, header.call_id, response);
+                        queue.push(FrameKind::Response, get_delay(), header.call_id, response);
                     }
                     (FrameKind::Ping, _) => {
-                        queue.push(FrameKind::Pong, 0, 0, OutgoingFrame::create_empty());
+                        queue.push(FrameKind::Pong, get_delay(), 0, OutgoingFrame::create_empty());
                     }
                     (kind, _) => return Err(create_protocol_error(format!("unexpected {kind:?}"))),
                 }
@@ -212,9 +222,10 @@ async fn serve_requests(
             // Needs no waker, because only the previous branch sets the flag.
             () = poll_fn(|_| if is_pong_due.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending }) => {
                 is_pong_due.store(false, Relaxed);
-                queue.push(FrameKind::Pong, 0, 0, OutgoingFrame::create_empty());
+                queue.push(FrameKind::Pong, get_delay(), 0, OutgoingFrame::create_empty());
             }
-            result = poll_fn(|context| queue.poll_write(&mut writer, context)), if needs_flush => {
+            () = &mut coalescing_timer => {}
+            result = poll_fn(|context| queue.poll_write(&mut writer, context)), if can_flush => {
                 result?;
                 (needs_flush, unflushed_request_count) = (false, 0);
             }

@@ -232,7 +232,12 @@ impl StorageNodes {
 
     fn record_latency(&self, call: &Call<'_>, latency: Duration) {
         if let Some(class) = call.class.to_latency_class() {
-            self.cluster.record_latency(NodeLatency { node: call.node.id, class, latency });
+            self.cluster.record_latency(NodeLatency {
+                node: call.node.id,
+                class,
+                latency,
+                is_congested: false,
+            });
         }
     }
 

@@ -90,9 +90,15 @@ impl Metadata {
         if let Some(inode) = self.find_inode(directory) {
             return Ok(inode);
         }
-        let keys = [LeaseKey::Attributes(directory)];
-        let answer = self.wait_for_lease_answers(directory.get_shard(), &keys);
+        let (shard, keys) = (directory.get_shard(), [LeaseKey::Attributes(directory)]);
+        let answer = self.wait_for_lease_answers(shard, &keys);
         drop(self.get_runtime().run_with_timeout(PARENT_LEASE_TIMEOUT, answer).await);
+        // After a revocation, the request accompanies the first read instead of following it.
+        self.access_cache(shard, |cache| {
+            if cache.find_stale_inode(directory).is_some_and(|inode| inode.link_count > 0) {
+                cache.request_lease(keys[0]);
+            }
+        });
         self.get_inode(directory).await
     }
 

@@ -104,6 +104,7 @@ impl Metadata {
         let nodes = self.renewals.0.lock().clone();
         for sessions in nodes.values() {
             if sessions.cursors.lock().contains_key(&session.get_handle()) {
+                sessions.schedule_changed.notify_one();
                 sessions.poll_outdated.notify_one();
             }
             if sessions.followed.lock().contains(&session.get_handle()) {
@@ -254,7 +255,8 @@ impl Metadata {
             let mut renewals = Vec::new();
             sessions.cursors.lock().retain(|handle, _| {
                 let Some(session) = self.find_session(*handle) else { return false };
-                let next = (session.get_next_renewal_time(), session.get_renewal_interval());
+                let due_time = session.get_next_renewal_time(self.is_polled(*handle));
+                let next = (due_time, session.get_renewal_interval());
                 schedule = Some(next.min(schedule.unwrap_or(next)));
                 renewals.push(session.describe_renewal());
                 true

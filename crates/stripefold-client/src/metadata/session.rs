@@ -24,6 +24,8 @@ use crate::space::{Grant, StagingCredit};
 const USABLE_TERM_SHARE: f64 = 0.9;
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
+/// Later sessions of a shard skip every other renewal until their first lease.
+const MAX_EAGER_RENEWAL_RANK: u64 = 64;
 /// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
 const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 
@@ -164,8 +166,9 @@ impl Session {
         self.terms.lease_term / RENEWALS_PER_TERM
     }
 
-    pub(super) fn get_next_renewal_time(&self) -> Instant {
-        self.state.lock().next_renewal_time
+    pub(super) fn get_next_renewal_time(&self, has_leases: bool) -> Instant {
+        let skipped_count = u32::from(!has_leases && self.terms.rank > MAX_EAGER_RENEWAL_RANK);
+        self.state.lock().next_renewal_time + self.get_renewal_interval() * skipped_count
     }
 
     /// Records a successful request that was sent at `request_time`. Returns the term that it gives.

@@ -29,6 +29,8 @@ const MIN_SAMPLE_COUNT: usize = 5;
 const MAX_REQUEST_FACTOR: usize = 3;
 /// Lets the backlog of the last leadership transfers pass.
 const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
+/// Lets the backlog of an overload pass.
+const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// An excluded node has no samples, so it returns after a time. That time doubles whenever the node
 /// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
@@ -44,6 +46,8 @@ pub struct SlowNodes {
     /// With their arrival times, oldest first.
     samples: VecDeque<(Instant, NodeLatency)>,
     next_report_time: Instant,
+    /// No metadata node is excluded before then.
+    overload_end: Instant,
     /// The last exclusion of each node.
     exclusions: BTreeMap<NodeId, Exclusion>,
 }
@@ -78,7 +82,7 @@ impl SlowNodes {
         let duration = MIN_EXCLUSION_DURATION;
         let exclusion = Exclusion { end: now + duration, duration, latency: INHERITED_LATENCY };
         let exclusions = excluded_ids.iter().map(|id| (*id, exclusion)).collect();
-        Self { samples: VecDeque::new(), next_report_time: now, exclusions }
+        Self { samples: VecDeque::new(), next_report_time: now, overload_end: now, exclusions }
     }
 
     /// Returns the pause before the client's next report.
@@ -98,9 +102,13 @@ impl SlowNodes {
                 && map.nodes.get(id).is_some_and(|node| node.is_up)
         });
         let mut classes = BTreeMap::<LatencyClass, BTreeMap<NodeId, NodeSamples>>::new();
-        for (time, NodeLatency { node, class, latency }) in &self.samples {
+        for (time, NodeLatency { node, class, latency, .. }) in &self.samples {
             let period = (now - *time).div_duration_f32(PERIOD_DURATION) as u32;
             classes.entry(*class).or_default().entry(*node).or_default().push((*latency, period));
+        }
+        if classes.get(&LatencyClass::Mutation).is_some_and(|nodes| self.is_overloaded(map, nodes))
+        {
+            self.overload_end = now + OVERLOAD_RECOVERY_DURATION;
         }
         classes.retain(|_, nodes| is_representative(map, nodes));
         for slow_node in classes.into_values().flat_map(find_slow_nodes) {
@@ -111,6 +119,24 @@ impl SlowNodes {
             .filter(|(_, exclusion)| now < exclusion.end)
             .map(|(id, _)| *id)
             .collect()
+    }
+
+    /// True if the load explains the congestion: much of the tier has it, or a hot shard does.
+    /// Moving leaders would then only move the queue.
+    fn is_overloaded(&self, map: &ClusterMap, nodes: &BTreeMap<NodeId, NodeSamples>) -> bool {
+        let mut congested_counts = BTreeMap::<NodeId, usize>::new();
+        for (_, sample) in &self.samples {
+            if sample.is_congested && sample.class == LatencyClass::Mutation {
+                *congested_counts.entry(sample.node).or_default() += 1;
+            }
+        }
+        congested_counts.retain(|id, count| 2 * *count > nodes[id].len());
+        let median_count = compute_median(nodes.values().map(Vec::len));
+        let is_hot = |id| {
+            nodes[id].len() > MAX_REQUEST_FACTOR * median_count || !is_representative(map, nodes)
+        };
+        congested_counts.len() >= nodes.len().div_ceil(4).max(2)
+            || congested_counts.keys().any(is_hot)
     }
 
     fn exclude_node(&mut self, map: &ClusterMap, slow_node: SlowNode, now: Instant) {
@@ -136,7 +162,9 @@ impl SlowNodes {
         let is_blocking = |(_, peer): (_, NodeId)| {
             has_extra_load || self.exclusions[&peer].get_age(now) < METADATA_EXCLUSION_SPACING
         };
-        if node.kind == NodeKind::Metadata && excluded_peers.clone().any(is_blocking) {
+        if node.kind == NodeKind::Metadata
+            && (now < self.overload_end || excluded_peers.clone().any(is_blocking))
+        {
             return;
         }
         if excluded_peers.clone().count() >= limit {
@@ -221,6 +249,7 @@ mod tests {
     /// Requests per period, and their latency in milliseconds.
     type Load = (usize, u64);
     const NORMAL: Load = (10, 20);
+    const CONGESTED: Load = (10, 50);
     const SLOW: Load = (10, 400);
 
     /// Returns the indexes of the excluded nodes in each period.
@@ -238,7 +267,12 @@ mod tests {
             let now = Instant(PERIOD_DURATION * period);
             for (&node, (count, milliseconds)) in map.nodes.keys().zip(get_loads(period)) {
                 let latency = Duration::from_millis(milliseconds);
-                let sample = NodeLatency { node, class: LatencyClass::Mutation, latency };
+                let sample = NodeLatency {
+                    node,
+                    class: LatencyClass::Mutation,
+                    latency,
+                    is_congested: milliseconds == CONGESTED.1,
+                };
                 if !excluded_ids.contains(&node) {
                     slow_nodes.record_report(vec![sample; count], now);
                 }
@@ -301,6 +335,16 @@ mod tests {
             [vec![NORMAL; 6], vec![SLOW, if period < 4 { NORMAL } else { (20, 400) }]].concat()
         };
         assert_eq!(list_exclusions(40, get_loads)[39], [6]);
+    }
+
+    #[test]
+    fn no_node_is_excluded_until_an_overload_has_passed() {
+        let get_loads = |period| {
+            let busy = if period < 20 { CONGESTED } else { NORMAL };
+            vec![NORMAL, NORMAL, NORMAL, CONGESTED, busy, SLOW]
+        };
+        let exclusions = list_exclusions(48, get_loads);
+        assert!(exclusions[..40].concat().is_empty() && exclusions[47] == [5]);
     }
 
     #[test]

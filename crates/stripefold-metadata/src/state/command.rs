@@ -18,6 +18,9 @@ use crate::requests::ExecuteStep;
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
+    /// The leader's machine cannot keep up with its clients.
+    #[serde(default)]
+    pub is_congested: bool,
 }
 
 /// `owner` is the certificate id of the client that sent the request. Deserialized only from format 1.

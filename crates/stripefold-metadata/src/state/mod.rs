@@ -178,7 +178,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command }: TimedCommand,
+        TimedCommand { time, command, is_congested }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -190,7 +190,7 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier { is_format_1, ..Applier::new(self, store, index) };
+        let mut applier = Applier { is_format_1, is_congested, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         let events = applier.events;
@@ -276,6 +276,7 @@ struct Applier<'a> {
     entry_time: Timestamp,
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     is_format_1: bool,
+    is_congested: bool,
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
     effects: Effects,
@@ -374,6 +375,7 @@ impl<'a> Applier<'a> {
             store,
             index,
             is_format_1: false,
+            is_congested: false,
             cache: CacheId::default(),
             effects: Effects::default(),
             lease_keys: Vec::new(),

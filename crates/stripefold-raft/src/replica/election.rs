@@ -19,6 +19,8 @@ use crate::node::{MAX_LEASE, Node};
 /// every election adds to the congestion.
 const UNSTABLE_DURATION: Duration = Duration::from_secs(10);
 const MAX_CONTACT_LOSS_COUNT: u32 = 3;
+/// The timeout grows by this multiple of the delay of a congested node, whose queue can still be filling.
+const CONGESTION_FACTOR: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct ElectionState {
@@ -51,7 +53,9 @@ impl ElectionState {
     }
 
     pub fn get_timeout(&self, node: &Node, now: Instant) -> Duration {
-        node.timing.election_timeout * (1 << self.count_contact_losses(now))
+        let timeout = node.timing.election_timeout * (1 << self.count_contact_losses(now));
+        let extension = node.rpc.get_congestion().get_max_delay() * CONGESTION_FACTOR;
+        (timeout + extension).min(node.timing.max_election_timeout)
     }
 
     /// No announcement changes the time afterwards.

@@ -47,6 +47,8 @@ struct NetworkState {
     sent_bytes: FxHashMap<Host, u64>,
     /// The hosts with a limited rate.
     links: BTreeMap<Host, Link>,
+    /// The hosts with a limited packet rate: the time per packet, and [`Link::busy_until`].
+    packet_queues: BTreeMap<Host, (Duration, [Duration; 2])>,
     /// The probability and the duration of a delay of what a host sends.
     send_delays: BTreeMap<Host, (f64, Duration)>,
 }
@@ -101,6 +103,10 @@ impl NetworkState {
         let (now, mut arrival) = (self.executor.now(), self.generate_arrival_time());
         let Some(socket) = self.sockets.get_mut(&receiver) else { return };
         for (direction, host) in [&socket.remote_host, &socket.host].into_iter().enumerate() {
+            if let Some((packet_duration, busy_until)) = self.packet_queues.get_mut(host) {
+                busy_until[direction] = now.max(busy_until[direction]) + *packet_duration;
+                arrival += busy_until[direction] - now;
+            }
             if let (Some(link), Packet::Data(bytes)) = (self.links.get_mut(host), &packet) {
                 let seconds = bytes.len() as f64 / link.bytes_per_second as f64;
                 let busy_until = &mut link.busy_until[direction];
@@ -166,6 +172,7 @@ impl SimulatedNetwork {
             writes_until_reset: BTreeMap::new(),
             sent_bytes: FxHashMap::default(),
             links: BTreeMap::new(),
+            packet_queues: BTreeMap::new(),
             send_delays: BTreeMap::new(),
         })))
     }
@@ -179,6 +186,12 @@ impl SimulatedNetwork {
     pub fn set_link_rate(&self, machine: &Machine, bytes_per_second: u64) {
         let link = Link { bytes_per_second, busy_until: Default::default() };
         self.0.lock().links.insert(machine.0.name.clone(), link);
+    }
+
+    /// Limits the writes from `machine`, and those to it. Each direction is one unbounded queue.
+    pub fn set_packet_rate(&self, machine: &Machine, packets_per_second: u32) {
+        let queue = (Duration::from_secs(1) / packets_per_second, Default::default());
+        self.0.lock().packet_queues.insert(machine.0.name.clone(), queue);
     }
 
     /// Delays each write, and all that follow it on its connection, with `probability`.

@@ -65,7 +65,10 @@ fn directory_sync_reports_a_create_that_was_lost_earlier() {
         let location = create_location(tree, "file");
         a.lookup(&location).await.unwrap();
         let _file = a.create_exclusively(&location).await.unwrap();
+        // The logged create must not reach the shard before the eviction.
+        cluster.get_world().get_network().isolate_machine(&a.machine);
         assert_eq!(create_inspector(cluster).evict_client(a.client.get_id()).await, []);
+        cluster.get_world().get_network().reconnect_machine(&a.machine);
         scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(a.client.sync_directory(tree).await, Err(create_loss_error()));
     });

@@ -13,6 +13,7 @@ mod leases;
 mod lock_grants;
 mod locks;
 mod outages;
+mod overload;
 mod owned_trees;
 mod previews;
 mod quotas;

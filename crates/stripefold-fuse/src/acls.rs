@@ -124,7 +124,7 @@ impl Adapter {
         let inode = self.coherence.get_inode_id(id);
         let call = self.processes.find_system_call(self.client.get_runtime(), thread_id).await;
         let is_getxattr = xattr == SecurityXattr::DefaultAcl
-            || call.is_some_and(|number| GETXATTR_CALLS.contains(&number));
+            || call.as_ref().is_some_and(|call| GETXATTR_CALLS.contains(&call.number));
         let value = match self.acls.find_value(inode, xattr).filter(|_| !is_getxattr) {
             // An invalidation would discard the concurrent GETATTR replies, on whose mode other
             // checks depend. `acl_permission_check` takes `EAGAIN` for "no ACL", and caches nothing.

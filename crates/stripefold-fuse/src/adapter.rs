@@ -25,6 +25,8 @@ use crate::early_creates::EarlyCreates;
 use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
+use crate::mount_tables::MountTables;
+use crate::permissions::RepeatedChecks;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
 use crate::readers::Readers;
 use crate::rename_lookups::RenameLookups;
@@ -58,6 +60,8 @@ pub struct Adapter {
     /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
     pub setid_filter: InodeFilter,
     pub acls: ReportedAcls,
+    pub repeated_checks: RepeatedChecks,
+    pub mount_tables: MountTables,
     pub overlay_directories: InodeFilter,
     pub protocol: OnceLock<KernelProtocol>,
 }
@@ -100,6 +104,8 @@ impl Adapter {
             operations: OperationMonitor::new(options.slow_operation_threshold),
             setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
+            repeated_checks: RepeatedChecks::default(),
+            mount_tables: MountTables::default(),
             overlay_directories: InodeFilter::default(),
             protocol: OnceLock::new(),
         }
@@ -191,7 +197,8 @@ impl Adapter {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
-        self.client.set_attributes(inode, size, changes).await
+        let reply = self.client.set_attributes(inode, size, changes).await;
+        reply.inspect(|reply| self.client.record_kernel_permissions(&reply.inode))
     }
 
     pub async fn lookup(

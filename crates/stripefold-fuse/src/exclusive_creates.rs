@@ -22,6 +22,8 @@ impl Adapter {
     ) -> Result<LookupReply> {
         if self.find_writable_parent(caller, directory, name).is_some()
             && self.processes.is_creating_exclusively(caller.0)
+            // There the kernel would report `EROFS` instead of `EEXIST`.
+            && self.mount_tables.has_read_only_mount(self.client.get_runtime(), caller.0) == Some(false)
         {
             return Ok(LookupReply::Absent(Default::default()));
         }

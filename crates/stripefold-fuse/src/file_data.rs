@@ -7,12 +7,10 @@ use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
-    get_permissions,
 };
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
-use crate::procfs::STAT_CALLS;
 use crate::response::OpenedFile;
 
 /// A WRITE request without its bytes.
@@ -114,8 +112,11 @@ impl Adapter {
             self.client.check_mapped_write(inode, offset, data.len() as u64).await?;
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
+        self.wait_for_repeated_checks(inode).await;
+        let mut _unprivileged_write = None;
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.clear_setid_bits(request.caller, inode).await?;
+            _unprivileged_write = Some(self.client.begin_unprivileged_write(handle)?);
         }
         let write = async {
             match request.is_append() {
@@ -235,35 +236,16 @@ impl Adapter {
         Ok(())
     }
 
-    /// The result of `get_attributes`, with the times and blocks that stores to mappings have changed.
-    pub async fn include_mapped_stores(
-        &self,
-        thread_id: u32,
-        inode: InodeId,
-        get_attributes: impl Future<Output = Result<AttributeReply>>,
-    ) -> Result<AttributeReply> {
-        let reported_permissions = self.client.find_reported_permissions(inode);
-        let reply = get_attributes.await?;
-        let Some(permissions) =
-            reported_permissions.filter(|_| self.client.find_mapped_size(inode).is_some())
-        else {
-            return Ok(reply);
-        };
-        // After a notification the kernel passes the reply to `stat`, but keeps its old size and
-        // permissions.
-        if permissions != get_permissions(&reply.inode)
-            && !self
-                .processes
-                .is_in_system_call(self.client.get_runtime(), thread_id, STAT_CALLS)
-                .await
-        {
+    /// Adds the times and blocks that stores to mappings have changed. The kernel then passes `reply`
+    /// to `stat`, but keeps its old size and permissions.
+    pub async fn include_mapped_stores(&self, reply: AttributeReply) -> Result<AttributeReply> {
+        let inode = reply.inode.id;
+        if self.client.find_mapped_size(inode).is_none() {
             return Ok(reply);
         }
-        self.client.restore_reported_permissions(inode, permissions);
+        self.wait_for_repeated_checks(inode).await;
         self.reload_file(inode).await?;
-        let reply = self.client.get_open_attributes(inode).unwrap_or(reply);
-        self.client.restore_reported_permissions(inode, permissions);
-        Ok(reply)
+        Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
     }
 
     /// Gives every kind of read the client's present view of `inode`, as a lock requires.

@@ -238,11 +238,11 @@ impl Filesystem for RequestHandler {
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
             adapter.record_getattr(caller.thread_id, &tracking, kernel_id);
-            let attributes = adapter.get_attributes(caller, inode);
+            let attributes = adapter.get_attributes(caller, inode).await?;
             // With a handle, the kernel needs only the size.
             let attributes = match handle {
-                Some(_) => attributes.await,
-                None => adapter.include_mapped_stores(caller.thread_id, inode, attributes).await,
+                Some(_) => Ok(attributes),
+                None => adapter.complete_getattr(caller.thread_id, attributes).await,
             };
             adapter.announce_growth(inode).await;
             attributes
@@ -361,6 +361,7 @@ impl Filesystem for RequestHandler {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
+        self.0.repeated_checks.end_check(request.pid());
         respond!(self.begin(Opcode::Open, request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 

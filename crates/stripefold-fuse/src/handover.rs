@@ -229,8 +229,9 @@ impl Resumption {
         // Before the first read, or a request of this process would arrive twice.
         session.notifier().resend()?;
         let mut mount = serve_session(session, adapter)?;
-        mount.handover.binding =
-            saved.binding.map(|(path, device)| RootBinding { mountpoint: path.into(), device });
+        if let Some((path, device)) = saved.binding {
+            mount.set_binding(RootBinding { mountpoint: path.into(), device });
+        }
         Ok(mount)
     }
 }

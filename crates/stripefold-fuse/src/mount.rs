@@ -102,6 +102,11 @@ impl Mount {
         binding.map_or(Ok(()), RootBinding::detach_mount)
     }
 
+    pub(crate) fn set_binding(&mut self, binding: RootBinding) {
+        self.handover.adapter.mount_tables.device.get_or_init(|| binding.device);
+        self.handover.binding = Some(binding);
+    }
+
     pub fn get_handover(&self) -> Handover {
         self.handover.clone()
     }
@@ -173,7 +178,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
             .map(|device| RootBinding { device, mountpoint: canonical_path })
             .inspect_err(|_| drop(unmounter.unmount())),
     };
-    mount.handover.binding = Some(binding.map_err(|error| explain_mount_error(error, mountpoint))?);
+    mount.set_binding(binding.map_err(|error| explain_mount_error(error, mountpoint))?);
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }

@@ -46,6 +46,17 @@ pub const CHOWN_CALLS: &[c_long] = &[
 const SYS_GETXATTRAT: c_long = 464;
 pub const GETXATTR_CALLS: &[c_long] =
     &[libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr, SYS_GETXATTRAT];
+const CHECKING_CALLS: &[c_long] = &[
+    libc::SYS_faccessat,
+    libc::SYS_faccessat2,
+    libc::SYS_execve,
+    libc::SYS_execveat,
+    libc::SYS_truncate,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_access,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_creat,
+];
 pub const STAT_CALLS: &[c_long] = &[
     libc::SYS_statx,
     libc::SYS_fstat,
@@ -141,15 +152,19 @@ impl ProcessTable {
     ) -> bool {
         self.find_system_call(runtime, thread_id)
             .await
-            .is_some_and(|number| numbers.contains(&number))
+            .is_some_and(|call| numbers.contains(&call.number))
     }
 
-    /// The number of the call in which the thread waits for a reply.
-    pub async fn find_system_call(&self, runtime: &Runtime, thread_id: ThreadId) -> Option<c_long> {
+    /// The call in which the thread waits for a reply.
+    pub async fn find_system_call(
+        &self,
+        runtime: &Runtime,
+        thread_id: ThreadId,
+    ) -> Option<Registers> {
         loop {
             let line = self.read_file(thread_id, "syscall").unwrap_or_default();
             if !line.starts_with("running") {
-                return Registers::parse(&line).map(|call| call.number);
+                return Registers::parse(&line);
             }
             // The thread has sent its request, but is not blocked yet.
             runtime.sleep(SYSTEM_CALL_POLL_INTERVAL).await;
@@ -185,8 +200,8 @@ impl Threads for ProcessTable {
 }
 
 /// The system call in which a thread waits.
-struct Registers {
-    number: c_long,
+pub struct Registers {
+    pub number: c_long,
     arguments: [u64; 6],
 }
 
@@ -201,6 +216,14 @@ impl Registers {
         let [arguments @ .., stack_pointer, _]: [u64; 8] = values.try_into().ok()?;
         // A 32-bit program has other numbers, and an `io_uring` worker shows the call of its creator.
         (stack_pointer > u32::MAX.into()).then_some(Self { number, arguments })
+    }
+
+    /// True if the call checks a file's permissions before it has any effect, and the kernel repeats it
+    /// after `ESTALE`.
+    pub fn is_repeatable_check(&self) -> bool {
+        let creating_flags = (libc::O_EXCL | libc::O_TMPFILE) as u64;
+        CHECKING_CALLS.contains(&self.number)
+            || self.get_open_flags().is_some_and(|flags| flags & creating_flags == 0)
     }
 
     fn get_open_flags(&self) -> Option<u64> {

@@ -10,6 +10,7 @@ pub const WRITE_ACCESS: u16 = 0o2;
 /// For a directory, the permission to search it.
 pub const EXECUTE_ACCESS: u16 = 0o1;
 pub const STICKY_BIT: u16 = 0o1000;
+pub const SETUID_BIT: u16 = 0o4000;
 pub const SETGID_BIT: u16 = 0o2000;
 
 /// The discriminants are Linux's capability numbers.

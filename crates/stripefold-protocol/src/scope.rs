@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::{AttributeChanges, NewInode};
 use crate::{
-    Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, STICKY_BIT, SecurityXattr, UserCredentials,
+    Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, STICKY_BIT, SecurityXattr,
+    UserCredentials,
 };
 
 /// The user and the group that replace root.
 pub const NOBODY_ID: u32 = 65_534;
-const SETUID_BIT: u16 = 0o4000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {

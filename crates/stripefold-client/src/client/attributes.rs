@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stripefold_protocol::metadata::{AttributeChanges, Effects, FileChange, Operation};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result};
 
-use super::{Client, get_permissions};
+use super::Client;
 use crate::{AttributeReply, Validity};
 
 impl Client {
@@ -110,7 +110,6 @@ impl Client {
                 metadata.page_cache.record_size(&inode);
                 if let Some(open) = self.0.open_inodes.find(inode.id) {
                     open.padding.record_max_size(inode.size);
-                    *open.mappings.permissions.lock() = get_permissions(&inode);
                     is_dirty |= open.mappings.can_have_dirty_pages(inode.size);
                 }
             }

@@ -180,6 +180,12 @@ impl Client {
         self.get_writable_handle(handle)?.file.write(offset, data).await
     }
 
+    /// The commit of each write until the result is dropped clears the setuid and setgid bits, which
+    /// another client can have set since the open.
+    pub fn begin_unprivileged_write(&self, handle: FileHandle) -> Result<impl Send + use<>> {
+        Ok(self.get_writable_handle(handle)?.file.begin_unprivileged_write())
+    }
+
     /// Writes at the end of the file as the shard finds it (`O_APPEND`).
     pub async fn append(&self, handle: FileHandle, data: &[u8]) -> Result<()> {
         self.get_writable_handle(handle)?.file.append(data).await

@@ -26,7 +26,7 @@ pub fn get_permissions(inode: &Inode) -> Permissions {
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
-    /// Those of the last reply.
+    /// Those that the kernel has applied.
     pub permissions: Mutex<Permissions>,
     /// Held for writing while a direct change is applied and recorded.
     ordering: RwLock<()>,
@@ -114,15 +114,15 @@ impl Client {
         open.mappings.can_have_dirty_pages(size).then_some(size)
     }
 
-    /// The permissions in the last reply about `inode`, if it is open.
-    pub fn find_reported_permissions(&self, inode: InodeId) -> Option<Permissions> {
+    /// The permissions that the kernel has of `inode`, if it is open.
+    pub fn find_kernel_permissions(&self, inode: InodeId) -> Option<Permissions> {
         Some(*self.0.open_inodes.find(inode)?.mappings.permissions.lock())
     }
 
-    /// The kernel will ignore the last reply about `inode`, and so keep `permissions`.
-    pub fn restore_reported_permissions(&self, inode: InodeId, permissions: Permissions) {
-        if let Some(open) = self.0.open_inodes.find(inode) {
-            *open.mappings.permissions.lock() = permissions;
+    /// Call it for a reply with `inode` that the kernel will not ignore.
+    pub fn record_kernel_permissions(&self, inode: &Inode) {
+        if let Some(open) = self.0.open_inodes.find(inode.id) {
+            *open.mappings.permissions.lock() = get_permissions(inode);
         }
     }
 

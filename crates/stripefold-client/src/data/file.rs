@@ -27,6 +27,8 @@ pub(super) struct File {
     /// Signals a batch that is sealed and whose upload has ended.
     pub batch_ready: Notify,
     pub deferred_create: OnceLock<Arc<DeferredCreate>>,
+    /// Each running write of an unprivileged process holds a clone.
+    pub unprivileged_writes: Arc<()>,
     pub state: Mutex<FileState>,
 }
 
@@ -61,6 +63,7 @@ impl File {
             budget: context.write_budget.create_file_budget(),
             batch_ready: Notify::new(),
             deferred_create: OnceLock::new(),
+            unprivileged_writes: Arc::default(),
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),
@@ -94,7 +97,12 @@ impl File {
 
     /// Returns the batch that takes a change of data, which it dates.
     pub fn open_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
-        self.add_attributes(state, AttributeChanges::default(), true)
+        let should_clear_setid = Arc::strong_count(&self.unprivileged_writes) > 1;
+        self.add_attributes(
+            state,
+            AttributeChanges { should_clear_setid, ..Default::default() },
+            true,
+        )
     }
 
     /// Dates `attributes`, adds them to the open batch and returns it.

@@ -35,6 +35,10 @@ impl OpenFile {
         self.file.deferred_create.get_or_init(|| create);
     }
 
+    pub fn begin_unprivileged_write(&self) -> Arc<()> {
+        self.file.unprivileged_writes.clone()
+    }
+
     /// Later reads see at least the committed state `inode`.
     pub fn revalidate(&self, inode: Arc<Inode>) {
         self.file.revalidate(&inode);

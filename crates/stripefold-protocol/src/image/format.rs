@@ -9,12 +9,11 @@ use crate::metadata::NewInode;
 use crate::{
     AccessRules, Capability, Error, Extent, ExtentData, FileKind, Inode, MAX_FILE_SIZE,
     MAX_INLINE_LENGTH, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES, Name, Result, SETGID_BIT,
-    SecurityXattr, SecurityXattrs, Timestamp, UserCredentials, decode,
+    SETUID_BIT, SecurityXattr, SecurityXattrs, Timestamp, UserCredentials, decode,
 };
 
 /// The limit of a record with its length prefix.
 pub const MAX_IMAGE_RECORD_LENGTH: usize = 512 << 10;
-const SETUID_BIT: u16 = 0o4000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImageInode {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, MODE_MASK, PERMISSION_BITS, SecurityXattr, Timestamp};
+use crate::{Inode, MODE_MASK, PERMISSION_BITS, SETGID_BIT, SETUID_BIT, SecurityXattr, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {
@@ -21,6 +21,9 @@ pub struct AttributeChanges {
     /// Permission bits that replace the access ACL and those of the mode.
     #[serde(default)]
     pub minimal_acl: Option<u16>,
+    /// Clears the setuid bit, and the setgid bit of a group-executable file, unless `mode` is set.
+    #[serde(default)]
+    pub should_clear_setid: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,7 @@ impl AttributeChanges {
             mtime: later.mtime.or(self.mtime.filter(|_| later.write_time.is_none())),
             write_time: later.write_time.or(self.write_time),
             change_time: later.change_time.or(self.change_time),
+            should_clear_setid: later.should_clear_setid || self.should_clear_setid,
             minimal_acl: later
                 .minimal_acl
                 .or(self.minimal_acl.map(|bits| later.mode.unwrap_or(bits))),
@@ -66,6 +70,9 @@ impl AttributeChanges {
             TimeChange::Now => change_time,
             TimeChange::At(time) => time,
         };
+        if self.should_clear_setid {
+            inode.mode &= !(SETUID_BIT | if inode.mode & 0o010 != 0 { SETGID_BIT } else { 0 });
+        }
         inode.mode = self.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
         if let Some(bits) = self.minimal_acl {
             inode.mode = inode.mode & !PERMISSION_BITS | bits & PERMISSION_BITS;

@@ -18,6 +18,7 @@ mod mappings;
 mod moved_directories;
 mod outages;
 mod owned_trees;
+mod permissions;
 mod restarts;
 mod shared_directories;
 mod shared_mapping;

@@ -92,6 +92,21 @@ fn early_creates_have_one_winner_before_and_after_a_split() {
 }
 
 #[test]
+fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name() {
+    if !check_root() {
+        return;
+    }
+    run_rounds(&TestCluster::start(), &[], |[a, b], round| {
+        let script = format!(
+            "mount -o bind,ro . .; cd $PWD; for name in {round}-{{1..3}}; do
+             touch {b:?}/$name; ! dd conv=excl of=$name 2>&1; done"
+        );
+        let output = run_script(a, &format!("unshare --mount bash -ec '{script}'"));
+        assert_eq!(output.matches("File exists").count(), 3, "{output}");
+    });
+}
+
+#[test]
 fn prefetched_source_of_a_rename_shows_the_changes_before_the_call() {
     let cluster = TestCluster::configure().start();
     run_rounds(&cluster, &["fuse_prefetched_lookups"], |directories @ [a, b], round| {

@@ -52,6 +52,10 @@ impl Adapter {
                 self.client.record_access(reply.handle)?;
             }
             self.raise_size(inode).await;
+            // A read from the page cache would return zeros up to the kernel's size.
+            if self.client.has_shrunk(inode) && self.protocol.wait().can_map_direct_handles() {
+                file.flags |= FopenFlags::FOPEN_DIRECT_IO;
+            }
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.
         if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {

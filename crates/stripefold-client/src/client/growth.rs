@@ -1,4 +1,4 @@
-//! Detects that a file is larger than the kernel believes.
+//! Detects that a file is larger or smaller than the kernel believes.
 //!
 //! `splice` and page faults end at the kernel's size without asking for a newer one. The kernel also
 //! pads the last page with zeros. When a reply carries a larger size, it sets the size first and
@@ -14,6 +14,8 @@ use super::Client;
 pub(super) struct Padding {
     /// The kernel's size is at least this, and no padding starts below it.
     start: AtomicU64,
+    /// The kernel's size is at most this.
+    end: AtomicU64,
     has_readers: AtomicBool,
 }
 
@@ -26,7 +28,7 @@ pub struct Growth {
 
 impl Padding {
     pub fn new(size: u64) -> Self {
-        Self { start: AtomicU64::new(size), has_readers: AtomicBool::new(false) }
+        Self { start: size.into(), end: size.into(), has_readers: AtomicBool::new(false) }
     }
 
     pub fn record_reader(&self) {
@@ -40,15 +42,18 @@ impl Padding {
     /// A reply tells the kernel that the file ends at `size`.
     pub fn record_max_size(&self, size: u64) {
         self.start.fetch_min(size, SeqCst);
+        self.end.fetch_max(size, SeqCst);
     }
 
     /// The kernel knows that the file has at least `size` bytes.
     pub fn record_min_size(&self, size: u64) {
         self.start.fetch_max(size, SeqCst);
+        self.end.fetch_max(size, SeqCst);
     }
 
     pub fn record_truncation(&self, size: u64) {
         self.start.store(size, SeqCst);
+        self.end.store(size, SeqCst);
     }
 }
 
@@ -68,6 +73,15 @@ impl Client {
     /// True if a reply with the size of `inode` can expose padding.
     pub fn has_grown(&self, inode: InodeId) -> bool {
         self.find_padding(inode).is_some() && self.find_grown_range(inode).is_some()
+    }
+
+    /// True if the kernel can still have the size that the open file `inode` had before another client
+    /// truncated it. While the file is being written, the kernel ignores each reply with the new size.
+    pub fn has_shrunk(&self, inode: InodeId) -> bool {
+        let file = self.0.open_inodes.find(inode).zip(self.0.files.reopen(inode));
+        file.is_some_and(|(open, file)| {
+            open.padding.end.load(SeqCst) > file.get_overlaid_inode().0.size
+        })
     }
 
     /// `None` if the kernel is known to have the whole size of the open file `inode`.

@@ -141,6 +141,25 @@ fn follower_of_a_growing_file_sees_a_prefix() {
 }
 
 #[test]
+fn read_ends_at_the_remote_truncation_of_a_file_that_is_being_written() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let file = File::create(&a).unwrap();
+    let write = |_, _| std::os::unix::fs::FileExt::write_all_at(&file, b"x", 0).unwrap();
+    repeat_during(2, write, || {
+        for length in [20_000, 10].repeat(30) {
+            let (mut remote_file, expected) = (open_read_write(&b), vec![b'x'; length]);
+            remote_file.write_all(&expected).unwrap();
+            remote_file.set_len(length as u64).unwrap();
+            close_file(remote_file).unwrap();
+            let mut buffer = [0; 30_000];
+            let read_length = rustix::io::read(File::open(&a).unwrap(), &mut buffer).unwrap();
+            assert!(buffer[..read_length] == expected, "read {read_length} of {length} bytes");
+        }
+    });
+}
+
+#[test]
 fn concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -51,6 +51,8 @@ now allow no failure.
 ## Wrong guesses
 
 - A mark of a repeated call was thought safe to expire after `request_timeout`. A call that had waited that long got its second `ESTALE`.
+- A repetition was thought to end within the 1 s without names. With 100 processes queued for the lock it did not, and 4 of 8 bursts
+  waited for a term. The names now stay uncached until the repeated call has sent its change.
 - Dropping a directory's names was thought to prevent further hazards. The attributes in unconfirmed replies made new ones in a split directory.
 - The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of

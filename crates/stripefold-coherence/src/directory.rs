@@ -114,6 +114,8 @@ pub struct Directory {
     pub attribute_grant: Sequence,
     /// No name gets a timeout before this time.
     pub uncached_until: Instant,
+    /// Nor while one of these threads repeats a call, until the paired time.
+    pub repeating_threads: FxHashMap<ThreadId, Instant>,
 }
 
 impl Directory {

@@ -18,6 +18,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A purge that takes longer than this to get the lock is assumed to wait for a GETATTR.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_millis(3);
+/// A repetition can queue for the directory lock for long. It can also end without a request.
+const MAX_REPETITION_DURATION: Duration = Duration::from_secs(30);
 
 impl Coherence {
     /// Call it before answering a GETATTR. Returns when a path walk may use the names in `id`.
@@ -132,8 +134,10 @@ impl Coherence {
             }
             for directory in directories {
                 state.revoke_directory(directory);
-                state.ensure_directory(directory).uncached_until =
-                    self.0.kernel.read_clock() + UNCACHED_DURATION;
+                let (directory, now) =
+                    (state.ensure_directory(directory), self.0.kernel.read_clock());
+                directory.uncached_until = now + UNCACHED_DURATION;
+                directory.repeating_threads.insert(thread, now + MAX_REPETITION_DURATION);
             }
             state.ensure_directory(id).has_deadlocked = true;
         });

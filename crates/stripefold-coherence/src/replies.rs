@@ -105,6 +105,7 @@ impl State {
                 (kind == ReplyKind::Change || request.arrival > directory.change_end)
                     && self.kernel.read_clock() >= directory.uncached_until
             })
+            && !self.has_repeating_thread(directory)
     }
 
     fn grant_entry(

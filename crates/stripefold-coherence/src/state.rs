@@ -157,6 +157,19 @@ impl State {
         self.directories.get(&id).is_none_or(Directory::is_open)
     }
 
+    /// True if a call that has used its repetition can still take the lock of `id`.
+    pub fn has_repeating_thread(&self, id: KernelId) -> bool {
+        let mut threads = self
+            .directories
+            .get(&id)
+            .into_iter()
+            .flat_map(|directory| &directory.repeating_threads);
+        threads.any(|(thread, deadline)| {
+            self.threads.get(thread).is_some_and(|thread| thread.repeated_call.is_some())
+                && self.kernel.read_clock() < *deadline
+        })
+    }
+
     /// The time by which every name timeout that has started so far has ended.
     pub fn compute_expiry_time(&self) -> Instant {
         self.kernel.read_clock() + self.longest_name_timeout + MAX_TICK_DURATION
@@ -341,8 +354,9 @@ impl State {
 
     /// Forgets what has timed out. `first_period` is the result of [`Self::begin_period`].
     pub fn sweep_directory(&mut self, id: KernelId, first_period: u64) {
-        let now = self.kernel.read_clock();
+        let (now, has_repeating_thread) = (self.kernel.read_clock(), self.has_repeating_thread(id));
         let Some(directory) = self.directories.get_mut(&id) else { return };
+        directory.repeating_threads.retain(|_, deadline| has_repeating_thread && now < *deadline);
         self.name_count -= directory.names.extract_if(|_, name| name.period < first_period).count();
         directory.remove_expired_hazards(now);
         let is_in_use = !directory.names.is_empty()
@@ -351,6 +365,7 @@ impl State {
             || directory.change_count > 0
             || directory.change_end >= self.previous_period_start
             || directory.attribute_grant >= self.previous_period_start
+            || has_repeating_thread
             || now < directory.uncached_until;
         if !is_in_use {
             self.directories.remove(&id);

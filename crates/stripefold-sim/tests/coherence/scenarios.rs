@@ -8,7 +8,7 @@ use stripefold_sim::{ClusterOptions, SimulatedCluster};
 use stripefold_sim_platform::Simulation;
 
 use crate::HEALTHY;
-use crate::requests::{Mount, Thread};
+use crate::requests::{Mount, Mutation, Thread};
 use crate::system_calls::Path;
 
 #[test]
@@ -39,5 +39,42 @@ fn late_reply_does_not_create_an_inode_with_revoked_attributes() {
         futures::join!(starved.stat(&path), change_mode).0.unwrap();
         let (_, found) = other.stat(&path).await.unwrap();
         assert_eq!(found, Some((inode, 0o700)), "[stale answer]");
+    });
+}
+
+#[test]
+fn slow_repetition_of_a_change_meets_no_new_hazard() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let mount = Mount::start(&cluster, "mount", HEALTHY.kernel).await;
+        let [changer, reader] = [1, 2].map(|id| Thread::new(id, &mount));
+        let root = mount.kernel.get_inode(InodeId::ROOT.into(), FileKind::Directory);
+        let create_path = |name: &str| Path(root.clone(), Name::new(name.as_bytes()).unwrap());
+        let cache_names = async || {
+            for index in 0..300 {
+                world.sleep(Duration::from_millis(10)).await;
+                reader.stat(&create_path(&index.to_string())).await.unwrap();
+            }
+        };
+        cache_names().await;
+        writer.make_directory(InodeId::ROOT, "first").await.unwrap();
+        // The purge waits for this lock, so the change gets `ESTALE`.
+        let lock = root.lock.write().await;
+        let (start, delay) = (world.now(), Duration::from_secs(5));
+        changer.next_delay.set(delay);
+        let revoke_names_again = async {
+            world.sleep(Duration::from_millis(50)).await;
+            drop(lock);
+            cache_names().await;
+            let _lock = root.lock.write().await;
+            world.sleep(start + delay + Duration::from_millis(100) - world.now()).await;
+            writer.make_directory(InodeId::ROOT, "second").await.unwrap();
+        };
+        let path = create_path("name");
+        let change = changer.change_name(&path, Mutation::Make(FileKind::Directory));
+        futures::join!(change, revoke_names_again).0.unwrap();
+        let stall = world.now() - start - delay;
+        assert!(stall < Duration::from_millis(500), "[stall] the change waited for {stall:?}");
     });
 }

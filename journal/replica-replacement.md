@@ -27,6 +27,7 @@ that is 12 s, while ten simultaneous transfers of 1 GB take 100 s. They would al
 
 ## Left
 
+- No run needed more than 2 GiB of log, and the simulated store reports no size. So only a unit test covers the larger retention.
 - The comparison of these replicas took 90 s at ordinary priority, or 28 MB/s, with 23 s of CPU time on the leader. Each 2 MiB is a chain of thread wake-ups, which a loaded machine delays.
   A leader that has just restarted sends no snapshot until then, and a new replica does not lead.
 - A shard of 23 GB takes over 6 minutes. A disk of 500 GB keeps 31 GB of log, so the node must log less than 80 MB/s in that time.

@@ -132,3 +132,17 @@ impl Lifecycle {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn catch_up_retention_grows_with_the_state_up_to_a_share_of_the_disk() {
+        let disk = DiskSpace { capacity_bytes: 512 << 30, available_bytes: 0 };
+        let limits = LogLimits::new(&Settings::default(), disk);
+        let retentions =
+            [0, 3, 200].map(|state_gib| limits.get_catch_up_retention(state_gib << 30));
+        assert_eq!(retentions, [2 << 30, 12 << 30, 32 << 30]);
+    }
+}

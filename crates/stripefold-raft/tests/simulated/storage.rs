@@ -137,7 +137,7 @@ fn a_snapshot_completes_although_its_receiver_stalls_repeatedly() {
     });
 }
 
-/// The log grows by more than the usual catch-up retention during each transfer.
+/// The follower needs more snapshots than it admits at a time.
 #[test]
 fn a_follower_with_large_snapshots_catches_up_under_load() {
     Simulation::new(1).run(|world| async move {

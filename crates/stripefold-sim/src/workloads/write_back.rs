@@ -2,6 +2,7 @@
 //! while other mounts read the tree. A change that has returned is either visible to every later
 //! call or lost for good. What is lost is a suffix, and it is never announced.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -244,16 +245,19 @@ impl Workload for WriteBack {
                 };
                 let is_announced = mount.lookup(&done_location).await?.is_some();
                 job.lock().is_announced |= is_announced;
-                // A change that returned at the instant at which a lost one did is in the same log.
-                let mut loss_time = None;
-                for (index, Change { location, times, .. }) in changes.iter().enumerate() {
+                // A change that returned at the instant at which a lost one did is in the same log,
+                // unless a split has spread the shared directory over the logs of several shards.
+                let mut loss_times = BTreeMap::<_, Option<Duration>>::new();
+                for (index, Change { location, inode, times, .. }) in changes.iter().enumerate() {
+                    let loss_time =
+                        loss_times.entry(self.is_shared.then(|| inode.get_shard())).or_default();
                     let Some((start, end)) = *times else { break };
                     let is_visible = Self::verify_change(mount, &job, index).await?;
                     assert!(
-                        !is_visible || loss_time != Some(end),
+                        !is_visible || *loss_time != Some(end),
                         "[close-to-open] the change of {location:x?} is saved without its predecessor"
                     );
-                    loss_time = loss_time
+                    *loss_time = loss_time
                         .filter(|time| *time == end)
                         .or((!is_visible && start == end).then_some(end));
                 }

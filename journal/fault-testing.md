@@ -33,3 +33,39 @@ dropped, so a concurrent GETATTR saw no growth and raised the size. It now recor
 padding after the write instead of before it.
 
 With 8 copies of the test running at once, 11 of 24 runs failed before that change and 0 of 48 after it.
+
+## Runs on separate machines
+
+The cluster had 14 virtual machines with 2 cores: 3 metadata nodes, 8 storage nodes and 3 mounts, with a release build, code 4+2,
+`node_out_timeout=20s` and `garbage_retention=2s`. Round trips took 2 ms or more, through tunnels that share the machines' cores. A power
+loss dropped all unsynced writes. The clock uncertainty was 400 ms, and errors were permitted until 3 s after an outage.
+
+Beside `history`, a script on each mount imported, snapshotted, cloned, edited, copied and removed trees. The other mounts checked their
+listings and compared every byte of sampled trees with a model. A new mount then read all remaining trees.
+
+| Faults under load | Errors |
+|---|---|
+| Power loss, pause or partition of one metadata and two storage nodes | none |
+| One metadata node cut off in one direction, or from the mounts only | none |
+| 2% packet loss, with a power loss of a metadata node | none |
+| A storage machine destroyed, and a metadata machine replaced by an empty one | none |
+| `restart-mount` of all mounts; power loss of all nodes at once, for 7 s | none |
+| A mount paused or cut off for up to 40 s, or powered off | none on the other mounts |
+| No metadata majority, or four storage nodes cut off, for 25 s | `EIO`, until 1.1 s after the outage |
+
+Two runs with 157,000 operations, 5,300 tree changes and 29 GB of compared data had no violation of any check and no partial tree, and
+`admin fsck` found no error after each. The longest `history` operation took 2.2 s within the promised limits.
+
+Another run exposed a defect in [times](times.md#one-wrong-clock).
+
+## How the checker orders operations
+
+The checker takes one operation to precede another only in these cases:
+
+- It ended earlier in the same record. A recorder reads the wall clock once, so later steps do not matter.
+- It ended more than `--clock-uncertainty` (250 ms) earlier in another record. This must cover the offset and
+  the drift of the clocks.
+- The second worker had already read a later write of the first. This needs no clock.
+
+A change that failed or has no recorded result may or may not have taken effect. A record is synced before each change is issued,
+so a power loss of the recorder's machine loses at most its latest reads and each worker's last result.

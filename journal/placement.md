@@ -66,3 +66,9 @@ apart. The cluster was healthy after 10 s of virtual time, with no slot moved. I
 - Founding guarded only its own copy of the map. In seed 105 the background map poll of two nodes had
   fetched version 1 from a coordinator that then lost its disk, and they ran that founding while their disks
   held the successor's. Version 1 is no longer served to watchers.
+
+## Reasons for smaller rules
+
+- When a replica moves, a voter that is down is removed just before the learner's promotion, so the group never depends
+  on the new voter.
+- Drains and rebalancing move one slot per group, and only while all its holders are up.

@@ -213,3 +213,8 @@ The lower gain below assumes that only the plain transfers shrink, and the upper
 Partial sums relieve one receiver. But every survivor is a source and a decoder already, so each link carries 8 bytes per restored byte either way.
 A code pays only where the network is the limit. The goal of 25 MB/s needs 1.6 Gbit/s per node, a sixth of a 10 Gbit/s link, and a stripe with one data fragment
 is simply copied. With 1 Gbit/s per node the limit is about 15 MB/s, and a Clay code would be the next step.
+
+## Reasons for smaller rules
+
+- The union of a group's listings may miss m slots, because a committed stripe occupies more than m.
+- A stripe with too few fragments is skipped only if it is unreferenced. Otherwise its slot stays incomplete.

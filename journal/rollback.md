@@ -53,3 +53,10 @@ taken at the same time, and `fsck` names them. Repeated ids, epochs and returnin
   history forked (2 of 400 seeds). A restarted node now gives unlisted storage nodes time to report.
 - A first test hid commits from the storage nodes by blocking links. The simulator delivered those messages after the partition, and the
   cluster refused for the wrong reason. The test now deletes the witnesses' files, and a twin without the mount shows that the cluster then serves.
+
+## Reasons for smaller rules
+
+- The file `NODE_ID-raft-rollback` records a proven rollback, so a restart without the witness changes nothing.
+- All placement epochs move to a new timeline, because the storage nodes' fences can be ahead of the restored epochs.
+- Storage nodes then compare their inventories and keep the slots that they received in the old timeline, because the
+  restored map can list a slot on a node that has given it up.

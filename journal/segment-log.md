@@ -52,3 +52,7 @@ name: a segment header would be one more sync per segment and one sector whose l
 "Valid records follow, so it is corruption" is wrong: sectors of one unsynced batch reach the disk in
 any order. Each header carries the offset that was synced when it was written, and only a later header
 with a greater offset proves corruption.
+
+## Reasons for smaller rules
+
+- Recovery writes the last batch again, because after a failed sync the kernel can still hold pages that it never wrote.

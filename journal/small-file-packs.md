@@ -73,3 +73,9 @@ Three alternating runs on an idle 32-core VM, with files of 16 KiB:
 | Their metadata CPU time, us per create | 660, 692, 709 | 404, 371, 375 |
 
 Such files get a stripe each, so they take three times their size, as in the first release.
+
+## Reasons for smaller rules
+
+- A shard with fewer than 3 replicas grants no credit, because staged data would not survive the loss of a node.
+- Nearly full metadata disks grant none, because inodes and entries need that space.
+- A mount can spend its remaining credit while the storage nodes are down or full. Those files are packed afterwards.

@@ -47,6 +47,11 @@ impl FailedNodes {
         self.failures.lock().clear();
     }
 
+    /// Returns true if `node` was listed.
+    pub fn remove_node(&self, node: NodeId) -> bool {
+        self.failures.lock().remove(&node).is_some()
+    }
+
     pub(crate) fn retain_nodes(&self, nodes: &BTreeSet<NodeId>) {
         self.failures.lock().retain(|id, _| nodes.contains(id));
     }

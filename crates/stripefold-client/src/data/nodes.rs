@@ -390,6 +390,7 @@ impl StorageNodes {
             Some(Error::Timeout) => {}
             Some(Error::Unreachable(_) | Error::WrongNode) => self.suspect(node, Health::Down),
             _ => self.update_node(node.id, |state| {
+                self.outage.record_response(node.id);
                 state.suspicion = None;
                 state.last_response = Some(now);
                 state.latest_answered_start = state.latest_answered_start.max(start);

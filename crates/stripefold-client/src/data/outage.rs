@@ -14,6 +14,16 @@ pub(super) struct StorageOutage {
     writes: FailedNodes,
 }
 
+impl StorageOutage {
+    /// The next failure of `node` starts a new outage, which gets the full timeout.
+    pub fn record_response(&self, node: NodeId) {
+        self.reads.remove_node(node);
+        if self.writes.remove_node(node) {
+            self.writes.clear();
+        }
+    }
+}
+
 impl StorageNodes {
     fn list_suspected_nodes(self: &Arc<Self>) -> BTreeSet<NodeId> {
         let (map, now) = (self.cluster.get_map(), self.runtime.now());

@@ -128,6 +128,31 @@ fn timeout_starts_no_outage_if_the_shard_has_answered_meanwhile() {
 }
 
 #[test]
+fn storage_nodes_that_failed_in_an_earlier_outage_get_the_full_timeout() {
+    run_default_scenario(async |scenario| {
+        let nodes = &scenario.cluster.get_nodes(NodeKind::Storage)[1..];
+        let timeout = scenario.cluster.get_settings().request_timeout;
+        let content = generate_content(2, 100_000);
+        let write_during_outage = async |name: &str, duration| {
+            nodes.iter().for_each(|node| node.machine.kill());
+            let restart = async {
+                scenario.sleep(duration).await;
+                nodes.iter().for_each(|node| node.start());
+                scenario.sleep(Duration::from_secs(3)).await;
+            };
+            let location = create_location(ROOT, name);
+            futures::join!(restart, scenario.a.write_file(&location, &content)).1.map(drop)
+        };
+        write_during_outage("long outage", timeout * 2).await.unwrap_err();
+        assert_eq!(
+            scenario.a.write_file(&create_location(ROOT, "no outage"), &content).await.map(drop),
+            Ok(())
+        );
+        assert_eq!(write_during_outage("short outage", timeout / 3).await, Ok(()));
+    });
+}
+
+#[test]
 fn changes_in_all_shards_fail_at_once_without_a_metadata_majority() {
     for fault in [Fault::Kill, Fault::Pause] {
         check_outage(NodeKind::Metadata, fault, async |Scenario { a, cluster, .. }, _, index| {

@@ -45,3 +45,7 @@ share inode numbers without a lookup; one scenario covers restarts, relays and d
 
 Cross-signing the new authority would save one of three distributions, but the released authority has a path length
 of 0. A renewal with a new id would end every session, and so the locks of running jobs.
+
+## Reasons for smaller rules
+
+- A request for an absent inode is refused, because the inode can be created before the handler runs.

@@ -46,3 +46,12 @@ started a leader search after 150 ms. Checking the connection's suspicion every 
 below 1.55 s. Pinging while idle would remove the rest, at the cost of constant traffic from 2,000 clients.
 A long poll on each follower, which returns when that node is elected, was added later for that purpose
 ([design](../docs/design/client.md#mutations)).
+
+## Reasons for smaller rules
+
+- After a change, other clients get no lease on that directory for a period that grows with each revocation.
+- A file whose commit revokes a lease is excluded from leases until its commits stop, so a growing log does not keep
+  revoking its directory.
+- A renewal lists all pending revocations, so it never extends a mutation's wait for them.
+- A lapsed session is renewed before it carries a mutation, so a client that was paused opens a new session without an
+  error.

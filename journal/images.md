@@ -55,3 +55,8 @@ What remains is one wait for a commit per directory with subdirectories: 314 of 
 
 - `fsck` lists every directory, which would have materialized every clone and snapshot. It now skips lazy directories and reads each image once.
 - The simulator's `clones` workload failed 10 of 27 seeds while `tree remove` ignored hard links into lazy directories.
+
+## Reasons for smaller rules
+
+- A subdirectory's record summarizes its subtree, so a clone's permissions and quota are checked without a walk.
+- A snapshot's image contains the source's ancestors, so the kernel's path walk enforces their modes and ACLs.

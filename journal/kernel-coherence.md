@@ -77,3 +77,10 @@ The right column of the first table also contains other changes, such as exact d
 | `make -j16` of git until it stopped at a missing directory, s | 8.79 (8.22-9.19) | 8.55 (8.37-9.18) |
 
 One build of git sent 6,226 LOOKUP and 7,603 GETATTR requests, against 9,736 and 6,286 in version 1.
+
+## Reasons for smaller rules
+
+- Kernel timeouts stop during a suspend, and all clocks of a virtual machine can stop during its pause. So the mount
+  ends all leases when the sleep hook tells it to, and when the wall clock steps forward.
+- New handles of an open file that another mount has truncated use direct I/O, because no notification lowers the
+  kernel's size.

@@ -51,7 +51,7 @@ this machine. In one, right after the load, our checkpoints waited up to 17 s fo
 | Tombstone counts say nothing about bytes: 3,000 tombstones can hide 180 MB | Sample blocks by offset, and look their keys up |
 | `drop_range` keeps the dropped tables until the next flush | Release the old version explicitly |
 
-**What the damage test on real processes found** ([testing.md](../docs/testing.md#damaged-files)). A block with `EIO` in a metadata node's identity file ended the node at every
+**What the damage test on real processes found** ([long-test-runs.md](long-test-runs.md#damaged-files)). A block with `EIO` in a metadata node's identity file ended the node at every
 start. While writes failed, a metadata node took a new identity at every start, and the stores of those were never removed. Once the test itself was wrong: it damaged a
 second node before the first had noticed a failed flush, and the cluster rightly refused to go on.
 

@@ -9,7 +9,7 @@ These runs are too long for the normal suite. They were made during development,
 | pjdfstest 0.2.2 | Passes 384 of the 385 cases that pass on ext4. `link_count_max` skips itself, because glibc does not know the link limit of a FUSE file system. |
 | fsx 0.3.2, 6,000 operations | No mismatch. |
 | fsx, 1,000,000 operations on 20 files, through 126 rounds that each kill or pause two storage nodes and one metadata node | No mismatch and no failed call, in 17 minutes on a loaded 32-core machine. |
-| The [differential test](../docs/testing.md#the-differential-test), 450 seeds of 500 calls | Every result equals that of ext4. |
+| The differential test, 450 seeds of 500 calls | Every result equals that of ext4. |
 | Lookups of a million files, with `metadata_cache_size=64MiB` | The mount's memory peaks at 218 MiB. |
 
 The million operations and lookups run only on request:
@@ -17,7 +17,11 @@ The million operations and lookups run only on request:
 ```sh
 cargo test --release -p stripefold --test cluster million_fsx -- --ignored
 cargo test -p stripefold --test cluster million_inodes -- --ignored
+STRIPEFOLD_DIFFERENTIAL_SEEDS=100..700 cargo test -p stripefold --test cluster differential
 ```
+
+`STRIPEFOLD_RAFT_SEEDS=0..2000`, `STRIPEFOLD_RACE_SEEDS=500`, `STRIPEFOLD_LISTING_ENTRIES=5000000` and
+`STRIPEFOLD_COHERENCE_SEEDS=1000` enlarge the tests of Raft, namespace races, listings and the kernel's caches.
 
 ## Full-size rebuild tests
 
@@ -36,6 +40,13 @@ These ran on 8 storage nodes (4+2) on one loaded 32-core machine. A stripe count
 
 ## Damaged files
 
+`disk_damage` runs real nodes on a FUSE file system that passes their data directories through. Each case gives one kind of file
+a flipped bit, a truncation, a deletion, an old copy, `EIO` or `ENOSPC`.
+
+```sh
+STRIPEFOLD_DAMAGE_SEED=21 STRIPEFOLD_DAMAGE_COUNT=100 scripts/test heals_every  # 1 to 4 s per case
+```
+
 Seeds 11 to 15 (200 cases per role) and 21 to 24 (150) passed 3,051 cases. Seed 14 ended early, on a mistake of the test that is corrected.
 
 ## Fuzzing
@@ -49,6 +60,12 @@ Seeds 11 to 15 (200 cases per role) and 21 to 24 (150) passed 3,051 cases. Seed 
 | `disk_records` | A log record, store value or record file with a valid checksum, or raw segment bytes; then a restart and reads | | 6,200 | 9,400 |
 
 The libFuzzer figures are from 8 minutes per target (6.5 for `disk_records`) on a busy machine. No process exceeded 110 MiB. The network targets found no failure. The seeded inputs of `disk_records` found five panics on inconsistent records with valid checksums, which are fixed; expect a longer search to find more of that kind.
+
+The seeded inputs are faster than those of libFuzzer, so they also serve as a search:
+
+```sh
+STRIPEFOLD_FUZZ_SEED=1 STRIPEFOLD_FUZZ_COUNT=50 cargo test -p stripefold-sim --test fuzzing
+```
 
 ## The procedures of 0.1.0
 

@@ -29,3 +29,12 @@ The new process first took a new cache id. The shards then saw the mount's own r
 
 The longest `open` during a restart, with a debug build, three runs each, at a load of 46 to 66 on 32 cores: 57 to 68 ms on an empty mount,
 and 555 to 762 ms with 10,000 open and 78,644 recently listed files.
+
+## Reasons for smaller rules
+
+- The gate of name invalidations closes first. They wait for directory locks, which calls hold, and `execve` would wait
+  forever for such a thread.
+- Calls follow, then the returns of lock grants, which write mapped pages back, and then page invalidations, which wait
+  for locked pages.
+- Reads, cached writes and RELEASE are last, because they depend on no other request. GETATTR and blocking lock requests
+  are repeatable, so only their replies pass a gate.

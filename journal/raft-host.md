@@ -49,3 +49,4 @@ at first, see [leader-lease-reads.md](leader-lease-reads.md).
 - A host accepts entries of at most 1/32 of its disk ahead of its checkpoints, so a leader slows down for a follower with a smaller disk.
 - A snapshot chunk may take 30 min while its receiver answers heartbeats, because a large store can halt its writes for minutes.
 - A leader serves for a `lease_term` before a transfer for balance, because its successor would wait for dead clients again.
+- A deleted replica keeps its term, its vote and the end of its log, and accepts no older snapshot or candidate.

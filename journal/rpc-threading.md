@@ -36,3 +36,8 @@ Not tried: aws-lc-rs, which has AVX-512 AES-GCM, and kernel TLS.
 ## Memory per connection
 
 An idle connection takes 26 KiB for both ends together (`examples/loopback.rs`, 2,000 connections).
+
+## Reasons for smaller rules
+
+- Nodes are exempt from a server's request limits, so clients cannot block the traffic that their own requests wait for.
+- A request can take seconds, so silence is measured with pings on the connection instead of per request.

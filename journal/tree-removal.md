@@ -20,3 +20,6 @@ Wall time of the command, with 7 to 30 ms for its process start, on 32 cores wit
 | The same at a 1 ms round trip | 64, 66 and 88 ms |
 | The same, lazy | 14, 17 and 45 ms |
 | 837,550 names, materialized | 218 ms, and deleted within 58 s |
+
+`rmdir` refuses only a mount point of the caller's namespace, and detaches the others. Here the next lookup of the name detaches them. Making that
+lookup in the command took 70 to 340 ms, because the kernel frees all cached dentries of the tree in it.

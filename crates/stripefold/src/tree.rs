@@ -73,8 +73,6 @@ pub fn remove_tree(path: &Path) -> Result<()> {
     }
     let spinner = ProgressBar::new_spinner().with_message("checking permissions");
     let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());
-    // Like `rmdir`, a failed lookup detaches the mounts that other namespaces have in the tree.
-    drop(path.symlink_metadata());
     result.with_context(|| format!("cannot remove {path:?}"))
 }
 

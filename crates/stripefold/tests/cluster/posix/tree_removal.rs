@@ -179,9 +179,9 @@ fn mount_of_another_namespace_is_detached_as_by_rm_and_keeps_its_files() {
             r#"mkdir -p tree/mountpoint source; echo data > source/file
             coproc unshare --mount sh -ec 'mount --bind source tree/mountpoint; echo
                 read line; grep -c "$PWD/tree" /proc/self/mountinfo || true; read line'
-            read <&${{COPROC[0]}}; {command} tree
+            read <&${{COPROC[0]}}; {command} tree; test ! -e tree
             echo >&${{COPROC[1]}}; read mount_count <&${{COPROC[0]}}; echo >&${{COPROC[1]}}; wait
-            test ! -e tree; echo $mount_count $(< source/file)"#
+            echo $mount_count $(< source/file)"#
         );
         assert_eq!(run_cli_script(directory, &script), "0 data", "{command}");
     }

@@ -18,9 +18,15 @@ pub struct Worker<'a, S = &'static str> {
     backoff: Backoff,
 }
 
+fn count_failures(task: &'static str, count: u64) {
+    metrics::counter!("stripefold_worker_failures_total", "task" => task).increment(count);
+}
+
 impl<'a> Worker<'a> {
     /// `task` labels the metric, and completes the log message "cannot ...".
     pub fn new(runtime: &'a Runtime, task: &'static str) -> Self {
+        // An alert on the rate misses the first failure of a counter that starts at 1.
+        count_failures(task, 0);
         Self { runtime, task, subject: "", backoff: DEFAULT_BACKOFF }
     }
 
@@ -64,7 +70,7 @@ impl<S: Display> Worker<'_, S> {
     }
 
     fn record_failure(&mut self, error: &Error) -> Duration {
-        metrics::counter!("stripefold_worker_failures_total", "task" => self.task).increment(1);
+        count_failures(self.task, 1);
         let description = format!("{} {}", self.task, self.subject);
         let is_first = !self.backoff.has_failed();
         let delay = self.backoff.record_failure();

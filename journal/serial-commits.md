@@ -39,6 +39,55 @@ search wakes another worker. So the worker now polls Tokio's epoll descriptor, a
 
 A process polls only while four of five commits are alone and within 5 ms of each other, and half of the machine's cores are idle.
 
+All further figures are from an idle 32-core VM with Linux 6.18, in alternating runs with thin LTO. The tree has the names and sizes of
+Linux's `drivers/usb` (871 entries). CPU times are those of the whole cluster.
+
+| | `--busy-poll 0s` | Default |
+|---|---|---|
+| untar, us per entry | 2598, 2899, 3183 | 1986, 2306, 2150 |
+| **Its CPU time, s** | 2.9, 3.2, 3.5 | **12.0, 14.0, 13.3** |
+| Creates per s, 1 thread | 419, 394, 387 | 610, 508, 517 |
+| 4 threads | 700, 812, 806 | 1019, 857, 955 |
+| 64 threads | 5042, 5834, 5541 | 5340, 5237, 5259 |
+| Their CPU time, s | 18.8, 19.3, 19.2 | 18.8, 19.6, 19.3 |
+| CPU time of 2 idle seconds, ms | 110, 140, 150 | 120, 160, 130 |
+| untar on 2 cores, where nothing polls | 2590, 2161, 2224 | 2510, 2766, 2289 |
+| untar on 8 cores | 2287, 2185, 2285 | 2470, 2757, 2102 |
+
+So a quarter of the time costs four times the CPU time, on cores that were idle. It is the default because a job waits for the wall time.
+
+## The other changes, each by itself
+
+| Change | Without | With |
+|---|---|---|
+| A recursive command gets write leases 100 ms after another mount's change, instead of 4 s. `chown -R` of a fresh tree, us per entry, on two VMs | 861, 1100 | 137, 149, 147 |
+| The same for `rm -rf`, together with polling after FORGET | 873, 902 | 222, 231, 232 |
+| Polling, for these two | 147; 231 | 106; 167 |
+| The FUSE reader invalidates pages itself. Median us per SQLite select, interleaved on the loaded VM | 426 | 246 |
+
+[streams.md](streams.md#why-7573d55-wrote-one-stream-faster) has the changes for streams.
+
+## Results and rooflines
+
+| us per entry; pip in ms | untar | `cp -a` | `git checkout` | `rsync -a` | `pip install` |
+|---|---|---|---|---|---|
+| Stripefold | 2003, 2033, 2031 | 1787, 1949, 2046 | 1853, 2095, 1881 | 3563, 3995, 3656 | 2077, 2306, 2113 |
+| MooseFS | 2742, 2984, 2824 | 2302, 2524, 2533 | 2592, 2756, 2717 | 5397, 5469, 5539 | 3530, 3608, 3291 |
+
+A FUSE request that does no work takes 35 us there, mostly to wake the caller's halted core. A quorum's sync takes 375 us, which is half of
+what untar saves per entry on tmpfs. **Every target below is missed.**
+
+| Median us per item | 0.1.0 | Now | Target | Roofline |
+|---|---|---|---|---|
+| untar | | 2,031 | 1,412 | 1,100 for 2 syncs and 10 requests; 1,660 with the 280 of each commit's messages |
+| `chown -R` of a built git tree, 5,770 entries | 836, one run | 122 | 84 | 70 for 2 requests. Files with several links still take a commit each |
+| `rm -rf` of it | 974, one run | 214 | 97 | 35 for 1 request on Linux 7.3, where the small tree took 79. On 6.18 probably 105, with a GETATTR and a GETXATTR of the directory; not counted there |
+| SQLite select | 3,791 | 301 | 190 | 210 for 4 locks, a GETATTR and the READ of the page that [`fstat` drops](mappings.md#finding-dirty-pages) |
+| WAL insert, `synchronous=full` | 10,551 | 1,271 | 528 | 690 for 9 requests and 1 sync; 970 with the messages |
+
+At a round trip of 20 ms nothing polls, so the counts of round trips did not improve. Under load, untar took 3.6 instead of 3.15: 0.3 for the
+3 ms of each commit beyond its messages, 0.04 for files over 64 KiB and 0.02 for the mount's first write.
+
 ## Wrong guesses
 
 - **That a log batch which overlaps the next shows concurrency.** The slowest follower overlaps even for one client, stopped polling, and fell further behind. A batch of several entries is the signal now.

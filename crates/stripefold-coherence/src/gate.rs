@@ -102,7 +102,12 @@ impl Coherence {
 
     /// Fails with `Stale` if the call of `thread` can hold the lock of `id` and the kernel would repeat
     /// it. If `is_overdue`, it also fails when in doubt.
-    fn release_lock(&self, thread: ThreadId, id: KernelId, is_overdue: bool) -> Result<()> {
+    pub(crate) fn release_lock(
+        &self,
+        thread: ThreadId,
+        id: KernelId,
+        is_overdue: bool,
+    ) -> Result<()> {
         let system_call = self.0.threads.read_system_call(thread);
         let is_first_attempt = self.is_first_attempt(thread, system_call);
         let is_released = match system_call {
@@ -147,8 +152,10 @@ impl Coherence {
     /// Call it before any request of `thread` is answered with `ESTALE`.
     pub fn record_repetition(&self, thread: ThreadId) {
         let system_call = self.0.threads.read_system_call(thread);
-        if let Some(thread) = self.0.state.lock().threads.get_mut(&thread) {
-            thread.repeated_call = Some(system_call);
+        let mut state = self.0.state.lock();
+        let start = state.sequence;
+        if let Some(thread) = state.threads.get_mut(&thread) {
+            (thread.repeated_call, thread.repetition_start) = (Some(system_call), start);
         }
     }
 

@@ -10,6 +10,7 @@ mod directory;
 mod gate;
 mod handover;
 mod kernel;
+mod moved_sources;
 mod replies;
 mod state;
 mod system_calls;

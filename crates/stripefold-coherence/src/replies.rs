@@ -221,7 +221,7 @@ impl State {
     /// Returns false if `validity` does not let the kernel hold the name until `deadline`.
     pub fn record_name(
         &mut self,
-        (directory, name): &Location,
+        location @ (directory, name): &Location,
         entry: Option<Entry>,
         validity: &Validity,
         deadline: Instant,
@@ -236,6 +236,7 @@ impl State {
             return false;
         };
         self.leases.entry(lease).or_default().directory = Some(*directory);
+        entry.into_iter().for_each(|entry| self.record_leased_location(entry.inode, location));
         let record = LeasedName { lease, entry, deadline, period: self.period };
         let previous = self.ensure_directory(*directory).names.insert(name.clone(), record);
         self.name_count += usize::from(previous.is_none());

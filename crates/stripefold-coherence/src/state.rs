@@ -12,6 +12,7 @@ use stripefold_protocol::{InodeId, Name};
 
 use crate::aliases::{Aliases, MoveAttempt};
 use crate::directory::{Directory, Expiry, Hazard, HazardKind, Sequence};
+use crate::moved_sources::LookupHistory;
 use crate::{KernelId, Location, Notifications, SystemCall, ThreadId};
 
 /// The kernel rounds a timeout up to its timer tick.
@@ -79,6 +80,14 @@ pub struct Thread {
     /// The directory of its last LOOKUP.
     pub last_lookup: Option<KernelId>,
     pub move_attempt: Option<MoveAttempt>,
+    #[serde(skip)]
+    pub lookups: Option<LookupHistory>,
+    /// When `repeated_call` was set.
+    #[serde(skip)]
+    pub repetition_start: Sequence,
+    /// The last LOOKUP that found nothing, and that one of another name has followed.
+    #[serde(skip)]
+    pub failed_lookup: Sequence,
 }
 
 impl Thread {
@@ -113,6 +122,8 @@ pub struct State {
     pub last_change_time: Option<Instant>,
     /// The leased names of all directories.
     pub name_count: usize,
+    /// The last name of each inode that got a timeout, and the period of that reply.
+    pub leased_locations: FxHashMap<InodeId, (Location, u64)>,
     pub longest_name_timeout: Duration,
     pub period: u64,
     /// The end of each recent period, the latest last.
@@ -134,6 +145,7 @@ impl State {
             aliases: Aliases::default(),
             mutex_holder_count: 0,
             name_count: 0,
+            leased_locations: FxHashMap::default(),
             longest_name_timeout: Duration::ZERO,
             period: 0,
             period_ends: VecDeque::new(),
@@ -349,7 +361,9 @@ impl State {
         self.period_ends.push_back(now);
         let timeout = self.longest_name_timeout + MAX_TICK_DURATION;
         while self.period_ends.pop_front_if(|end| *end + timeout <= now).is_some() {}
-        self.period - self.period_ends.len() as u64
+        let first_period = self.period - self.period_ends.len() as u64;
+        self.leased_locations.retain(|_, (_, period)| *period + 1 >= first_period);
+        first_period
     }
 
     /// Forgets what has timed out. `first_period` is the result of [`Self::begin_period`].

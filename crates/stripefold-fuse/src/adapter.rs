@@ -33,7 +33,8 @@ use crate::rename_lookups::RenameLookups;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
 
-const MAX_CREATE_ATTEMPTS: usize = 8;
+/// An early create can have used the one repetition of the call, so the last failure reaches the caller.
+const MAX_CREATE_ATTEMPTS: usize = 32;
 
 pub struct Adapter {
     pub client: Client,
@@ -207,7 +208,8 @@ impl Adapter {
         request: &Request,
         location: Location,
     ) -> Result<LookupReply> {
-        let reply = self.resolve_name(caller, request, &location).await?;
+        let (reply, is_target) = self.resolve_name(caller, request, &location).await?;
+        let reply = self.coherence.hide_moved_source(request, &location, reply, is_target).await?;
         if let LookupReply::Found(entry) = &reply {
             self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
             self.announce_growth(entry.attributes.inode.id).await;

@@ -32,7 +32,7 @@ struct CallRecord {
     check: PermissionCheck,
     prefetch: Option<Prefetch>,
     /// The first name that the call has looked up, which is a regular file.
-    source: Option<(Name, InodeId)>,
+    source: Option<Name>,
 }
 
 #[derive(Default)]
@@ -74,13 +74,13 @@ impl Adapter {
         }
     }
 
-    /// The answer to a LOOKUP.
+    /// Returns the answer to a LOOKUP, and true if its name is known to be the target of a rename.
     pub async fn resolve_name(
         &self,
         caller @ (thread, _): CallerIds,
         request: &Request,
         (id, name): &Location,
-    ) -> Result<LookupReply> {
+    ) -> Result<(LookupReply, bool)> {
         let directory = self.coherence.get_inode_id(*id);
         self.early_creates.wait_for_name(directory, name).await;
         let call =
@@ -89,11 +89,11 @@ impl Adapter {
             self.coherence.extend_permission_check(&mut call.check, request, *id).then_some(call)
         });
         let Some(mut call) = call else {
-            return self.lookup_unless_creating(caller, directory, name).await;
+            return Ok((self.lookup_unless_creating(caller, directory, name).await?, false));
         };
         // Only a rename looks up another name after a regular file.
-        if let Some((_, source)) = call.source.take_if(|(source, _)| source != name) {
-            return self.lookup_rename_target(caller, directory, name, source).await;
+        if call.source.take_if(|source| source != name).is_some() {
+            return Ok((self.lookup_rename_target(caller, directory, name).await?, true));
         }
         let inode = match call.prefetch.take().filter(|prefetch| prefetch.0 == *name) {
             Some(prefetch) => *prefetch.1.wait().await,
@@ -110,10 +110,10 @@ impl Adapter {
         if let LookupReply::Found(entry) = &reply
             && entry.attributes.inode.kind == FileKind::Regular
         {
-            call.source = Some((name.clone(), entry.attributes.inode.id));
+            call.source = Some(name.clone());
             self.rename_lookups.update_thread(thread, |record| record.call = Some(call));
         }
-        Ok(reply)
+        Ok((reply, false))
     }
 
     async fn lookup_rename_target(
@@ -121,7 +121,6 @@ impl Adapter {
         caller @ (thread, ids): CallerIds,
         directory: InodeId,
         name: &Name,
-        source: InodeId,
     ) -> Result<LookupReply> {
         // The kernel checks the owner of a replaced file only if it knows that file.
         let can_replace_any_file =
@@ -129,16 +128,7 @@ impl Adapter {
                 parent.mode & STICKY_BIT == 0 || ids.is_some_and(|(uid, _)| uid == parent.uid)
             });
         if !can_replace_any_file || !self.processes.is_renaming_without_dentry(thread) {
-            let reply = self.client.lookup(directory, name).await?;
-            // If another mount has just made the same rename, the kernel would take the two names for
-            // hard links, and report success without a RENAME.
-            let has_source_moved = matches!(&reply, LookupReply::Found(entry) if {
-                let inode = &entry.attributes.inode;
-                inode.id == source && inode.link_count == 1
-            });
-            if !has_source_moved {
-                return Ok(reply);
-            }
+            return self.client.lookup(directory, name).await;
         }
         metrics::counter!("stripefold_fuse_skipped_lookups_total").increment(1);
         Ok(LookupReply::Absent(Default::default()))

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Barrier;
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -14,6 +15,10 @@ use crate::harness::{TestCluster, get_mount_isolation, wait_until};
 
 const THREAD_COUNT: usize = 6;
 const MIN_ROUND_COUNT: usize = 10;
+
+fn can_read_threads() -> bool {
+    rustix::process::geteuid().is_root() && get_mount_isolation().is_none()
+}
 
 /// Runs `action` at once on threads that alternate between `directories`.
 fn run_on_all_threads<T: Send>(
@@ -37,7 +42,6 @@ fn run_on_all_threads<T: Send>(
 fn run_rounds(cluster: &TestCluster, metrics: &[&str], run_round: impl Fn(&[PathBuf; 2], usize)) {
     let directories = cluster.get_mounts().map(|mount| mount.join("shared"));
     fs::create_dir_all(&directories[0]).unwrap();
-    let can_read_threads = rustix::process::geteuid().is_root() && get_mount_isolation().is_none();
     let change_directory = |index: usize, _| {
         let path = directories[index].join(format!("symlink-{index}"));
         std::os::unix::fs::symlink("target", &path).unwrap();
@@ -51,7 +55,7 @@ fn run_rounds(cluster: &TestCluster, metrics: &[&str], run_round: impl Fn(&[Path
             round_count += MIN_ROUND_COUNT;
             let is_counted =
                 |name| cluster.read_metric("mount-0", &format!("stripefold_{name}")) >= 10.0;
-            !can_read_threads || metrics.iter().all(is_counted)
+            !can_read_threads() || metrics.iter().all(is_counted)
         })
     });
 }
@@ -202,4 +206,33 @@ fn unlinks_that_are_written_back_are_visible_on_both_mounts() {
             assert!(!b.exists());
         }
     });
+}
+
+#[test]
+fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost() {
+    if !can_read_threads() {
+        return;
+    }
+    let cluster = TestCluster::configure().start();
+    let directories @ [a, _] = &cluster.get_mounts();
+    fs::create_dir(a.join("queue")).unwrap();
+    for round in 0..32 {
+        let source = format!("{}-{round}", ["queue/source", "source"][round % 2]);
+        let target = format!("target-{round}");
+        let rename_on_all_threads = |flags| {
+            run_on_all_threads(directories, |directory, index| {
+                // Some of these offsets put one mount's commit between the LOOKUPs of the other.
+                thread::sleep(Duration::from_micros((index * round * round * 5) as u64));
+                let [source, target] = [&source, &target].map(|name| directory.join(name));
+                renameat_with(CWD, source, CWD, target, flags).map_err(io::Error::from)
+            })
+        };
+        save_file(a.join(&source), "first").unwrap();
+        assert_one_winner(rename_on_all_threads(RenameFlags::empty()), libc::ENOENT);
+
+        save_file(a.join(&source), "second").unwrap();
+        rename_on_all_threads(RenameFlags::EXCHANGE).into_iter().for_each(Result::unwrap);
+        assert_eq!(fs::read_to_string(a.join(&target)).unwrap(), "first", "round {round}");
+        assert_one_winner(rename_on_all_threads(RenameFlags::empty()), libc::ENOENT);
+    }
 }

@@ -1,0 +1,32 @@
+# A rename with two winners
+
+## Problem
+
+The kernel resolves the source of a rename and then its target. If another mount makes the same rename in between, both names
+seem to be links of one inode, and `vfs_rename` returns 0 without a request. Two workers then claim one job, and an exchange is lost.
+The simulator has no kernel, so it could not show that.
+
+Two mounts, each call delayed by 0 to 10 ms, on a machine with a load of about 180. Wrong rounds:
+
+| Calls | Before | After |
+|---|---|---|
+| `rename(a/N, b/N)` onto an existing file, 8 threads | 15 of 147 | 0 of 181 |
+| Onto an existing file in the same directory | 18 of 144 | 0 of 158 |
+| A directory within its parent | 29 of 158 | 0 of 173 |
+| 4 exchanges of two files | 159 of 439 | 0 of 234 |
+| The kernel has cached the source | 5 of 150 | 0 of 750 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Answer "absent" if the target is the source of the same call | Built first, for one directory. The kernel repeats a failed revalidation, which then found the file. An exchange needs a target |
+| **Answer with what the source's name refers to now** | That is the state before the other mount's call, for a rename and an exchange. It needs proof that both LOOKUPs are of one call |
+| **Without that proof, answer `ESTALE`** | It is right for a source and a target, and the repeated call looks up both. It needs the last leased name of each inode |
+| `ESTALE` for every recently renamed inode | Not built: each write-then-rename onto one name would repeat |
+| A second kernel id for the file | Not built: only directories have aliases, and a file would get two page caches |
+
+## A wrong guess
+
+At first the cached source still had two winners in 28 of 300 rounds. A repeated call that fails with `ENOENT` sends no request that ends it,
+so the loser's next rename counted as a repetition, and got no `ESTALE`. A LOOKUP of another name after an absent one now ends it.

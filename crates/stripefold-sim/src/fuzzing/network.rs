@@ -24,14 +24,14 @@ const MAX_SEEDS_PER_METHOD: usize = 64;
 /// In the first byte of a request input: use the admin role, or leave a client's sequence alone.
 const VARIANT_BIT: u8 = 0x80;
 
-/// Returns the method, message and payload of each whole frame.
-fn split_frames(stream: &[u8]) -> Vec<(u16, &[u8], &[u8])> {
+/// Returns the call id, method, message and payload of each whole frame. A response has no method.
+fn split_frames(stream: &[u8]) -> Vec<(u64, u16, &[u8], &[u8])> {
     let mut rest = stream.get(GREETING_LENGTH..).unwrap_or_default();
     let read_frame = || {
         let mut header = rest.split_off(..HEADER_LENGTH)?;
-        let (_kind, method, _call_id) = (header.get_u8(), header.get_u16_le(), header.get_u64_le());
+        let (_kind, method, call_id) = (header.get_u8(), header.get_u16_le(), header.get_u64_le());
         let message = rest.split_off(..header.get_u32_le() as usize)?;
-        Some((method, message, rest.split_off(..header.get_u32_le() as usize)?))
+        Some((call_id, method, message, rest.split_off(..header.get_u32_le() as usize)?))
     };
     std::iter::from_fn(read_frame).collect()
 }
@@ -56,7 +56,7 @@ pub fn collect_requests(fixture: &Fixture, roles: &[Role]) -> Vec<Vec<u8>> {
     let mut seeds = BTreeMap::<u16, Vec<Vec<u8>>>::new();
     for recording in fixture.recordings.lock().iter().filter(|item| roles.contains(&item.role)) {
         let variant = if recording.role == Role::Admin { VARIANT_BIT } else { 0 };
-        for (method, message, payload) in split_frames(&recording.sent.lock()) {
+        for (_, method, message, payload) in split_frames(&recording.sent.lock()) {
             let mut seed = vec![find_node_index(fixture, &recording.address) | variant];
             seed.put_u16_le(method);
             seed.put_u16_le(payload.len() as u16);
@@ -74,8 +74,11 @@ pub fn collect_requests(fixture: &Fixture, roles: &[Role]) -> Vec<Vec<u8>> {
 pub fn collect_responses(fixture: &Fixture) -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for recording in fixture.recordings.lock().iter() {
-        for (method, message, _) in split_frames(&recording.received.lock()) {
-            seeds.push([&method.to_le_bytes(), message].concat());
+        let methods: BTreeMap<_, _> = (split_frames(&recording.sent.lock()).into_iter())
+            .map(|(call_id, method, ..)| (call_id, method.to_le_bytes()))
+            .collect();
+        for (call_id, _, message, _) in split_frames(&recording.received.lock()) {
+            seeds.extend(methods.get(&call_id).map(|method| [&method[..], message].concat()));
         }
     }
     seeds.retain(|seed| decode_response(seed));

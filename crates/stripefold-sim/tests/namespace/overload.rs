@@ -10,10 +10,10 @@ use crate::*;
 
 const MOUNT_COUNT: u32 = 100;
 const WORKERS_PER_MOUNT: u32 = 16;
-const NODE_COUNT: u32 = 3;
+const MACHINE_COUNT: u32 = 3;
 const PACKETS_PER_SECOND: u32 = 1000;
 /// The rate of creates that fills the machines with one packet per request, and with nothing else.
-const UNBATCHED_CAPACITY: u32 = NODE_COUNT * PACKETS_PER_SECOND / 2;
+const UNBATCHED_CAPACITY: u32 = MACHINE_COUNT * PACKETS_PER_SECOND / 2;
 /// More than twice what the cluster completes with shared packets.
 const OFFERED_RATE: u32 = 6 * UNBATCHED_CAPACITY;
 const STORM_DURATION: Duration = Duration::from_secs(10);
@@ -34,7 +34,7 @@ fn run_storm(inject_fault: impl Fn(&SimulatedCluster)) -> StormOutcome {
     let count_elections = || counters.get_total("stripefold_raft_elections_won_total");
     Simulation::new(0).run(async |world| {
         let options = ClusterOptions {
-            metadata_node_count: NODE_COUNT as usize,
+            metadata_node_count: MACHINE_COUNT as usize,
             storage_node_count: 6,
             ..ClusterOptions::default()
         };
@@ -107,16 +107,20 @@ fn commits_renew_no_grant_while_the_shard_has_space() {
     let counters = CounterTotals::default();
     let _recorder = metrics::set_default_local_recorder(&counters);
     run_default_scenario(async |scenario| {
-        let Scenario { cluster, a, .. } = scenario;
+        let cluster = &scenario.cluster;
         for node in cluster.get_nodes(NodeKind::Metadata) {
             node.machine.get_disk().set_capacity(1 << 30);
+            // A node divides its disk when it starts.
+            node.start();
         }
-        scenario.sleep(Duration::from_secs(3)).await;
+        scenario.sleep(Duration::from_secs(5)).await;
+        cluster.wait_until_healthy(Duration::from_secs(30)).await;
         // After these sessions, a grant is smaller than one commit.
         let request = OpenSession { shard: ROOT.get_shard(), client: Default::default() };
         for _ in 0..200 {
             cluster.call_leader(request.shard, &request).await.unwrap();
         }
+        let a = cluster.add_mount("last").await;
         for index in 0..20 {
             let file =
                 a.create_exclusively(&create_location(ROOT, index.to_string())).await.unwrap();

@@ -33,6 +33,8 @@ const MAX_WALK_BATCH_WEIGHT: i64 = 512 << 10;
 /// After misses of the files of so many writers, those of all writers are prefetched.
 const MAX_WRITER_COUNT: usize = 3;
 const MAX_CANDIDATE_COUNT: usize = 4096;
+/// Each miss pays for listing this many candidates again.
+const CANDIDATES_PER_MISS: usize = 64;
 const MAX_DIRECTORY_COUNT: usize = 256;
 /// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -60,6 +62,8 @@ struct Directory {
     is_exhausted: bool,
     /// The files to prefetch, the next one last.
     candidates: Vec<InodeId>,
+    /// The misses until `candidates` may be listed again.
+    remaining_miss_count: usize,
     /// Those of the missed files. In a shared directory, a reader often needs one machine's outputs.
     writers: Vec<SessionId>,
 }
@@ -232,9 +236,16 @@ impl Context {
                 if let Some(writer) = directory.find_other_writer(inode) {
                     directory.writers.push(writer);
                     directory.candidates.clear();
+                    directory.remaining_miss_count = 0;
                 }
-                if should_prefetch && directory.candidates.is_empty() {
+                directory.remaining_miss_count = directory.remaining_miss_count.saturating_sub(1);
+                if should_prefetch
+                    && directory.candidates.is_empty()
+                    && directory.remaining_miss_count == 0
+                {
                     directory.candidates = self.list_candidates(shard, inode.parent, inode.id);
+                    directory.remaining_miss_count =
+                        directory.candidates.len() / CANDIDATES_PER_MISS;
                 }
                 should_prefetch
             }

@@ -2,47 +2,78 @@
 
 ## Problem
 
-With 8 threads on each of two mounts, a write and rename in one directory took 89 round trips. The kernel serializes the threads
-of a mount, so each waits for 8 times what runs under the lock:
+The kernel serializes a mount's changes of one directory. With 4 mounts and 4 directories, the rate is at most 16 divided by the time
+under that lock. Write-then-rename and unlink had also become a fifth slower than in the first release.
 
-| Under the lock | Round trips per file |
+`perf record -e fuse:fuse_request_send -e lock:contention_begin -e lock:contention_end` on the benchmark shows that time. The table has
+mean microseconds of one run with 64 threads, on an idle 32-core VM with Linux 6.18:
+
+| Under the lock | First release | Before these changes | After |
+|---|---|---|---|
+| Create: GETATTR, LOOKUP, CREATE | 200, 540, 2,750 | 260, 320, 3,140 | 170, 260, 220 |
+| Rename: 2 LOOKUPs, GETATTRs, RENAME | 1,130, 190, 2,130 | 1,490, 360, 2,620 | 440, 310, 2,830 |
+| Unlink: LOOKUP, GETATTR, UNLINK | 530, 160, 1,670 | 800, 180, 2,130 | 170, 150, 170 |
+
+**The regression was not mainly the extra requests.** [Exact directory times](times.md) add one GETATTR under the lock per rename on this kernel, which
+is 4% of its time. Most of the loss was that each lookup took 0.2 ms longer and each commit 0.4 to 0.5 ms. That was not bisected, and the commit is still as slow.
+
+## Changes
+
+| Change | Gain by itself, per second unless stated |
 |---|---|
-| Permission checks: a GETATTR for the create and two for the rename | 3, since [directory times are exact](times.md) |
-| LOOKUP of the temporary name twice, and of the final name | 3 |
-| Two commits | 4, or 3 with [early replies](early-replies.md) |
+| Answer a GETATTR from the `Attributes` lease if `/proc/TID/syscall` shows a call that returns no times | 89 and 102 round trips to 65 and 62 |
+| Answer the LOOKUP before `O_EXCL` as absent, if `/proc/TID/stack` shows the last component | Creates 4,389, 3,958, 4,094 to 4,431, 4,621, 4,352 |
+| Answer CREATE at once without timeouts. `open` then sends a GETATTR outside the lock, which waits for the commit and carries its error | Creates 4,434, 3,732, 3,883 to 5,743, 5,184, 5,224. Write-then-rename 1,937, 1,827, 1,949 to 2,487, 2,260, 2,328 |
+| Read a rename's source during its path walk | Write-then-rename to 2,570, 2,338, 2,449 |
+| Answer the LOOKUP of a rename's target as absent | Write-then-rename to 2,809, 2,459, 2,519. The last three together: 51 round trips to 26 |
+| [Removal leases](../docs/design/write-leases.md) on blocks of reserved inode numbers | Unlinks 5,143, 4,665, 5,040 to 10,648, 9,141, 9,647 |
+| Fetch the block's files after the grant | Unlinks to 20,277 and 22,504 |
+| Keep two FUSE readers after a backlog | Creates 10 to 12%, write-then-rename 9 to 12%, unlinks 12 to 20%. Warm reads gain 8 to 15% with 16 threads and lose 1 to 17% with one |
+| Count concurrent misses of an early reply once, and keep prefetched names at a sweep | 26 round trips to 23.4 (one run) |
+| A prefetch does not suspend early replies | To 22.4 and 22.6 |
+| Each early reply offsets a later suspension | To 21.0, 21.2 and 21.3, together with other changes of that day |
 
-The commits alone make 24. Less needs a wait outside the lock.
+## Result
 
-## Options
+Three alternating runs of 2 s. "Off" is the same binary without early creates, the two rename changes, removal leases and the second reader.
 
-| Option | Result |
-|---|---|
-| Answer a GETATTR from the `Attributes` lease if `/proc/TID/syscall` shows a call that returns no times | **Kept.** 89 and 102 before, 65 and 62 after, at 20 ms. Any doubt takes the exact path |
-| Answer the LOOKUP of a changing call without asking | Not built. The request does not show whether it is the last component, and a wrong answer for another one fails the call |
-| Tell the last component from `/proc/TID/stack` | **Kept for `O_EXCL`**, if the caller may write to the directory. On loopback 4,389, 3,958, 4,094 creates per s before and 4,431, 4,621, 4,352 after. Without root, or with other function names, the shard is asked |
-| The same for `unlink` and `rename`, from the last known entry | Not built. The kernel would drop a link of the wrong inode, or skip a rename of two names that seem to be one file |
-| Lease a range of name hashes | Not built. Both mounts' names fall into every range, so each create would revoke one |
-| Lease the whole directory to the mounts in turn | Not built. 16 threads times two commits are 48, the same as 8 threads with their lookups |
-| Lease the one name that a mount has created | Not built. It is exact, and would save 1 of 7 |
-| Keep a random temporary name in the shard of its final name | Impossible: the final name is unknown at the create. Names with a [known suffix](../docs/design/metadata.md#namespace) already stay |
-| Answer an unlink before the inode's shard has dropped the link | Not built. `fstat` would show the old link count. Only the files from before a split, at most `directory_split_entries`, cross shards |
-| Answer `ESTALE` and wait in the repeated path walk | Not built. A committed change could report a failure |
+| Per second | First release | Off | Now | MooseFS | Ratio of medians; target 2 |
+|---|---|---|---|---|---|
+| Create | 4,158, 4,404, 4,151 | 3,923, 3,794, 3,815 | 5,866, 5,637, 5,880 | 3,429, 3,491, 3,187 | 1.71 |
+| Write-then-rename | 2,093, 2,272, 2,242 | 1,858, 1,739, 1,833 | 2,948, 2,784, 2,837 | 2,623, 3,210, 3,308 | 0.88 |
+| Unlink | 5,679, 6,336, 6,105 | 4,768, 4,605, 4,827 | 26,145, 25,893, 25,650 | 15,481, 14,701, 15,069 | 1.72 |
 
-## Traps
+At a round trip of 1 ms, one run gave 3,568, 1,698 and 17,465 against the first release's 2,082, 1,004 and 2,589.
+A run of 10 s, in which the directories split, gave 5,328, 2,906 and **only 4,067 unlinks** against 4,077, 2,059 and 3,409.
 
-The call number in `/proc/TID/syscall` can mislead. That of `fstat64` in a 32-bit program is `removexattr` on x86-64, and an `io_uring`
-worker has the registers of the thread that created it. Both have a stack pointer below 2^32, so such a line counts as unknown.
-
-## What remains on loopback
-
-Of the sampled time under the lock, LOOKUPs took 21 to 25%, GETATTRs about 5% and commits the rest. A timeout for a hot directory's attributes would
-save the GETATTRs, but no notification invalidates only the times, so `stat` would miss changes. Three alternating runs, per second:
-
-| 4 mounts, 64 threads | First release | Now |
+| Miss | Bottleneck | Roofline |
 |---|---|---|
-| Create | 3,985, 4,058, 3,745 | 4,128, 3,889, 3,921 |
-| Write-then-rename | 2,114, 2,146, 2,094 | 1,770, 1,766, 1,804 |
-| Unlink | 5,845, 5,769, 5,395 | 4,801, 4,602, 4,721 |
-| Cold read, thousands | 36.0, 35.5, 33.9 | 25.4, 27.3, 28.5 |
+| Create | No longer the lock. Each thread waits for three syncs in sequence, on a disk that 9 nodes share: 3.5 ms in `open`, 6.9 ms in `fsync` | The lock allows 16 / 0.65 ms = 24,600. The target needs 9.3 ms per file instead of 10.9 |
+| Write-then-rename | The lock: 2.8 ms for the commit and 1.4 ms for 7 local requests. Random choice of directories keeps it 75% busy | 16 / 4.2 ms = 3,800, or 5,700 with free requests. The target needs 1.9 ms |
+| Unlink | Three local requests of 0.16 ms under the lock, and about 50 ms at the start to revoke the readers' leases | 16 / 0.49 ms = 32,700 |
+| Unlink after a split | Most of the first 8,192 files have their inode in another shard than their name, so no lease covers both | Two commits under the lock: 16 / 5 ms = 3,200 for those files |
+| 21.2 round trips; target 20 | The lock is FIFO, so 8 threads rename in turn and then all create, `fstat`, close and prefetch while it is idle | 8 x 1.5 + 1.5 + 1 + 1.5 + 1 = 17. A commit takes 1.7, and the first files wait for leases |
 
-Before usage accounting, access times and latency reports, the medians were 0%, 8%, 18% and 20% below the first release. The last three gaps are not traced.
+## Not built
+
+| Option | Reason |
+|---|---|
+| Answer a RENAME with `ESTALE` and wait in the repeated path walk | A committed change could report a failure. Only `open` sends a request after it unlocks |
+| Answer the LOOKUP of a source from the last known entry | The kernel decides some errors from it, and skips a rename of two names that seem to be one file |
+| Skip the target's LOOKUP in another or a sticky directory | The kernel checks the right to remove only a target that it knows |
+| Lease a range of name hashes | All mounts' names fall into every range. Their inode numbers do not |
+| Lease the whole directory to the mounts in turn | Threads that choose among 4 directories would soon all wait for one |
+| A timeout for a hot directory's attributes | It would save half the requests of an unlink, but no notification invalidates only the times |
+| Early creates under a read lease | They would help parallel `O_EXCL` creates in a private directory, but the new name could have no timeout |
+| Answer an unlink before the inode's shard has dropped the link | `fstat` would show the old link count |
+
+## Wrong guesses and traps
+
+- With creates outside the lock, [staging](small-file-packs.md) was expected to pay again. It lost 8%: 4,608 and 5,287 creates against 5,056 and 5,725.
+- Moving `fsync` and the commit of a create off the FUSE reader gained 5% over the better of two runs, and was not kept. Four readers were no faster than two.
+- The block's files were first fetched after enough unlinks had waited for a commit. None does under the lease, so each still paid for a LOOKUP.
+- Two LOOKUPs after one permission check are not always a source and a target: the first can be a directory in the target's path.
+- Only the run of 10 s showed cold reads of 5,213 per second instead of 29,649. Each file from before the split made the prefetcher scan 4,096 candidates again.
+- The simulator first required all removals of a job to be lost as one suffix, and 1 of 200 seeds failed. A split directory has one log per shard.
+- The call number in `/proc/TID/syscall` can mislead. That of `fstat64` in a 32-bit program is `removexattr` on x86-64, and an `io_uring`
+  worker has the registers of the thread that created it. Both have a stack pointer below 2^32, so such a line counts as unknown.

@@ -53,8 +53,8 @@ impl Client {
             return Err(Errno::FileTooLarge.into());
         }
         self.check_attribute_scope(inode, size.is_some(), &changes).await?;
-        if changes.atime.is_some() {
-            self.0.metadata.discard_access(inode);
+        if let Some(atime) = changes.atime {
+            self.0.metadata.discard_access(inode, atime).await;
         }
         if size.is_none()
             && !self.0.files.is_dirty(inode)

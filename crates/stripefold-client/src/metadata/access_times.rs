@@ -1,27 +1,33 @@
 //! Sends the reads that change an atime, and fetches the new atimes of leased files.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use futures::future::{join, join_all};
 use stripefold_protocol::metadata::{
-    FileAccess, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses,
+    FileAccess, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
 };
 use stripefold_protocol::{Inode, InodeId};
+use tokio::sync::watch;
 
 use super::{Metadata, Session};
 
 /// An access beyond this count is dropped. The next read of its file records it again.
 const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
 
-pub(super) type PendingAccesses = BTreeMap<InodeId, FileAccess>;
+#[derive(Default)]
+pub(super) struct PendingAccesses {
+    by_inode: BTreeMap<InodeId, FileAccess>,
+    /// The accesses in flight, ordered by inode. The channel closes when they are answered.
+    sent: Weak<(Vec<FileAccess>, watch::Sender<()>)>,
+}
 
 impl Metadata {
     pub fn record_access(&self, inode: &Inode) {
         let time = self.clock.choose_time();
         if inode.is_atime_outdated(time) && !self.cluster.get_rpc().get_scope().is_read_only {
-            let mut pending = self.pending_accesses.lock();
+            let pending = &mut self.pending_accesses.lock().by_inode;
             if pending.len() < MAX_PENDING_ACCESS_COUNT {
                 pending.insert(
                     inode.id,
@@ -31,9 +37,22 @@ impl Metadata {
         }
     }
 
-    /// Call when a program sets the atime, which can be the previous one.
-    pub fn discard_access(&self, inode: InodeId) {
-        self.pending_accesses.lock().remove(&inode);
+    /// Call it before a program sets the atime. If that restores the previous one, an access in flight
+    /// would still replace it, so this waits for that access.
+    pub async fn discard_access(&self, inode: InodeId, atime: TimeChange) {
+        let completion = {
+            let mut pending = self.pending_accesses.lock();
+            pending.by_inode.remove(&inode);
+            pending.sent.upgrade().and_then(|sent| {
+                let (accesses, completion) = &*sent;
+                let index = accesses.binary_search_by_key(&inode, |access| access.inode).ok()?;
+                (atime == TimeChange::At(accesses[index].previous_atime))
+                    .then(|| completion.subscribe())
+            })
+        };
+        if let Some(mut completion) = completion {
+            _ = completion.changed().await;
+        }
     }
 
     pub async fn exchange_access_times(self: Arc<Self>) {
@@ -48,10 +67,18 @@ impl Metadata {
 
     /// Keeps the accesses whose shard does not answer for the next call.
     pub async fn send_accesses(&self) {
-        let accesses: Vec<_> = self.pending_accesses.lock().values().copied().collect();
+        let sent = {
+            let mut pending = self.pending_accesses.lock();
+            let sent = Arc::new((
+                Vec::from_iter(pending.by_inode.values().copied()),
+                watch::Sender::default(),
+            ));
+            pending.sent = Arc::downgrade(&sent);
+            sent
+        };
         let mut requests = Vec::new();
         for shard_accesses in
-            accesses.chunk_by(|left, right| left.inode.get_shard() == right.inode.get_shard())
+            sent.0.chunk_by(|left, right| left.inode.get_shard() == right.inode.get_shard())
         {
             for batch in shard_accesses.chunks(MAX_BATCH_LENGTH) {
                 requests.push(self.send_access_batch(batch));
@@ -70,7 +97,7 @@ impl Metadata {
                 return;
             }
         }
-        let mut pending = self.pending_accesses.lock();
+        let pending = &mut self.pending_accesses.lock().by_inode;
         for access in batch {
             if pending.get(&access.inode).is_some_and(|last| last.time == access.time) {
                 pending.remove(&access.inode);

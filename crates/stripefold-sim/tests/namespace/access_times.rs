@@ -2,6 +2,7 @@
 
 use stripefold_client::OpenOptions;
 use stripefold_protocol::NodeKind;
+use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
 use stripefold_sim::counters::CounterTotals;
 
 use crate::*;
@@ -75,4 +76,36 @@ fn access_times_reach_a_lease_holder_across_a_failover() {
             scenario.cluster.get_nodes(NodeKind::Metadata)[seed as usize % 3].machine.kill();
         });
     }
+}
+
+#[test]
+fn restored_atime_survives_an_access_in_flight() {
+    run_scenario(
+        1,
+        |_| {},
+        async |scenario| {
+            let client = &scenario.a.client;
+            let mut expected_atimes = Vec::new();
+            for index in 0..40 {
+                let location = create_location(ROOT, index.to_string());
+                let inode = scenario.a.write_file(&location, b"data").await.unwrap();
+                let atime = client.get_attributes(inode).await.unwrap().inode.atime;
+                let handle = client.open(inode, OpenOptions::default()).await.unwrap().handle;
+                client.record_access(handle).unwrap();
+                client.release(handle).await.unwrap();
+                scenario.sleep(Duration::from_millis(300)).await;
+                let changes =
+                    AttributeChanges { atime: Some(TimeChange::At(atime)), ..Default::default() };
+                client.set_attributes(inode, None, changes).await.unwrap();
+                expected_atimes.push((inode, atime));
+            }
+            scenario.sleep(2 * LEASE_TERM).await;
+            for (inode, atime) in expected_atimes {
+                assert_eq!(
+                    scenario.b.client.get_attributes(inode).await.unwrap().inode.atime,
+                    atime
+                );
+            }
+        },
+    );
 }

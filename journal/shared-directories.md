@@ -73,7 +73,7 @@ A run of 10 s, in which the directories split, gave 5,328, 2,906 and **only 4,06
 - Moving `fsync` and the commit of a create off the FUSE reader gained 5% over the better of two runs, and was not kept. Four readers were no faster than two.
 - The block's files were first fetched after enough unlinks had waited for a commit. None does under the lease, so each still paid for a LOOKUP.
 - Two LOOKUPs after one permission check are not always a source and a target: the first can be a directory in the target's path.
-- Only the run of 10 s showed cold reads of 5,213 per second instead of 29,649. Each file from before the split made the prefetcher scan 4,096 candidates again.
+- Only the run of 10 s showed cold reads of 5,213 per second instead of 29,649. Each file from before the split made the prefetcher scan 4,096 candidates again. With one scan per 64 misses, a loaded machine read 11,320 instead of 2,490 (one run each).
 - The simulator first required all removals of a job to be lost as one suffix, and 1 of 200 seeds failed. A split directory has one log per shard.
 - The call number in `/proc/TID/syscall` can mislead. That of `fstat64` in a 32-bit program is `removexattr` on x86-64, and an `io_uring`
   worker has the registers of the thread that created it. Both have a stack pointer below 2^32, so such a line counts as unknown.

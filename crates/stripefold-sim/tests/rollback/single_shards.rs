@@ -41,6 +41,16 @@ impl Fixture {
         assert!(self.accept_rollback(false).await.unwrap() > 0);
     }
 
+    /// Returns a lazy directory with the subdirectory `imported`.
+    async fn import_directory(&self) -> InodeId {
+        let inode = describe_new_inode(FileKind::Directory);
+        let inode = inode.into_inode(InodeId::ROOT, InodeId::ROOT, 0, Default::default());
+        let inode = ImageInode::new(&inode, vec![], vec![]).into();
+        let records = vec![ImportRecord::Inode { path: "imported".into(), inode }];
+        let location = create_location(self.directories[0], "tree");
+        self.writer.import_tree(&location, records).await.unwrap()
+    }
+
     async fn repair_and_mount(&self) -> SimulatedMount {
         repair_shards(self.cluster.get_admin(), |_| Ok(())).await.unwrap();
         self.start_mount().await.unwrap()
@@ -84,12 +94,7 @@ fn name_that_a_rollback_restores_cannot_be_unlinked_before_the_repair() {
 fn directory_that_is_lazy_again_gives_its_later_entries_to_lost_and_found() {
     run_on_six_nodes(8, async |fixture| {
         let Fixture { cluster, writer, .. } = fixture;
-        let inode = describe_new_inode(FileKind::Directory);
-        let inode = inode.into_inode(InodeId::ROOT, InodeId::ROOT, 0, Default::default());
-        let inode = ImageInode::new(&inode, vec![], vec![]).into();
-        let records = vec![ImportRecord::Inode { path: "imported".into(), inode }];
-        let location = create_location(fixture.directories[0], "tree");
-        let tree = writer.import_tree(&location, records).await.unwrap();
+        let tree = fixture.import_directory().await;
         let split_directory = async {
             for index in 0..60 {
                 writer.make_directory(tree, index.to_string()).await.unwrap();
@@ -105,5 +110,27 @@ fn directory_that_is_lazy_again_gives_its_later_entries_to_lost_and_found() {
         cluster
             .wait_until_ok("namespace", RECOVERY_TIMEOUT, || check_namespace(cluster, &mount))
             .await;
+    });
+}
+
+#[test]
+fn repair_recreates_no_directory_with_an_id_that_an_image_has_reserved() {
+    run_on_six_nodes(8, async |fixture| {
+        let Fixture { cluster, writer, .. } = fixture;
+        let location = create_location(fixture.import_directory().await, "imported");
+        let split_subdirectory = async {
+            let subdirectory = writer.lookup(&location).await.unwrap().unwrap();
+            for index in 0..60 {
+                writer.make_directory(subdirectory, index.to_string()).await.unwrap();
+            }
+        };
+        fixture.roll_back_change(location.0, split_subdirectory).await;
+
+        let mount = fixture.repair_and_mount().await;
+        cluster
+            .wait_until_ok("namespace", RECOVERY_TIMEOUT, || check_namespace(cluster, &mount))
+            .await;
+        let subdirectory = mount.lookup(&location).await.unwrap().unwrap();
+        assert!(mount.list_directory(subdirectory).await.unwrap().is_empty());
     });
 }

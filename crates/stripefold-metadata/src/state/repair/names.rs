@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefold_protocol::metadata::NewInode;
-use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result};
+use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result, ShardId};
 
 use super::{HEADER_KEY, Repair};
-use crate::state::MAX_DIRECTORY_DEPTH;
 use crate::state::directories::{EntryRecord, Partition};
 use crate::state::inodes::InodeRecord;
 use crate::state::keys::{Prefix, build_inode_key, build_partition_key, parse_key};
+use crate::state::{MAX_DIRECTORY_DEPTH, is_image_id};
 
 pub type Location = (InodeId, Name);
 
@@ -119,14 +119,19 @@ impl Repair {
                 entries.extend(record.entry.map(|entry| (location, entry.inode)));
             }
         }
-        let mut recreated_directories = BTreeSet::new();
-        for directory in entries.keys().map(|(directory, _)| *directory).chain([InodeId::ROOT]) {
-            if !namespace.inodes.contains_key(&directory) {
-                self.create_directory(&mut namespace, directory)?;
-                recreated_directories.insert(directory);
+        // The previous and the new id of each.
+        let mut recreated_directories = BTreeMap::new();
+        for id in entries.keys().map(|(directory, _)| *directory).chain([InodeId::ROOT]) {
+            if !namespace.inodes.contains_key(&id) && !recreated_directories.contains_key(&id) {
+                // An ancestor that is lazy again will materialize an inode with a reserved id.
+                let new_id = if is_image_id(id) { self.get_next_id(id.get_shard())? } else { id };
+                self.create_directory(&mut namespace, new_id)?;
+                recreated_directories.insert(id, new_id);
             }
         }
-        for (location, inode) in entries {
+        let get_new_id = |id| recreated_directories.get(&id).copied().unwrap_or(id);
+        for ((directory, name), previous_id) in entries {
+            let (location, inode) = ((get_new_id(directory), name), get_new_id(previous_id));
             let finding = match namespace.inodes.get(&inode) {
                 None => ("lost", location, "its inode is missing"),
                 Some(links) if links.is_removed => ("removed", location, "it was deleted"),
@@ -135,7 +140,7 @@ impl Repair {
                 }
                 Some(_) => {
                     namespace.add_name(location.clone(), inode);
-                    if !recreated_directories.contains(&inode) {
+                    if !recreated_directories.contains_key(&previous_id) {
                         continue;
                     }
                     ("recreated", location, "its attributes and some entries are lost")
@@ -165,9 +170,7 @@ impl Repair {
             return Ok(());
         }
         self.convert_snapshots_to_clones(&orphans)?;
-        let shard = InodeId::ROOT.get_shard();
-        let directory =
-            InodeId::new(shard, self.get_shard(shard)?.get_header()?.last_inode_number + 1);
+        let directory = self.get_next_id(InodeId::ROOT.get_shard())?;
         self.create_directory(namespace, directory)?;
         let (mut location, mut number) = ((InodeId::ROOT, Name::new(b"lost+found")?), 1);
         while namespace.entries.contains_key(&location) {
@@ -181,6 +184,10 @@ impl Repair {
             namespace.findings.push(("found", location, "its name is lost"));
         }
         Ok(())
+    }
+
+    fn get_next_id(&mut self, shard: ShardId) -> Result<InodeId> {
+        Ok(InodeId::new(shard, self.get_shard(shard)?.get_header()?.last_inode_number + 1))
     }
 
     fn create_directory(&mut self, namespace: &mut Namespace, id: InodeId) -> Result<()> {

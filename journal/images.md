@@ -49,7 +49,7 @@ Lookups that hit did not move the prefetch window, so once it was full each dire
 | One level (chosen) | 5.9 and 6.1 s | 2,201 and 2,150 | 157 and 198 |
 
 One run without that prefetch took only 5.0 s, so the counts are the better evidence. Reading ahead in a clone writes metadata, so the smallest count won.
-What remains is one wait for a commit per directory with subdirectories: 314 of 1,495 calls. A second level after several hits among siblings was not tried.
+What remains is one wait for a commit per directory with subdirectories: 314 of 1,495 calls. [Previews](previews.md) later removed those commits.
 
 ## Mistakes
 

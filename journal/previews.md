@@ -36,6 +36,7 @@ The roofline is its 2,970 LOOKUP requests, about 0.15 s. The rest is the transfe
 
 The cost is one wait per directory in which a file is opened: 80 ms of a cold Python start with 200 modules.
 `diff -r` of a fresh clone with 17,300 files took 4.5 to 4.8 s instead of 3.7 to 3.9 s. Materializing the neighbors of a directory at its first open gave 4.4 to 4.6 s, and was dropped.
+Now a walk that opens most files has `ReadTree` materialize: 4.3, 3.7 and 3.6 s against 3.3 to 3.7 s before previews, and a first `git status` 1.2 s against 1.3 to 1.4 s.
 
 ## Mistakes
 

@@ -2,9 +2,11 @@
 //! removal of its tree, and can have locks and an atime.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
+use stripefold_platform::Instant;
 use stripefold_protocol::{Inode, InodeId, Result};
 use tokio::sync::OnceCell;
 
@@ -16,10 +18,20 @@ const MAX_DIRECTORY_COUNT: usize = 1024;
 const UNOPENED_SHARE_DIVISOR: usize = 4;
 /// The directories that are then materialized ahead.
 const MAX_AHEAD_COUNT: usize = 16;
+const MAX_CREDIT: u32 = 8;
+const CREDIT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The directories that were materialized recently.
 #[derive(Default)]
-pub(super) struct Materializations(Mutex<FxHashMap<InodeId, Materialization>>);
+pub(super) struct Materializations(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// Those that were materialized recently.
+    directories: FxHashMap<InodeId, Materialization>,
+    /// High while most directories are read whole.
+    credit: u32,
+    last_open_time: Instant,
+}
 
 struct Materialization {
     completion: Arc<OnceCell<()>>,
@@ -44,19 +56,37 @@ impl Metadata {
         Ok(inode)
     }
 
-    /// Returns true once per directory, when most of its files have been opened.
+    /// True while previews would only add a wait per directory.
+    pub(super) fn is_opening_most_files(&self) -> bool {
+        let state = self.materializations.0.lock();
+        state.credit >= MAX_CREDIT * 3 / 4
+            && self.get_runtime().now() - state.last_open_time <= CREDIT_TIMEOUT
+    }
+
+    /// Returns true if the neighbors of the file's directory are due.
     fn record_open(&self, file: &Inode) -> bool {
-        self.materializations.0.lock().get_mut(&file.parent).is_some_and(|directory| {
-            directory.unopened_files.remove(&file.id)
-                && directory.unopened_files.len() == directory.file_count / UNOPENED_SHARE_DIVISOR
-        })
+        let State { directories, credit, last_open_time } = &mut *self.materializations.0.lock();
+        let now = self.get_runtime().now();
+        if now - std::mem::replace(last_open_time, now) > CREDIT_TIMEOUT {
+            *credit = 0;
+        }
+        let Some(directory) = directories.get_mut(&file.parent) else { return false };
+        let is_first = directory.unopened_files.len() == directory.file_count;
+        if !directory.unopened_files.remove(&file.id) {
+            return false;
+        }
+        let is_used_up =
+            directory.unopened_files.len() == directory.file_count / UNOPENED_SHARE_DIVISOR;
+        *credit =
+            (*credit + 2 * u32::from(is_used_up)).saturating_sub(is_first.into()).min(MAX_CREDIT);
+        is_used_up
     }
 
     fn materialize_neighbors(self: &Arc<Self>, directory: InodeId) {
         let has_previews = |id: &InodeId| {
             let files = self.access_cache(id.get_shard(), |cache| cache.list_cached_files(*id, 1));
             files.into_iter().filter_map(|id| self.find_inode(id)).any(|file| file.is_preview())
-                && !self.materializations.0.lock().contains_key(id)
+                && !self.materializations.0.lock().directories.contains_key(id)
         };
         for id in self.list_neighbors(directory).filter(has_previews).take(MAX_AHEAD_COUNT) {
             self.spawn_background(self.materialize_files(id));
@@ -68,7 +98,7 @@ impl Metadata {
         let files = self.access_cache(directory.get_shard(), |cache| {
             cache.list_cached_files(directory, stripefold_protocol::metadata::MAX_PAGE_LENGTH)
         });
-        let mut directories = self.materializations.0.lock();
+        let directories = &mut self.materializations.0.lock().directories;
         if directories.len() >= MAX_DIRECTORY_COUNT {
             directories.clear();
         }

@@ -168,6 +168,7 @@ impl Metadata {
             shard: request.shard,
             directories: request.directories.clone(),
             max_weight: request.max_weight,
+            should_materialize: self.is_opening_most_files(),
             cache: self.get_cache_id(),
         };
         // A grant takes longer than the read. The shard refuses it where others are making changes.

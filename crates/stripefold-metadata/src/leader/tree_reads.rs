@@ -22,7 +22,7 @@ impl Leader {
         scope: Scope,
         request: ReadTree,
     ) -> Result<Versioned<Vec<TreeItem>>> {
-        let ReadTree { directories, max_weight, cache, .. } = request;
+        let ReadTree { directories, max_weight, should_materialize, cache, .. } = request;
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
         let mut unchanged = UnchangedDirectories::default();
@@ -33,7 +33,7 @@ impl Leader {
             let mut queries = Vec::new();
             for id in batch {
                 // The checks of a scope need stored inodes.
-                let preview = match scope.is_restricted() {
+                let preview = match should_materialize || scope.is_restricted() {
                     true => None,
                     false => self.read_preview(&mut unchanged, id, cache).await?,
                 };

@@ -18,6 +18,8 @@ pub struct ReadTree {
     pub shard: ShardId,
     pub directories: Vec<InodeId>,
     pub max_weight: usize,
+    /// Otherwise the reply can have previews: see [`Inode::is_preview`].
+    pub should_materialize: bool,
     pub cache: CacheId,
 }
 define_request!(195, ReadTree => Versioned<Vec<TreeItem>>, Role::ANY);

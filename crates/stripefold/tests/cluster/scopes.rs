@@ -252,8 +252,13 @@ fn nodes_refuse_inodes_and_stripes_outside_the_subtree() {
         assert_denied(caller.send_operation(directory, Operation::Unlink { directory, name }));
         assert_denied(caller.send_operation(directory, build_rename(directory, tenant)));
         assert_denied(caller.send_operation(tenant, build_rename(tenant, directory)));
-        let request =
-            ReadTree { shard, directories: vec![directory], max_weight: 99, cache: CACHE };
+        let request = ReadTree {
+            shard,
+            directories: vec![directory],
+            max_weight: 99,
+            should_materialize: false,
+            cache: CACHE,
+        };
         let items = caller.call_shard(shard, request).unwrap().value;
         assert!(matches!(&items[..], [TreeItem { content: None, .. }]), "{items:?}");
         let keys = [LeaseKey::Contents, LeaseKey::Attributes, LeaseKey::Exclusive]

@@ -71,3 +71,54 @@ STRIPEFOLD_FUZZ_SEED=1 STRIPEFOLD_FUZZ_COUNT=50 cargo test -p stripefold-sim --t
 
 The procedures that [operations.md](../docs/operations.md) had then ran from the package on 14 virtual machines (commit `496aefe`), with no client error under load. The
 units, `/etc/fstab`, automount and a reboot ran under systemd 252 in one Debian 12 machine.
+
+## Deliberate bugs
+
+`scripts/check-mutants` applies each patch to a copy of the sources, builds it, and searches seeds until the expected check fails.
+
+| Patch | Caught by | Seeds that failed any check, of those run |
+|---|---|---|
+| `acknowledge-before-sync` | `redundancy` | 12 of 14 |
+| `apply-late-operation` | `close-to-open` | 5 of 137 |
+| `capture-ignores-changes` | `snapshot` | 8 of 10 |
+| `capture-ignores-locks` | `snapshot` | 6 of 17 |
+| `change-removed-tree` | `tree removal` | 10 of 10 |
+| `commit-before-all-fragments` | `redundancy` | 5 of 329 |
+| `compact-overwritten-range` | `wrong bytes` | 6 of 15 |
+| `early-delete` | `repair` | 5 of 279 |
+| `early-reply-stale-read` | `availability` | 6 of 26 |
+| `early-reply-without-majority` | `availability` | 5 of 256 |
+| `eviction-drops-leases` | `close-to-open` | 5 of 53 |
+| `expire-owned-lease` | `close-to-open` | 5 of 60 |
+| `miscounted-hold` | `references` | 10 of 10 |
+| `pack-changed-extent` | `wrong bytes` | 5 of 16 |
+| `repeat-usage-batch` | `usage` | 10 of 13 |
+| `return-locks-before-commit` | `wrong bytes` | 8 of 10 |
+| `skip-attribute-recall` | `close-to-open` | 5 of 62 |
+| `skip-checksum` | `wrong bytes` | 7 of 10 |
+| `skip-copy-holds` | `availability` | 6 of 28 |
+| `skip-cycle-check` | `namespace` | 8 of 15 |
+| `skip-disk-cache-checksum` | `wrong bytes` | 5 of 13 |
+| `skip-recall` | `close-to-open` | 5 of 10 |
+| `skip-refused-operation` | `close-to-open` | 6 of 199 |
+| `skip-removed-partition` | `tree removal` | 9 of 10 |
+| `skip-revocation` | `close-to-open` | 5 of 49 |
+| `skip-state-comparison` | `namespace` | 8 of 38 |
+| `skip-step-deduplication` | `availability` | 7 of 17 |
+| `stale-leader-read` | `close-to-open` | 43 of 90 |
+| `uncounted-clone-inode` | `references` | 10 of 10 |
+| `unfenced-lock-grant` | `wrong bytes` | 5 of 873 |
+| `unfenced-takeover` | `close-to-open` | 5 of 427 |
+| `unpinned-attachment` | `availability` | 10 of 10 |
+| `unreleased-holds` | `references` | 10 of 10 |
+
+A patch with a `Test:` line runs that test instead. The model of the kernel catches `skip-gate`,
+`skip-late-revalidation`, `skip-previous-name` and `skip-moved-timeout` within 40 seeds. Scenarios catch `skip-lapse`,
+`skip-sent-attributes`, `skip-loss-report` and `unconfirmed-deletion`.
+
+The script catches 41 of the 42 patches. It reports `raft-acknowledge-before-sync` as missed: 13 of 15 seeds fail, but on a group without a leader instead of on lost data.
+
+## Seed searches
+
+A search of 2,200 seeds simulated 30 hours with 33,242 faults and 961,327 steps. Two seeds failed, and so did one of 100 further seeds
+per procedure. [simulator.md](simulator.md#bugs-found-with-trees-and-procedures) has the causes.

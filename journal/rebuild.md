@@ -214,6 +214,10 @@ Partial sums relieve one receiver. But every survivor is a source and a decoder 
 A code pays only where the network is the limit. The goal of 25 MB/s needs 1.6 Gbit/s per node, a sixth of a 10 Gbit/s link, and a stripe with one data fragment
 is simply copied. With 1 Gbit/s per node the limit is about 15 MB/s, and a Clay code would be the next step.
 
+## Simulated at full size
+
+400 simulated nodes finish within 1.5 s of the time that `min_rebuild_rate` implies, even with slots of 16 times the usual size.
+
 ## Reasons for smaller rules
 
 - The union of a group's listings may miss m slots, because a committed stripe occupies more than m.

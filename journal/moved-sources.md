@@ -26,7 +26,10 @@ Two mounts, each call delayed by 0 to 10 ms, on a machine with a load of about 1
 | `ESTALE` for every recently renamed inode | Not built: each write-then-rename onto one name would repeat |
 | A second kernel id for the file | Not built: only directories have aliases, and a file would get two page caches |
 
-## A wrong guess
+## Wrong guesses
 
 At first the cached source still had two winners in 28 of 300 rounds. A repeated call that fails with `ENOENT` sends no request that ends it,
 so the loser's next rename counted as a repetition, and got no `ESTALE`. A LOOKUP of another name after an absent one now ends it.
+
+An exchange does not revalidate its target, so either name can be the cached one. In new directories, 8 exchanges still went wrong in 36 of 320 rounds:
+an own exchange had moved dentries whose lease had ended, and their inodes' last leased names were outdated. Those now count as unknown, which gave 0 of 196.

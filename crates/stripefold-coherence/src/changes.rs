@@ -163,12 +163,17 @@ impl State {
         {
             let expiry = Expiry::At(self.compute_expiry_time());
             if let Some(start) = hazard_start {
+                if moves.len() > 1 {
+                    self.min_exact_location_period = self.period + 1;
+                }
                 self.add_hazard(Location::clone(target), HazardKind::Revoked, expiry).1.start =
                     start;
             }
             if let Some(LeasedName { entry: Some(entry), deadline, .. }) = record
                 && !self.record_name(target, Some(entry), validity, deadline, now)
             {
+                // The dentry keeps its timeout.
+                self.record_leased_location(entry.inode, target);
                 self.add_hazard(Location::clone(target), HazardKind::Unleased(entry.inode), expiry);
                 if validity.get_timeout(now).is_zero() {
                     self.ensure_directory(source.0).uncached_until =

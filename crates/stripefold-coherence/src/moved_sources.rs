@@ -8,7 +8,7 @@ use std::time::Duration;
 use stripefold_client::{EntryReply, LookupReply};
 use stripefold_protocol::{Errno, FileKind, InodeId, Result};
 
-use crate::directory::Sequence;
+use crate::directory::{Directory, Sequence};
 use crate::state::State;
 use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
 
@@ -68,7 +68,9 @@ impl Coherence {
         }
         // The move has ended the lease, so a later call would have begun with a GETATTR.
         let is_unleased = entry.validity.get_timeout(self.0.client.get_runtime().now()).is_zero();
-        if let Some(source) = source.filter(|_| is_known_target || is_same_call && is_unleased) {
+        let is_target =
+            is_known_target || is_unleased && (is_same_call || !self.can_repeat_call(thread));
+        if let Some(source) = source.filter(|_| is_target) {
             return Box::pin(self.lookup_previous_target(&source, location)).await;
         }
         if has_single_name(entry) {
@@ -171,12 +173,13 @@ impl State {
 
     /// True if the kernel can resolve another name than `location` to `inode` without a LOOKUP.
     fn has_other_location(&self, inode: InodeId, location: &Location) -> bool {
-        let other = self.leased_locations.get(&inode).filter(|(other, _)| other != location);
-        let Some(((id, name), _)) = other else { return false };
-        self.directories.get(id).is_some_and(|directory| match directory.names.get(name) {
-            Some(leased) => leased.entry.is_some_and(|entry| entry.inode == inode),
-            None => !directory.hazards.is_empty(),
-        })
+        let Some((other, period)) = self.leased_locations.get(&inode) else { return false };
+        let can_hold_inode = |directory: &Directory| {
+            let entry = directory.names.get(&other.1).and_then(|leased| leased.entry);
+            entry.map_or(!directory.hazards.is_empty(), |entry| entry.inode == inode)
+        };
+        *period < self.min_exact_location_period
+            || other != location && self.directories.get(&other.0).is_some_and(can_hold_inode)
     }
 
     pub(crate) fn record_leased_location(&mut self, inode: InodeId, location: &Location) {

@@ -124,6 +124,8 @@ pub struct State {
     pub name_count: usize,
     /// The last name of each inode that got a timeout, and the period of that reply.
     pub leased_locations: FxHashMap<InodeId, (Location, u64)>,
+    /// An own exchange of revoked names can have outdated the `leased_locations` of earlier periods.
+    pub min_exact_location_period: u64,
     pub longest_name_timeout: Duration,
     pub period: u64,
     /// The end of each recent period, the latest last.
@@ -146,6 +148,7 @@ impl State {
             mutex_holder_count: 0,
             name_count: 0,
             leased_locations: FxHashMap::default(),
+            min_exact_location_period: 0,
             longest_name_timeout: Duration::ZERO,
             period: 0,
             period_ends: VecDeque::new(),

@@ -12,6 +12,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 
 use crate::changes::UNCACHED_DURATION;
 use crate::directory::{Gate, HazardKind, Sequence};
+use crate::state::State;
 use crate::{Coherence, KernelId, Request, SystemCall, ThreadId};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(500);
@@ -137,16 +138,15 @@ impl Coherence {
                         .map(|(id, _)| *id),
                 );
             }
-            for directory in directories {
-                state.revoke_directory(directory);
-                let (directory, now) =
-                    (state.ensure_directory(directory), self.0.kernel.read_clock());
-                directory.uncached_until = now + UNCACHED_DURATION;
-                directory.repeating_threads.insert(thread, now + MAX_REPETITION_DURATION);
-            }
+            directories.into_iter().for_each(|id| state.stop_caching_names(thread, id));
             state.ensure_directory(id).has_deadlocked = true;
         });
         Err(Errno::Stale.into())
+    }
+
+    /// Call it before an `ESTALE` that makes `thread` take the lock of `id` again.
+    pub fn prepare_repetition(&self, thread: ThreadId, id: KernelId) {
+        self.update_state(|state| state.stop_caching_names(thread, id));
     }
 
     /// Call it before any request of `thread` is answered with `ESTALE`.
@@ -195,5 +195,16 @@ impl Coherence {
                 state.actions.has_progress = true;
             });
         }
+    }
+}
+
+impl State {
+    /// Lets no hazard arise in `id` while `thread` repeats its call.
+    fn stop_caching_names(&mut self, thread: ThreadId, id: KernelId) {
+        self.revoke_directory(id);
+        let now = self.kernel.read_clock();
+        let directory = self.ensure_directory(id);
+        directory.uncached_until = now + UNCACHED_DURATION;
+        directory.repeating_threads.insert(thread, now + MAX_REPETITION_DURATION);
     }
 }

@@ -161,6 +161,8 @@ impl Call {
             };
             if outcome.is_ok() {
                 adapter.early_creates.remove_create(reservation.handle);
+            } else if outcome == Err(Errno::Stale.into()) {
+                adapter.coherence.prepare_repetition(caller.thread_id, kernel_id);
             }
             drop(create.outcome.set(outcome));
         };

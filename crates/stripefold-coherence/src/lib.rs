@@ -2,7 +2,7 @@
 //!
 //! Every path walk checks a directory's mode before it uses a name in it, and attributes can be
 //! invalidated without a lock. So a revocation only invalidates attributes, and never waits. The names
-//! are purged while the next path walk waits for its GETATTR. docs/design/fuse.md has the argument.
+//! are purged while the next path walk waits for its GETATTR. See docs/design/kernel-coherence.md.
 
 mod aliases;
 mod changes;

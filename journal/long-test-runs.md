@@ -97,6 +97,8 @@ units, `/etc/fstab`, automount and a reboot ran under systemd 252 in one Debian 
 | `skip-attribute-recall` | `close-to-open` | 5 of 62 |
 | `skip-checksum` | `wrong bytes` | 7 of 10 |
 | `skip-copy-holds` | `availability` | 6 of 28 |
+| `ignore-parent-lock` | `namespace` | 4 of 300 |
+| `skip-lazy-ancestor` | `wrong error` | 7 of 7 |
 | `skip-cycle-check` | `namespace` | 8 of 15 |
 | `skip-disk-cache-checksum` | `wrong bytes` | 5 of 13 |
 | `skip-recall` | `close-to-open` | 5 of 10 |
@@ -120,5 +122,7 @@ The script catches 41 of the 42 patches. It reports `raft-acknowledge-before-syn
 
 ## Seed searches
 
-A search of 2,200 seeds simulated 30 hours with 33,242 faults and 961,327 steps. Two seeds failed, and so did one of 100 further seeds
+The latest search ran 3,575 seeds: 53 hours with 53,738 faults and 1,613,551 steps. One failed.
+
+An earlier search of 2,200 seeds simulated 30 hours with 33,242 faults and 961,327 steps. Two seeds failed, and so did one of 100 further seeds
 per procedure. [simulator.md](simulator.md#bugs-found-with-trees-and-procedures) has the causes.

@@ -21,6 +21,20 @@ A seed first took about 1.0 s of CPU, on a machine with other load. The profile 
 
 Steps at random times rarely overlapped each other or a fault, because a step takes a few milliseconds. Steps and faults now start in bursts every 200 ms. With that, shorter runs and fewer workloads per seed, a seed took 0.43 s. Interrupted calls and several processes per mount, added later, use up part of that gain.
 
+### A second attempt
+
+With trees, packs and write leases a seed took 2 to 3 s. The aim was a fraction of that, and it was missed. The profile is still flat: a seed makes
+about 70,000 calls between production code, and no function is above 7%. Each figure is from a machine at load 65 to 190.
+
+| Change | Gain in CPU time |
+|---|---|
+| Thin LTO without incremental builds, no assertions in dependencies other than raft, cheaper keys for timers and sockets, and concurrent calls in the final checks | 4.0 to 3.1 ms per step, in one run of 40 seeds with fixed workloads. The product changed too |
+| Of those, the concurrent calls | The checks fell from 37% to 35% of a seed |
+| Per-thread stacks of freed blocks in front of mimalloc | 2 to 10% in three runs. Not kept, since it is unsafe code |
+| Profile-guided optimization, trained on 28 seeds | 3.1 to 2.3 ms per step. Not in the script: it needs a second build of 35 CPU minutes, and the `llvm-profdata` of rustc's LLVM |
+
+For a search of over 10,000 seeds the last pays: build with `RUSTFLAGS=-Cprofile-generate=DIR`, run some seeds, merge them with `llvm-profdata`, and build with `-Cprofile-use=FILE`.
+
 ## Bugs found
 
 | Frequency | Symptom | Cause | Fix |
@@ -47,6 +61,8 @@ A client that could not reach a leader, while the leader's followers could, at f
 | With `lost-majority` | Stripes were lost | A rolled-back controller did not know that their slots had moved | It takes the storage nodes' map |
 | 1 in about 1,000 | `ESTALE` for a file that was just created in a removed tree | The reply waited for a revocation for longer than `garbage_retention` | The retention starts after the delayed replies |
 | 1 in 300 with a procedure | An unreachable directory | A refused removal unlocked its entry before its last step lifted the fences, which by then were those of the next removal | The fences are lifted first |
+| 3 in 300 aimed seeds, then 0 in 300 | A directory had two names after a repair | The repair recreated it with an id that an image had reserved, and its ancestor was lazy again | It gets a new id |
+| 1 in 3,575 | `EIO` in a snapshot | The leader kept its quorum, but received nothing from any storage node for 14 s, so it could not read the image | **Open.** It could hand over its leadership, or relay the read |
 | 1 in 2,200 | A rename timed out | It starved on the cluster-wide lock | [No such lock](directory-moves.md) |
 | 1 in 2,200 | `tree remove` never ended, and its name stayed locked | The leader of a new shard had a cluster map without that shard, and split a directory over the others only. Its own partition stayed `Moving` and empty | A shard's count always includes itself |
 

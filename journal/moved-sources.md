@@ -33,3 +33,7 @@ so the loser's next rename counted as a repetition, and got no `ESTALE`. A LOOKU
 
 An exchange does not revalidate its target, so either name can be the cached one. In new directories, 8 exchanges still went wrong in 36 of 320 rounds:
 an own exchange had moved dentries whose lease had ended, and their inodes' last leased names were outdated. Those now count as unknown, which gave 0 of 196.
+
+With one mount stopped for 6 s of every 7.7 s, exchanges still went wrong in 7 of 649 rounds. The sweep after the pause probably forgot
+names that a waiting call had already resolved. A request that waited through a pause or a whole sweep period now treats all locations as
+unknown, which gave 0 of 1,317. One pause at a fixed point of a plain rename did not reproduce the fault, so it has no regression test.

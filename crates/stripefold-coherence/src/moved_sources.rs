@@ -59,7 +59,9 @@ impl Coherence {
             let source = state.record_lookup(request, location, inode)?;
             let is_same_call = (source.as_ref())
                 .is_some_and(|source| state.is_unchanged_since(location.0, source.arrival));
-            (source, is_same_call, inode.is_some_and(|id| state.has_other_location(id, location)))
+            let is_cached =
+                |id| state.is_delayed(request) || state.has_other_location(id, location);
+            (source, is_same_call, inode.is_some_and(is_cached))
         };
         let LookupReply::Found(entry) = &reply else { return Ok(reply) };
         let is_renaming = || self.0.threads.read_system_call(thread) == Some(SystemCall::Rename);
@@ -169,6 +171,11 @@ impl State {
                 directory.change_count == 0
                     && arrival > directory.change_end.max(directory.attribute_grant)
             })
+    }
+
+    /// True if a sweep can have forgotten a name that the call of `request` found in the kernel's cache.
+    fn is_delayed(&self, request: &Request) -> bool {
+        request.arrival < self.previous_period_start || self.period < self.min_timely_period
     }
 
     /// True if the kernel can resolve another name than `location` to `inode` without a LOOKUP.

@@ -13,7 +13,7 @@ use stripefold_protocol::{InodeId, Name};
 use crate::aliases::{Aliases, MoveAttempt};
 use crate::directory::{Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_sources::LookupHistory;
-use crate::{KernelId, Location, Notifications, SystemCall, ThreadId};
+use crate::{KernelId, Location, Notifications, SWEEP_INTERVAL, SystemCall, ThreadId};
 
 /// The kernel rounds a timeout up to its timer tick.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
@@ -126,6 +126,8 @@ pub struct State {
     pub leased_locations: FxHashMap<InodeId, (Location, u64)>,
     /// An own exchange of revoked names can have outdated the `leased_locations` of earlier periods.
     pub min_exact_location_period: u64,
+    /// Requests of earlier periods can have waited in the kernel while this process was stopped.
+    pub min_timely_period: u64,
     pub longest_name_timeout: Duration,
     pub period: u64,
     /// The end of each recent period, the latest last.
@@ -149,6 +151,7 @@ impl State {
             name_count: 0,
             leased_locations: FxHashMap::default(),
             min_exact_location_period: 0,
+            min_timely_period: 0,
             longest_name_timeout: Duration::ZERO,
             period: 0,
             period_ends: VecDeque::new(),
@@ -361,6 +364,9 @@ impl State {
                 || !thread.reply.is_empty()
                 || (thread.repeated_call.is_some() && thread.is_observable)
         });
+        if self.period_ends.back().is_some_and(|end| now - *end > 2 * SWEEP_INTERVAL) {
+            self.min_timely_period = self.period + 2;
+        }
         self.period_ends.push_back(now);
         let timeout = self.longest_name_timeout + MAX_TICK_DURATION;
         while self.period_ends.pop_front_if(|end| *end + timeout <= now).is_some() {}

@@ -58,6 +58,34 @@ Two runs with 157,000 operations, 5,300 tree changes and 29 GB of compared data 
 
 Another run exposed a defect in [times](times.md#one-wrong-clock).
 
+## Runs with contested names
+
+Three later runs, of 850 s in total, used the same settings and scripts, with 1 core per storage node and 4 per mount.
+The build preceded the last fixes of lost exchanges and of repeated early creates. These workloads were added:
+
+| Workload | Count | Check |
+|---|---|---|
+| Nine threads on three mounts create with `O_EXCL`, rename and unlink the same names | 9,988, 9,922 and 5,256 names | One winner, and its result at the end |
+| A counter under an `O_EXCL` lock file | 6,021 increments | No repeated value |
+| 24 creates, a `chmod`, 20 unlinks and a `close` in another directory; in shared, private and owned directories | 14,615 batches | A mount that sees the closed data sees all earlier changes |
+| A partly listed clone of a tree with 1,400 entries is cloned again | 383 | Two concurrent `diff -r` with the source |
+
+| Run | Faults | Errors |
+|---|---|---|
+| 1 | Power loss, pause and partition of one metadata and two storage nodes; one-way and partial partitions; `SIGKILL`; `restart-mount`; a destroyed storage machine; a replaced metadata machine | none |
+| 2 | Mounts paused, cut off for up to 38 s, powered off, and killed 23 times directly after that `close`; no metadata majority, or four storage nodes cut off, for 25 s; power loss of all machines | `EIO` in the outages of 25 s or more; `EBUSY` in the trees of silent or expired owners |
+| 3 | 18 random faults, among them 2% packet loss; then two more storage machines and one metadata machine destroyed at once | none |
+
+No check was violated. New mounts read back each run, and all three again from the five remaining storage nodes. The longest `history` operation
+within the promised limits took 4.9 s, when paused nodes resumed; its cause is unknown. As controls, the added checker reported files that were
+changed by hand, and two winners of a rename on a build without the [fix for moved sources](moved-sources.md).
+
+`admin fsck` found no namespace error and no unreadable file, but showed two defects of its own:
+
+- It aborted with `cannot list PATH: Device or resource busy` at a tree whose owner had lost power. It passed after `tree take-over`.
+- After run 3 it was stopped unfinished after 350 s, receiving 270 MB/s for 4.9 GiB of stored data. It remembers only intact stripes, so it
+  reads a degraded pack once per file. `--quick` took 63 s for the 141,782 files.
+
 ## How the checker orders operations
 
 The checker takes one operation to precede another only in these cases:

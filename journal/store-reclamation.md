@@ -31,3 +31,11 @@ The largest step rewrites the level above the wide tables. Its delay of writes i
 - The limit of 64 tables looked sufficient, because wide tables are at most a fiftieth of the store. But it also counted the levels that they blocked.
 - A stall of the test with 3 MiB free (2 of 12 loaded runs) looked like the same defect. There the compaction thread had not run yet when the test's
   filler took the reserve, and level 0 exceeded the free space. The library merges level 0 only as a whole, so that limit remains. The test now starts from a compacted store.
+
+## An unmerged attempt at that stall
+
+The compacted start makes the test weaker: its original workload stalled in 41 of 300 loaded runs. Two changes lowered that to 4 of 1,000:
+dividing a table without requiring twice its size in free space, and flushing the tombstones after a failed drain. We did not merge them,
+because another space test then failed with `StorageFull` in 2 of 120 runs, for an unknown reason.
+
+The remaining stalls need a merge of only the oldest runs of level 0. In `lsm-tree` 3.1.14, such a strategy needs the private types `Version` and `CompactionState`.

@@ -251,6 +251,15 @@ impl<M: StateMachine> Group<M> {
     pub fn transfer_leadership(&self, target: NodeId) -> Result<()> {
         self.core.update(&self.node, |replica| replica.transfer_leadership(&self.node, target))
     }
+
+    /// Starts a transfer to a random follower that has caught up, if there is one.
+    pub fn transfer_to_any_follower(&self) -> Result<()> {
+        let followers = self.get_status().followers;
+        let candidates: Vec<_> =
+            followers.iter().filter(|(_, status)| status.is_caught_up).collect();
+        let index = self.node.runtime.generate_index(candidates.len());
+        candidates.get(index).map_or(Ok(()), |(id, _)| self.transfer_leadership(**id))
+    }
 }
 
 pub(crate) async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> {

@@ -92,7 +92,7 @@ impl ControlLoop<'_> {
             self.plan_slots(now).await?;
         } else if now - self.last_contact_time >= ISOLATION_TIMEOUT {
             self.last_contact_time = now;
-            self.transfer_leadership()?;
+            leader.group.transfer_to_any_follower()?;
         }
         if is_record_due {
             self.last_record_time = now;
@@ -171,13 +171,5 @@ impl ControlLoop<'_> {
         } else {
             LARGE_SLOT_MOVE_LIMIT
         }
-    }
-
-    fn transfer_leadership(&self) -> Result<()> {
-        let followers = self.leader.group.get_status().followers;
-        let candidates: Vec<_> =
-            followers.iter().filter(|(_, status)| status.is_caught_up).collect();
-        let index = self.leader.cluster.get_runtime().generate_index(candidates.len());
-        candidates.get(index).map_or(Ok(()), |(id, _)| self.leader.group.transfer_leadership(**id))
     }
 }

@@ -1,20 +1,24 @@
 //! Reads the records of lazy directories from their images and logs them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use stripefold_protocol::image::{ImageId, ImageRecord, MAX_IMAGE_RECORD_LENGTH};
-use stripefold_protocol::{Error, InodeId, Result};
+use stripefold_protocol::{Error, InodeId, NodeKind, Result};
 
 use super::Leader;
 use crate::state::{Command, DirectoryRecords, ImageSource, Prefetch, Reader, is_image_id};
 
 /// The records and extents of one entry. Limits the time for which it occupies the state machine.
 const MAX_BATCH_WEIGHT: usize = 2048;
+/// Leadership is transferred once the read of an image has heard from no storage node for this long.
+const STORAGE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Completion = Shared<oneshot::Receiver<Result<()>>>;
 
@@ -84,13 +88,34 @@ impl Leader {
         range: &Range<u64>,
     ) -> Result<Vec<(Range<u64>, ImageRecord)>> {
         let end = range.end.min(range.start.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64));
-        let bytes = self.image_reader.read_range(image, range.start..end).await;
+        let bytes = tokio::select! {
+            biased;
+            bytes = self.image_reader.read_range(image, range.start..end) => bytes,
+            never = self.watch_storage_isolation() => match never {},
+        };
         bytes.and_then(|bytes| decode_batch(range.start, &bytes)).map_err(|error| {
             tracing::warn!(%image, %directory, %error, "cannot read a directory of an image");
             Error::Unavailable(format!(
                 "cannot read directory {directory} of image {image}: {error}"
             ))
         })
+    }
+
+    /// A leader can keep its quorum without reaching the storage nodes that the controller hears.
+    async fn watch_storage_isolation(&self) -> Infallible {
+        loop {
+            let start = self.runtime.now();
+            self.runtime.sleep(STORAGE_ISOLATION_TIMEOUT).await;
+            let (map, rpc) = (self.cluster.get_map(), self.cluster.get_rpc());
+            let mut nodes =
+                map.nodes.values().filter(|node| node.kind == NodeKind::Storage && node.is_up);
+            if nodes.clone().next().is_some()
+                && !nodes.any(|node| rpc.has_received_since(&node.address, start))
+            {
+                let result = self.group.transfer_to_any_follower();
+                tracing::warn!(shard = %self.shard, ?result, "no storage node answers; transferring leadership");
+            }
+        }
     }
 
     async fn materialize_batch(

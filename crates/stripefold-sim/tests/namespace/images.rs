@@ -81,6 +81,22 @@ fn clones_spread_over_all_shards_and_materialize_only_what_is_used() {
 }
 
 #[test]
+fn lazy_directory_is_readable_while_its_leader_reaches_no_storage_node() {
+    run_image_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&[("/d/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
+        let root = attach_clone(a, "clone", &tree).await;
+        let leader = cluster.find_leader(root.get_shard()).unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Storage);
+        let machines = Vec::from_iter(nodes.iter().map(|node| node.machine.clone()));
+        cluster.get_world().get_network().partition_machines(&[leader.machine], &machines);
+        let file = resolve_path(b, root, "/d/f").await.unwrap();
+        assert_eq!(b.read_file(file).await.unwrap(), generate_content(1, 9000));
+    });
+}
+
+#[test]
 fn file_that_leaves_its_clone_keeps_the_image() {
     run_image_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

@@ -158,6 +158,7 @@ struct Capture<'a> {
     metadata: &'a Arc<Metadata>,
     id: u64,
     next_sequences: Mutex<BTreeMap<ShardId, u64>>,
+    origins: Mutex<BTreeMap<ShardId, (u64, u64)>>,
     tree: Mutex<CapturedTree>,
     report_progress: &'a (dyn Fn(u64) + Sync),
 }
@@ -173,9 +174,10 @@ impl Metadata {
     ) -> Result<CapturedTree> {
         let mut backoff = Backoff::FOREGROUND;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let (id, next_sequences, tree) =
-                (self.get_runtime().generate_u64(), Mutex::default(), Mutex::default());
-            let capture = Capture { metadata: self, id, next_sequences, tree, report_progress };
+            let id = self.get_runtime().generate_u64();
+            let (next_sequences, origins, tree) = Default::default();
+            let capture =
+                Capture { metadata: self, id, next_sequences, origins, tree, report_progress };
             capture.tree.lock().add_root(root.get_shard(), CaptureRoot::Inode(root));
             match capture.read_until_unchanged(&hold_stripes).await {
                 Ok(()) => return Ok(std::mem::take(&mut capture.tree.lock())),
@@ -256,6 +258,11 @@ impl Capture<'_> {
                 freeze_duration: freeze_end.max(now) - now,
             };
             let page = self.metadata.query_shard(shard, &request).await?.value;
+            // Another capture has not observed the changes since the earlier pages.
+            if *self.origins.lock().entry(shard).or_insert(page.origin) != page.origin {
+                tracing::debug!(%shard, origin = ?page.origin, "a retry has replaced the capture");
+                return Err(Errno::Stale.into());
+            }
             record_count += page.records.len();
             let mut tree = self.tree.lock();
             page.records.into_iter().try_for_each(|record| tree.apply_record(shard, record))?;

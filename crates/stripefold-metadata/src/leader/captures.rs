@@ -37,6 +37,9 @@ impl Leader {
             if sequence == 0 { captures.start_capture(id) } else { captures.get_capture(id) }?;
         let guard = capture.page_lock.clone().lock_owned().await;
         capture.progress.lock().begin_page(sequence, &roots)?;
+        if sequence == 0 {
+            capture.progress.lock().origin = (self.term, index);
+        }
         self.restart_capture_timers(id, capture.clone(), freeze_duration.min(MAX_FREEZE_DURATION));
         self.fill_page(id, &capture).await?;
         let page = capture.progress.lock().take_page();

@@ -63,6 +63,7 @@ enum Item {
 
 #[derive(Default)]
 pub struct CaptureProgress {
+    pub origin: (u64, u64),
     next_sequence: u64,
     /// The digest of each inode that has been read. To save time it is 0 until the second read.
     inodes: FxHashMap<InodeId, Option<u64>>,
@@ -197,7 +198,7 @@ impl CaptureProgress {
         self.page_size = 0;
         let is_last = self.round.is_empty();
         let is_current = is_last && self.next_round.is_empty();
-        CapturePage { records: take(&mut self.records), is_last, is_current }
+        CapturePage { origin: self.origin, records: take(&mut self.records), is_last, is_current }
     }
 
     /// Adds to the page. `check_write_lease` fails with `Conflict` while a directory has one.

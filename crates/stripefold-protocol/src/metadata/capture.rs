@@ -47,6 +47,8 @@ pub enum CaptureRoot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CapturePage {
+    /// The term and log index at the first request, of which a retry can start a second capture.
+    pub origin: (u64, u64),
     pub records: Vec<CaptureRecord>,
     pub is_last: bool,
     /// All records so far are current: none has changed, is locked or is under a write lease.

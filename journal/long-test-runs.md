@@ -118,11 +118,16 @@ A patch with a `Test:` line runs that test instead. The model of the kernel catc
 `skip-late-revalidation`, `skip-previous-name` and `skip-moved-timeout` within 40 seeds. Scenarios catch `skip-lapse`,
 `skip-sent-attributes`, `skip-loss-report` and `unconfirmed-deletion`.
 
-The script catches 41 of the 42 patches. It reports `raft-acknowledge-before-sync` as missed: 13 of 15 seeds fail, but on a group without a leader instead of on lost data.
+The script catches all 46 patches. `unfenced-takeover` had so little context that it applied to the wrong function after a refactoring, which the test of the patches cannot notice.
 
 ## Seed searches
 
-The latest search ran 3,575 seeds: 53 hours with 53,738 faults and 1,613,551 steps. One failed.
+A search of 3,575 seeds ran 53 hours with 53,738 faults and 1,613,551 steps. One failed: a leader that kept its quorum but reached no storage
+node could not read a lazy directory. It now transfers its leadership. A transfer after any slow read would also cover a partial partition, but would move leaders in an overload.
+
+The next search ran 1,500 seeds with 22,807 faults. In one, a snapshot had two renamed files under both names. The first request of the capture had
+run on the old leader, and its retry on the new one. The client kept the old page and continued the new capture. Pages now carry the term and index of
+their capture's start. The same schedule then restarted the capture and passed; no scenario test covers it.
 
 An earlier search of 2,200 seeds simulated 30 hours with 33,242 faults and 961,327 steps. Two seeds failed, and so did one of 100 further seeds
 per procedure. [simulator.md](simulator.md#bugs-found-with-trees-and-procedures) has the causes.

@@ -56,4 +56,4 @@ in serial phases, for a busy core; it was not built.
 ## git's make
 
 One cold `make -j16` of an imported tree sent 112,632 FUSE requests and left 1,203 new names. At 25 us per request and one commit of 2 ms per name,
-spread over 16 jobs, that adds 0.33 s to ext4's 10.8 s: an estimated 1.03x. We measured 1.18x. We have not traced the serial phases or the linker's writes.
+spread over 16 jobs, that adds 0.33 s to ext4's 10.9 s: an estimated 1.03x. We measured 1.18x. We have not traced the serial phases or the linker's writes.

@@ -9,7 +9,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
-use crate::posix::support::check_root;
+use crate::posix::support::require_root;
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 const XATTR_LENGTH: usize = 60_000;
@@ -106,10 +106,8 @@ fn assert_no_metadata_node_exited(cluster: &TestCluster) {
 }
 
 #[test]
-fn full_storage_disks_reclaim_garbage_and_fail_the_write() {
-    if !check_root() {
-        return;
-    }
+fn full_storage_disks_reclaim_garbage_and_fail_the_write_needs_root() {
+    require_root();
     let cluster = TestCluster::configure().with_storage_nodes(7).start();
     let names: Vec<_> = (0..7).map(|index| format!("storage-{index}")).collect();
     let _disks = move_to_small_disks(&cluster, &Vec::from_iter(names.iter().map(|n| (&**n, 32))));
@@ -144,9 +142,7 @@ fn check_full_metadata_disks(
     sizes: [u64; 3],
     create_file: impl Fn(&Path, u64) -> io::Result<()> + Sync,
 ) {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
     let _disks =
         move_to_small_disks(&cluster, &Vec::from_iter(METADATA_NODES.into_iter().zip(sizes)));
@@ -167,12 +163,12 @@ fn check_full_metadata_disks(
 }
 
 #[test]
-fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space() {
+fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space_needs_root() {
     check_full_metadata_disks([choose_metadata_disk_size(); 3], write_file_with_xattr);
 }
 
 #[test]
-fn smaller_metadata_disk_of_one_node_limits_inline_files() {
+fn smaller_metadata_disk_of_one_node_limits_inline_files_needs_root() {
     let size = choose_metadata_disk_size();
     check_full_metadata_disks([4 * size, 4 * size, size / 2], |path, seed| {
         write_file(path, seed, 1000)
@@ -180,10 +176,8 @@ fn smaller_metadata_disk_of_one_node_limits_inline_files() {
 }
 
 #[test]
-fn metadata_disk_that_another_program_fills_stops_only_its_replicas() {
-    if !check_root() {
-        return;
-    }
+fn metadata_disk_that_another_program_fills_stops_only_its_replicas_needs_root() {
+    require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
     let disks = move_to_small_disks(&cluster, &[("metadata-2", 128)]);
     let foreign_path = disks[0].0.join("foreign");

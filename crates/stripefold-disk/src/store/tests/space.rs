@@ -12,15 +12,11 @@ use crate::system_disk::measure_space;
 struct SmallDisk(tempfile::TempDir);
 
 impl SmallDisk {
-    fn mount() -> Option<Self> {
-        if !rustix::process::geteuid().is_root() {
-            eprintln!("skipped: mounting tmpfs needs root");
-            return None;
-        }
+    fn mount() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let flags = MountFlags::empty();
         rustix::mount::mount("tmpfs", directory.path(), "tmpfs", flags, c"size=16m").unwrap();
-        Some(Self(directory))
+        Self(directory)
     }
 
     fn open_store(&self) -> LsmStore {
@@ -50,8 +46,8 @@ fn create_compacted_engine(path: &Path, memtable_bytes: u64, batch: WriteBatch) 
 }
 
 #[test]
-fn deletions_return_their_space_without_further_writes() {
-    let Some(disk) = SmallDisk::mount() else { return };
+fn deletions_return_their_space_without_further_writes_needs_root() {
+    let disk = SmallDisk::mount();
     let random = &mut StdRng::seed_from_u64(6);
     let store = disk.open_store();
     for (value_length, batch_length) in [(60_000, 1), (100, 200), (60_000, 1)] {
@@ -71,10 +67,10 @@ fn deletions_return_their_space_without_further_writes() {
 }
 
 #[test]
-fn overwrites_leave_the_space_that_their_compaction_needs() {
+fn overwrites_leave_the_space_that_their_compaction_needs_needs_root() {
     const BATCH_LENGTH: u32 = 400;
     const BATCH_COUNT: u32 = 15;
-    let Some(disk) = SmallDisk::mount() else { return };
+    let disk = SmallDisk::mount();
     let random = &mut StdRng::seed_from_u64(8);
     let store = disk.open_store();
     let mut generate_interleaved_batch = |batch_index| -> WriteBatch {
@@ -92,9 +88,9 @@ fn overwrites_leave_the_space_that_their_compaction_needs() {
 }
 
 #[test]
-fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space() {
+fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space_needs_root() {
     const KEY_COUNT: u32 = 6000;
-    let Some(disk) = SmallDisk::mount() else { return };
+    let disk = SmallDisk::mount();
     let random = &mut StdRng::seed_from_u64(9);
     // A merge of level 0 cannot be divided, so none may be pending when the filler takes the reserve.
     let batch = (0..KEY_COUNT).map(|number| (format_key(number), generate_value(random, 1000)));
@@ -170,9 +166,9 @@ fn tombstones_return_their_space_when_two_upper_levels_cannot_be_merged() {
 }
 
 #[test]
-fn full_disk_loses_nothing_and_leaves_the_store_usable() {
+fn full_disk_loses_nothing_and_leaves_the_store_usable_needs_root() {
     const KEY_COUNT: u32 = 20_000;
-    let Some(disk) = SmallDisk::mount() else { return };
+    let disk = SmallDisk::mount();
     let random = &mut StdRng::seed_from_u64(7);
     let (mut store, mut expected) = (disk.open_store(), Pairs::new());
     let filler_path = disk.0.path().join("filler");

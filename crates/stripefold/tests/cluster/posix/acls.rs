@@ -16,13 +16,12 @@ const SHOW_ACCESS: &str = r#"
     find . -mindepth 1 -printf '%p %M %U %G\n' | sort"#;
 
 fn compare_steps(steps: &[&str], observation: &str) {
-    if check_root() {
-        compare_with_local_directory(&TestCluster::start(), steps, observation);
-    }
+    require_root();
+    compare_with_local_directory(&TestCluster::start(), steps, observation);
 }
 
 #[test]
-fn access_acls_are_enforced_and_follow_the_mode() {
+fn access_acls_are_enforced_and_follow_the_mode_needs_root() {
     let steps = [
         "echo secret > f; sleep 0.5",
         "setfacl -m g:2000:-,u:1001:rw f",
@@ -41,7 +40,7 @@ fn access_acls_are_enforced_and_follow_the_mode() {
 }
 
 #[test]
-fn default_acls_are_inherited_instead_of_the_umask() {
+fn default_acls_are_inherited_instead_of_the_umask_needs_root() {
     let steps = [
         "mkdir d; setfacl -dm u:1001:rwx,g:2000:- d; umask 077; touch f d/f; mkdir d/d; echo a > d/d/f
          mkfifo d/fifo fifo; ln -s f d/symlink; install -m 640 f d/installed",
@@ -55,7 +54,7 @@ fn default_acls_are_inherited_instead_of_the_umask() {
 }
 
 #[test]
-fn capabilities_are_removed_by_writes_and_changes_of_owner() {
+fn capabilities_are_removed_by_writes_and_changes_of_owner_needs_root() {
     let changes = [
         "cp -a f g; chmod 777 f; touch f; ln f link; mv link moved",
         "echo a >> f",
@@ -75,7 +74,7 @@ fn capabilities_are_removed_by_writes_and_changes_of_owner() {
 }
 
 #[test]
-fn setuid_survives_root_writes_and_a_chown_by_another_user() {
+fn setuid_survives_root_writes_and_a_chown_by_another_user_needs_root() {
     let changes = [
         "echo a 1<> f",
         "echo a >> f",
@@ -92,7 +91,7 @@ fn setuid_survives_root_writes_and_a_chown_by_another_user() {
 }
 
 #[test]
-fn setgid_without_group_execute_survives_only_changes_by_the_group_or_root() {
+fn setgid_without_group_execute_survives_only_changes_by_the_group_or_root_needs_root() {
     let changes = [
         "echo a >> f",
         "run_as 1001 1002 sh -c 'echo a >> f'",
@@ -112,10 +111,8 @@ fn read_access_acl(path: &Path) -> rustix::io::Result<Vec<u8>> {
 }
 
 #[test]
-fn getxattr_and_permission_checks_follow_repeated_changes_of_another_mount() {
-    if !check_root() {
-        return;
-    }
+fn getxattr_and_permission_checks_follow_repeated_changes_of_another_mount_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     // The names that `b` uses keep their lease, so no LOOKUP drops the kernel's ACL.
@@ -158,10 +155,8 @@ fn getxattr_without_a_stat_shows_the_acl_of_another_mount() {
 }
 
 #[test]
-fn warm_path_walks_of_another_user_send_no_request() {
-    if !check_root() {
-        return;
-    }
+fn warm_path_walks_of_another_user_send_no_request_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let mount = cluster.get_mountpoint(0);
     run_script(&mount, "mkdir d; touch d/f; setfacl -m u:1001:x d");

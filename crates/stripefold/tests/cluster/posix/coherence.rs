@@ -362,10 +362,8 @@ fn two_mounts_create_in_one_leased_directory() {
 }
 
 #[test]
-fn revocation_keeps_the_working_directory_and_submounts() {
-    if !check_root() {
-        return;
-    }
+fn revocation_keeps_the_working_directory_and_submounts_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     // The private mount namespace removes the submount when the script ends.

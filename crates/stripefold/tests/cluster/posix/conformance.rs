@@ -12,10 +12,8 @@ use crate::harness::TestCluster;
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/posix/fixtures");
 
 #[test]
-fn pjdfstest_passes_every_case_that_passes_locally() {
-    if !check_root() {
-        return;
-    }
+fn pjdfstest_passes_every_case_that_passes_locally_needs_root() {
+    require_root();
     let list_passed_cases = |directory: &Path| -> (Vec<String>, String) {
         let mut command = Command::new("pjdfstest");
         command.args(["-c", &format!("{FIXTURES}/pjdfstest.toml"), "-s", "/dev/shm", "-p"]);

@@ -82,10 +82,8 @@ fn rename_leaves_a_whiteout() {
 }
 
 #[test]
-fn overlayfs_upper_directory_moves_between_mounts() {
-    if !check_root() {
-        return;
-    }
+fn overlayfs_upper_directory_moves_between_mounts_needs_root() {
+    require_root();
     let wrap_in_overlay = |script: &str| {
         format!(
             "unshare -m bash -euc 'mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work,redirect_dir=on none merged

@@ -77,10 +77,8 @@ fn check_rename_during_starvation(lease_term: Duration) {
 }
 
 #[test]
-fn kernel_caches_nothing_after_the_announcement_of_a_suspend() {
-    if !check_root() {
-        return;
-    }
+fn kernel_caches_nothing_after_the_announcement_of_a_suspend_needs_root() {
+    require_root();
     let cluster = TestCluster::configure().with_mounts(1).with_setting("lease_term=2s").start();
     let mountpoint = cluster.get_mountpoint(0);
     let is_cached = || {

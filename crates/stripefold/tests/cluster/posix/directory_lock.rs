@@ -130,10 +130,8 @@ fn lookup_of_a_new_subdirectory_does_not_block_its_own_invalidation() {
 }
 
 #[test]
-fn racing_creates_of_two_users_in_a_stable_directory_check_the_mode() {
-    if !check_root() {
-        return;
-    }
+fn racing_creates_of_two_users_in_a_stable_directory_check_the_mode_needs_root() {
+    require_root();
     let cluster = configure_long_timeouts().start();
     // The loser of the race opens the winner's file, as a member of its supplementary group.
     let append: Action = |directory, mount| {

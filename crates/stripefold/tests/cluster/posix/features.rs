@@ -180,10 +180,8 @@ fn listing_of_a_split_directory_has_each_entry_once() {
 }
 
 #[test]
-fn permissions_apply_to_each_user() {
-    if !check_root() {
-        return;
-    }
+fn permissions_apply_to_each_user_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     let run_as = |id: u32, mount: &Path, script: &str| {

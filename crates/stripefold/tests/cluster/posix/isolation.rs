@@ -11,20 +11,18 @@ const TESTS: [&str; 9] = [
     "cached_absence_does_not_hide_a_new_file",
     "cached_names_and_attributes_follow_the_other_mount",
     "name_that_a_rename_moved_between_directories_is_invalidated",
-    "revocation_keeps_the_working_directory_and_submounts",
+    "revocation_keeps_the_working_directory_and_submounts_needs_root",
     "concurrent_changes_of_a_stable_directory_do_not_wait_for_entry_timeouts",
     "pending_rename_does_not_hide_a_file_that_was_closed_below_its_target",
     "rename_can_be_the_first_call_on_an_open_moved_directory",
-    "moved_directory_keeps_its_submounts_on_an_idle_mount",
+    "moved_directory_keeps_its_submounts_on_an_idle_mount_needs_root",
 ];
 const MODULES: [&str; 3] =
     ["posix::coherence::", "posix::directory_lock::", "posix::moved_directories::"];
 
 /// `setup` runs in a private mount namespace before the tests.
 fn run_isolated_tests(isolation: &str, setup: &str) {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let mut command = Command::new("unshare");
     command.args(["--mount", "sh", "-ec", &format!(r#"{setup}; exec "$0" --test-threads=1 "$@""#)]);
     command.arg(std::env::current_exe().unwrap()).args(TESTS);
@@ -42,12 +40,12 @@ fn run_isolated_tests(isolation: &str, setup: &str) {
 }
 
 #[test]
-fn mount_in_its_own_pid_namespace_is_coherent() {
+fn mount_in_its_own_pid_namespace_is_coherent_needs_root() {
     run_isolated_tests("pid-namespace", ":");
 }
 
 #[test]
-fn mount_under_hidepid_is_coherent() {
+fn mount_under_hidepid_is_coherent_needs_root() {
     // By default, members of group 0 see everything.
     run_isolated_tests("hidepid", "mount -t proc -o hidepid=2,gid=65533 proc /proc");
 }

@@ -149,10 +149,8 @@ fn close_without_flush_releases_only_the_locks_that_were_taken_through_it() {
 }
 
 #[test]
-fn descriptor_of_a_bind_mount_releases_a_posix_lock_but_one_of_another_mount_does_not() {
-    if !check_root() {
-        return;
-    }
+fn descriptor_of_a_bind_mount_releases_a_posix_lock_but_one_of_another_mount_does_not_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
     let (holder, other) = (open_read_write(&a), open_read_write(&b));

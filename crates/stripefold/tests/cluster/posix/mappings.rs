@@ -126,10 +126,8 @@ fn lock_hands_over_stores_and_growth_to_every_kind_of_read() {
 }
 
 #[test]
-fn permissions_and_blocks_of_a_mapped_file_follow_the_other_mount() {
-    if !check_root() {
-        return;
-    }
+fn permissions_and_blocks_of_a_mapped_file_follow_the_other_mount_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
     let (file, mapping) = create_mapped_file(&a, 6 * PAGE_LENGTH);
@@ -151,11 +149,11 @@ fn permissions_and_blocks_of_a_mapped_file_follow_the_other_mount() {
 }
 
 #[test]
-fn syncfs_commits_writes_and_stores() {
+#[ignore = "needs FUSE protocol 7.47, which only a mount can detect"]
+fn syncfs_commits_writes_and_stores_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
-    if !cluster.read_log("mount-0").contains("is_syncfs_forwarded=true") {
-        return eprintln!("skipped: the kernel does not forward syncfs to this mount");
-    }
+    assert!(cluster.read_log("mount-0").contains("is_syncfs_forwarded=true"));
     let [a, b] = cluster.get_mounts();
     let (file, mapping) = create_mapped_file(&a.join("file"), 4);
     mapping.store_bytes(0, b"sync");

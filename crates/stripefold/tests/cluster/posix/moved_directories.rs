@@ -168,10 +168,8 @@ fn open_moved_directory_is_found_after_a_slow_unrelated_rename() {
 }
 
 #[test]
-fn moved_directory_keeps_its_submounts_on_an_idle_mount() {
-    if !check_root() {
-        return;
-    }
+fn moved_directory_keeps_its_submounts_on_an_idle_mount_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_script(&a, "mkdir -p staging/moved/submount final");

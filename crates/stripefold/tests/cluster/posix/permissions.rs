@@ -7,10 +7,8 @@ use super::support::*;
 use crate::harness::TestCluster;
 
 #[test]
-fn first_check_uses_the_new_mode_of_a_file_that_is_being_written() {
-    if !check_root() {
-        return;
-    }
+fn first_check_uses_the_new_mode_of_a_file_that_is_being_written_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     let file = File::create(a.join("file")).unwrap();
@@ -27,10 +25,8 @@ fn first_check_uses_the_new_mode_of_a_file_that_is_being_written() {
 }
 
 #[test]
-fn write_clears_the_setid_bits_that_another_mount_has_set_since_the_open() {
-    if !check_root() {
-        return;
-    }
+fn write_clears_the_setid_bits_that_another_mount_has_set_since_the_open_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     for (uid, expected) in [(0, "6755\n6755"), (1001, "755\n755")] {

@@ -186,10 +186,8 @@ fn directory_alias_stays_valid() {
 }
 
 #[test]
-fn restricted_mount_keeps_its_capabilities_and_refuses_other_users() {
-    if !check_root() {
-        return;
-    }
+fn restricted_mount_keeps_its_capabilities_and_refuses_other_users_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let (root, path) = (cluster.get_mountpoint(0), cluster.get_state_directory().join("job.pem"));
     run_script(&root, "umask 0; mkdir -p job/work; seq 100000 > job/work/input");

@@ -96,10 +96,8 @@ fn early_creates_have_one_winner_before_and_after_a_split() {
 }
 
 #[test]
-fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name() {
-    if !check_root() {
-        return;
-    }
+fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name_needs_root() {
+    require_root();
     run_rounds(&TestCluster::start(), &[], |[a, b], round| {
         let script = format!(
             "mount -o bind,ro . .; cd $PWD; for name in {round}-{{1..3}}; do
@@ -167,10 +165,8 @@ fn rename_checks_a_target_that_its_kernel_has_not_looked_up() {
 }
 
 #[test]
-fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user() {
-    if !check_root() {
-        return;
-    }
+fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user_needs_root() {
+    require_root();
     let cluster = TestCluster::configure().start();
     run_script(&cluster.get_mountpoint(0), "mkdir -m 1777 shared");
     run_rounds(&cluster, &[], |[a, b], round| {
@@ -209,10 +205,8 @@ fn unlinks_that_are_written_back_are_visible_on_both_mounts() {
 }
 
 #[test]
-fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost() {
-    if !can_read_threads() {
-        return;
-    }
+fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost_needs_root() {
+    require_root();
     let cluster = TestCluster::configure().start();
     let directories @ [a, _] = &cluster.get_mounts();
     fs::create_dir(a.join("queue")).unwrap();

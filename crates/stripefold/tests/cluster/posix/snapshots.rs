@@ -60,10 +60,8 @@ fn snapshot_undoes_a_recursive_removal_and_returns_its_space() {
 }
 
 #[test]
-fn snapshot_exposes_nothing_that_its_source_or_an_ancestor_hid() {
-    if !check_root() {
-        return;
-    }
+fn snapshot_exposes_nothing_that_its_source_or_an_ancestor_hid_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     let run_as = |uid, script: &str| {

@@ -135,13 +135,13 @@ pub fn run_concurrently<A: Send, B>(
     })
 }
 
-/// A test that changes its user or mounts a file system returns early if this is false.
-pub fn check_root() -> bool {
-    let is_root = rustix::process::geteuid().is_root();
-    if !is_root {
-        eprintln!("skipped: this test needs root");
-    }
-    is_root
+/// For a test that changes its user or mounts a file system. Its name must contain `needs_root`, by
+/// which `scripts/test` skips it for other users.
+#[track_caller]
+pub fn require_root() {
+    let name = thread::current().name().unwrap_or_default().to_owned();
+    assert!(name.contains("needs_root"), "the name of the test {name:?} lacks `needs_root`");
+    assert!(rustix::process::geteuid().is_root(), "this test needs root; `scripts/test` skips it");
 }
 
 /// Runs `steps` locally, on one mount, and on alternating mounts. Each step, and `observation` on both

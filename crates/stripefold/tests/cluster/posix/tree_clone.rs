@@ -32,10 +32,8 @@ fn clone_equals_its_source_and_is_independent_of_it() {
 }
 
 #[test]
-fn user_gains_no_owner_privilege_or_access() {
-    if !check_root() {
-        return;
-    }
+fn user_gains_no_owner_privilege_or_access_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     run_cli_script(
@@ -82,10 +80,8 @@ fn fsck_checks_lazy_directories_without_materializing_them() {
 }
 
 #[test]
-fn clone_in_a_setgid_directory_has_the_groups_of_a_copy() {
-    if !check_root() {
-        return;
-    }
+fn clone_in_a_setgid_directory_has_the_groups_of_a_copy_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli_script(

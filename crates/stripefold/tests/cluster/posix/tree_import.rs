@@ -28,7 +28,7 @@ fn directory_and_each_archive_format_keep_all_attributes() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let ([a, b], source) = (cluster.get_mounts(), local.path().join("source"));
     run_script(local.path(), CREATE_SOURCE);
-    if check_root() {
+    if rustix::process::geteuid().is_root() {
         run_script(
             &source,
             "chown 1234:5678 a/6; mknod device c 1 300; setfattr -n trusted.a fifo",
@@ -91,10 +91,8 @@ fn bad_archives_and_targets_get_clear_errors_and_leave_nothing() {
 }
 
 #[test]
-fn user_gains_no_owner_device_access_or_quota() {
-    if !check_root() {
-        return;
-    }
+fn user_gains_no_owner_device_access_or_quota_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     run_script(

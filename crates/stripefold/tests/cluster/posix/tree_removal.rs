@@ -42,10 +42,8 @@ fn tree_vanishes_on_all_mounts_while_open_files_and_outside_links_stay() {
 }
 
 #[test]
-fn removal_succeeds_exactly_when_rm_does_and_otherwise_changes_nothing() {
-    if !check_root() {
-        return;
-    }
+fn removal_succeeds_exactly_when_rm_does_and_otherwise_changes_nothing_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     let user = "setpriv --reuid 1000 --regid 1000 --groups 50";
@@ -102,10 +100,8 @@ fn bad_paths_get_clear_errors() {
 }
 
 #[test]
-fn lazy_directories_are_materialized_only_if_their_summary_leaves_doubt() {
-    if !check_root() {
-        return;
-    }
+fn lazy_directories_are_materialized_only_if_their_summary_leaves_doubt_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     let count_materialized_records = || -> f64 {
@@ -140,10 +136,8 @@ fn removal_lowers_the_link_count_of_a_split_parent() {
 }
 
 #[test]
-fn tree_with_a_mount_point_is_refused() {
-    if !check_root() {
-        return;
-    }
+fn tree_with_a_mount_point_is_refused_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_script(&a, "mkdir -p 'tree/a b' tree2 view; echo data > 'tree/a b/file'; ln -s . link");
@@ -168,10 +162,8 @@ fn tree_with_a_mount_point_is_refused() {
 }
 
 #[test]
-fn mount_of_another_namespace_is_detached_as_by_rm_and_keeps_its_files() {
-    if !check_root() {
-        return;
-    }
+fn mount_of_another_namespace_is_detached_as_by_rm_and_keeps_its_files_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let (local, mount) = (cluster.get_state_directory(), cluster.get_mountpoint(0));
     for (directory, command) in [(local, "rm -rf"), (&mount, "stripefold tree remove")] {

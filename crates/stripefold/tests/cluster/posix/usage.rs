@@ -59,10 +59,8 @@ fn usage_counts_each_name_across_splits_and_renames() {
 }
 
 #[test]
-fn usage_leaves_out_what_the_caller_cannot_list() {
-    if !check_root() {
-        return;
-    }
+fn usage_leaves_out_what_the_caller_cannot_list_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     run_script(
@@ -80,10 +78,8 @@ fn usage_leaves_out_what_the_caller_cannot_list() {
 }
 
 #[test]
-fn quota_refuses_the_write_or_create_and_shows_in_df() {
-    if !check_root() {
-        return;
-    }
+fn quota_refuses_the_write_or_create_and_shows_in_df_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli(&a, "mkdir -p job/sub; chown 1000 job; stripefold quota set job --bytes 1MiB");
@@ -110,10 +106,8 @@ fn quota_refuses_the_write_or_create_and_shows_in_df() {
 }
 
 #[test]
-fn clones_and_copies_count_in_full_and_removed_trees_not_at_all() {
-    if !check_root() {
-        return;
-    }
+fn clones_and_copies_count_in_full_and_removed_trees_not_at_all_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli(
@@ -140,10 +134,8 @@ fn clones_and_copies_count_in_full_and_removed_trees_not_at_all() {
 }
 
 #[test]
-fn whiteout_counts_towards_the_inode_quota() {
-    if !check_root() {
-        return;
-    }
+fn whiteout_counts_towards_the_inode_quota_needs_root() {
+    require_root();
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();
     run_cli(&a, "mkdir -p job/sub; touch job/{first,second}; stripefold quota set job --inodes 5");

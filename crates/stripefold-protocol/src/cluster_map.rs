@@ -134,6 +134,11 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Whether every node understands the requests and records that `version` has added.
+    pub fn is_version_active(&self, version: u16) -> bool {
+        self.policy.active_version >= Some(version)
+    }
+
     pub fn get_placement_group(&self, id: PlacementGroupId) -> Option<&Arc<PlacementGroup>> {
         self.placement_groups.get(id.0 as usize)
     }

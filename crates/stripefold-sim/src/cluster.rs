@@ -95,11 +95,21 @@ pub struct SimulatedCluster {
     config: ClusterConfig,
     nodes: Arc<Mutex<Vec<SimulatedNode>>>,
     admin: ClusterClient,
+    /// Of new nodes.
+    versions: ProtocolVersions,
 }
 
 impl SimulatedCluster {
     /// Founds a cluster and waits until its health is ok.
     pub async fn start(world: &World, options: ClusterOptions) -> Self {
+        Self::start_with_versions(world, options, ProtocolVersions::default()).await
+    }
+
+    pub async fn start_with_versions(
+        world: &World,
+        options: ClusterOptions,
+        versions: ProtocolVersions,
+    ) -> Self {
         options.settings.validate().expect("valid settings");
         let metadata_addresses = (0..options.metadata_node_count)
             .map(|index| format_address(&format!("metadata-{index}")))
@@ -111,7 +121,7 @@ impl SimulatedCluster {
         };
         let platform = world.add_machine("admin").start(Role::Admin);
         let admin = ClusterClient::new(platform.runtime, platform.network, config.clone());
-        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), admin };
+        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), admin, versions };
         (0..options.metadata_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Metadata));
         (0..options.storage_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Storage));
         cluster.wait_until_healthy(Duration::from_secs(30)).await;
@@ -145,6 +155,7 @@ impl SimulatedCluster {
             listen_address: format_address(name),
             advertised_address: format_address(name),
             failure_domain: name.to_owned(),
+            versions: self.versions,
             ..NodeConfig::default()
         };
         let node = SimulatedNode {

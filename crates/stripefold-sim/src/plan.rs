@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use stripefold_protocol::{ErasureCode, Settings};
+use stripefold_protocol::{ErasureCode, ProtocolVersions, Settings};
 use stripefold_sim_platform::World;
 
 use crate::{ClusterOptions, FaultKind, Procedure, WorkloadKind};
@@ -26,6 +26,8 @@ pub struct Overrides {
 #[derive(Debug)]
 pub(crate) struct Plan {
     pub cluster: ClusterOptions,
+    /// With which the nodes start.
+    pub versions: ProtocolVersions,
     pub mount_count: usize,
     pub workloads: Vec<WorkloadKind>,
     /// For each mount and workload.
@@ -99,6 +101,7 @@ impl Plan {
         Self {
             procedure: overrides.procedure.or(procedure),
             cluster: ClusterOptions { metadata_node_count, storage_node_count, settings },
+            versions: ProtocolVersions::default(),
             mount_count: world.generate_in_range(2..=4),
             workloads: overrides.workloads.clone().unwrap_or(workloads),
             faults: overrides.faults.clone().unwrap_or(faults),

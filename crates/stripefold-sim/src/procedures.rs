@@ -22,7 +22,7 @@ pub enum Procedure {
     Restore,
     /// At the end, each metadata disk returns to a different time of the run.
     LostMajority,
-    /// Restarts one node at a time with the next protocol version.
+    /// Starts with the previous protocol version, and restarts one node at a time with the current.
     Upgrade,
 }
 
@@ -38,6 +38,9 @@ impl Procedure {
             plan.faults.retain(|kind| {
                 matches!(kind, ConnectionReset | NetworkStalls | ClientCrash | ClientPause)
             });
+        }
+        if self == Self::Upgrade {
+            plan.versions.newest = plan.versions.oldest;
         }
         if self == Self::LostMajority {
             // The shards need different nodes to lose different changes.
@@ -90,7 +93,7 @@ impl Procedure {
 }
 
 async fn upgrade_nodes(cluster: &SimulatedCluster) {
-    let (world, old_version) = (cluster.get_world(), ProtocolVersions::default().newest);
+    let (world, old_version) = (cluster.get_world(), ProtocolVersions::default().oldest);
     let get_active_version = || cluster.get_admin().get_map().policy.active_version;
     let mut nodes =
         [NodeKind::Metadata, NodeKind::Storage].map(|kind| cluster.get_nodes(kind)).concat();

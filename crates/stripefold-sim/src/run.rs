@@ -41,7 +41,8 @@ async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let mut plan = Plan::generate(&world, overrides);
     plan.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
     tracing::info!(?plan, "starting");
-    let cluster = SimulatedCluster::start(&world, plan.cluster.clone()).await;
+    let cluster =
+        SimulatedCluster::start_with_versions(&world, plan.cluster.clone(), plan.versions).await;
     world.get_network().set_latency(Duration::from_micros(50)..=plan.max_network_latency);
     for node in
         [NodeKind::Metadata, NodeKind::Storage].iter().flat_map(|kind| cluster.get_nodes(*kind))

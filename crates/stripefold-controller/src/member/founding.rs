@@ -97,6 +97,7 @@ impl Founding {
         platform: &NodePlatform,
         cluster: &ClusterClient,
         node_id: NodeId,
+        version: u16,
     ) -> Result<()> {
         let runtime = &platform.runtime;
         let mut request = GetFoundingState { coordinator: None };
@@ -113,11 +114,13 @@ impl Founding {
                 {
                     // The founders must know the coordinator when they answer, which takes a second round.
                     match request.coordinator.replace(node_id) {
-                        Some(_) => Some(create_map(
-                            founders,
-                            cluster.get_settings(),
-                            runtime.generate_u64(),
-                        )?),
+                        Some(_) => {
+                            let founding_id = runtime.generate_u64();
+                            let mut map =
+                                create_map(founders, cluster.get_settings(), founding_id)?;
+                            map.policy.active_version = Some(version);
+                            Some(map)
+                        }
                         None => continue,
                     }
                 }

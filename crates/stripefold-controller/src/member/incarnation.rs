@@ -187,7 +187,9 @@ impl<S: StateMachine> Incarnation<S> {
     /// Ends with damage of the disk, or with an error that ends the process.
     pub async fn run(&self) -> Result<Infallible> {
         let MemberState { platform, cluster, founding, .. } = &*self.member;
-        founding.obtain_map(platform, cluster, self.node_id).await?;
+        founding
+            .obtain_map(platform, cluster, self.node_id, self.member.config.versions.newest)
+            .await?;
         let address = &self.member.config.advertised_address;
         self.discovery.check_uniqueness(self.node_id, address).await?;
         self.discovery.update_peers();

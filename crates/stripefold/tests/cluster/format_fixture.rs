@@ -16,7 +16,7 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, SeekFrom, XattrFlags, getxattr, mkdirat, seek, setxattr};
-use stripefold_protocol::FORMAT_VERSION;
+use stripefold_protocol::ProtocolVersions;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
@@ -237,7 +237,8 @@ fn write_format_fixture() {
     cluster.start_stopped_processes();
     cluster.wait_for_health(Health::Ok);
     crash_during_operations(&cluster);
-    let archive = format!("{ARCHIVE_DIRECTORY}/format-v{FORMAT_VERSION}-crashed.tar.xz");
+    let version = ProtocolVersions::default().newest;
+    let archive = format!("{ARCHIVE_DIRECTORY}/format-v{version}-crashed.tar.xz");
     let mut tar = Command::new("tar");
     tar.args(["--create", "--xz", "--sparse", "--owner=0", "--group=0", "--file", &archive]);
     tar.args(["config/cluster.toml", "local.json", CRASH_REPORT]).args(list_node_names(&cluster));

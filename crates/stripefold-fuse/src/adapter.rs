@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use fuser::{FileAttr, OpenAccMode, OpenFlags};
+use fuser::{FileAttr, INodeNo, OpenAccMode, OpenFlags};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -25,6 +25,8 @@ use crate::early_creates::EarlyCreates;
 use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
+use crate::kernel::Host;
+use crate::locks::MountFiles;
 use crate::mount_tables::MountTables;
 use crate::permissions::RepeatedChecks;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
@@ -83,10 +85,19 @@ fn get_required_access(flags: OpenFlags) -> u16 {
 }
 
 impl Adapter {
-    pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
-        let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open()));
+    pub fn start(
+        client: Client,
+        host: Arc<dyn Host>,
+        options: &MountOptions,
+        root_node: INodeNo,
+    ) -> Arc<Self> {
+        let invalidator = Invalidator::new(host.clone(), options.root, root_node);
+        let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open(host)));
+        if !threads.can_read_system_calls() {
+            invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
+        }
         let runtime = client.get_runtime().clone();
-        Self {
+        let adapter = Arc::new(Self {
             coherence: Coherence::start(client.clone(), kernel, threads.clone()),
             commands: CommandServer::new(),
             processes: threads,
@@ -109,7 +120,9 @@ impl Adapter {
             mount_tables: MountTables::default(),
             overlay_directories: InodeFilter::default(),
             protocol: OnceLock::new(),
-        }
+        });
+        MountFiles::register(&adapter);
+        adapter
     }
 
     /// All attributes that the kernel receives pass through here.

@@ -14,7 +14,6 @@ use tokio::sync::watch;
 
 use crate::adapter::Adapter;
 use crate::admission::{Gate, Permit};
-use crate::procfs;
 use crate::response::{ErrorReply, Response};
 use crate::slow_operations::Opcode;
 
@@ -219,7 +218,7 @@ impl Call {
         self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
         loop {
             self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL).await;
-            if procfs::has_fatal_signal(self.caller.thread_id) {
+            if self.adapter.processes.has_fatal_signal(self.caller.thread_id) {
                 return;
             }
         }

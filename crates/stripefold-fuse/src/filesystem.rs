@@ -22,6 +22,8 @@ use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::handover::KernelProtocol;
+use crate::kernel::{Device, Host};
+use crate::mount::MountOptions;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::root_binding::BOUND_ROOT_NODE;
 use crate::slow_operations::Opcode;
@@ -53,7 +55,7 @@ pub const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
 /// them only before it, when a concurrent reader can load the old bytes again.
 const COHERENT_DIRECT_IO_VERSION: Version = Version(7, 46);
 
-pub struct RequestHandler(pub Arc<Adapter>);
+pub struct RequestHandler(pub(crate) Arc<Adapter>);
 
 /// Answers `$reply` with the result of `$operation`, an expression that can await and use
 /// `$adapter`.
@@ -89,6 +91,18 @@ fn is_xattr_supported(name: &OsStr) -> bool {
 }
 
 impl RequestHandler {
+    /// For a kernel model, whose session has one thread. The mounted directory is node 1.
+    pub fn connect_kernel(
+        client: client::Client,
+        host: Arc<dyn Host>,
+        device: Arc<dyn Device>,
+    ) -> Self {
+        let options = MountOptions { thread_count: 1, ..MountOptions::default() };
+        let adapter = Adapter::start(client, host, &options, INodeNo::ROOT);
+        adapter.invalidator.connect(device);
+        Self(adapter)
+    }
+
     fn begin(&self, opcode: Opcode, request: &Request, inode: INodeNo) -> Call {
         self.begin_copy(opcode, request, inode, 0)
     }

@@ -222,7 +222,7 @@ impl Resumption {
         {
             return Err(io::Error::last_os_error());
         }
-        adapter.invalidator.connect(session.notifier());
+        adapter.connect_notifier(session.notifier());
         adapter.client.restore_state(saved.client);
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(saved.channels, failure);

@@ -14,15 +14,15 @@ const STALL_DURATION: Duration = Duration::from_millis(2);
 /// The number of notifications after a stall that use the pool.
 const STALL_PENALTY: u32 = 1024;
 
-pub type Notification = Box<dyn FnOnce() + Send>;
+pub type NotificationJob = Box<dyn FnOnce() + Send>;
 
 thread_local! {
     /// `Some` while the thread runs a handler.
-    static COLLECTED: RefCell<Option<Vec<Notification>>> = const { RefCell::new(None) };
+    static COLLECTED: RefCell<Option<Vec<NotificationJob>>> = const { RefCell::new(None) };
 }
 
 /// Sends `notification` after the handler that this thread is running, or else in the pool.
-pub fn schedule_notification(runtime: &Runtime, notification: Notification) {
+pub fn schedule_notification(runtime: &Runtime, notification: NotificationJob) {
     COLLECTED.with_borrow_mut(|collected| match collected {
         Some(notifications) => notifications.push(notification),
         None => runtime.spawn_blocking(notification),

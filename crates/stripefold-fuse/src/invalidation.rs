@@ -1,24 +1,20 @@
 //! Notifications to the kernel.
 
-use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{INodeNo, Notifier};
+use fuser::INodeNo;
 use futures::channel::oneshot;
-use rustix::time::ClockId;
 use stripefold_coherence::{KernelId, NameInvalidation, Notifications};
-use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::admission::{Admission, Gate};
-use crate::inline_notifications::schedule_notification;
+use crate::kernel::{Device, Host, Notification};
 use crate::root_binding::BOUND_ROOT_NODE;
-use crate::suspend;
 
 /// The name timeout of a mount on which path walks have to wait for timeouts.
 const SHORT_NAME_TIMEOUT: Duration = Duration::from_millis(500);
@@ -27,44 +23,22 @@ const SHORT_NAME_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Invalidator(Arc<State>);
 
 struct State {
-    runtime: Runtime,
+    host: Arc<dyn Host>,
     root: InodeId,
     /// The node at the mountpoint.
     root_node: INodeNo,
-    notifier: OnceLock<Notifier>,
+    device: OnceLock<Arc<dyn Device>>,
     has_short_timeouts: AtomicBool,
     admission: Admission,
 }
 
-impl State {
-    /// `execve` would wait forever for a thread whose notification waits for a paused request.
-    async fn run_notification(
-        &self,
-        gate: Gate,
-        job: impl FnOnce() -> io::Result<()> + Send + 'static,
-    ) -> io::Result<()> {
-        let permit = self.admission.acquire_permit(gate).await;
-        let (runtime, (sender, receiver)) = (self.runtime.clone(), oneshot::channel());
-        let notification = Box::new(move || {
-            let result = (job(), permit).0;
-            runtime.run_woken_tasks(|| drop(sender.send(result)));
-        });
-        match gate {
-            Gate::PageInvalidations => schedule_notification(&self.runtime, notification),
-            // These often wait for a directory lock.
-            _ => self.runtime.spawn_blocking(notification),
-        }
-        receiver.await.map_err(io::Error::other)?
-    }
-}
-
 impl Invalidator {
-    pub fn new(runtime: Runtime, root: InodeId, root_node: INodeNo) -> Self {
+    pub fn new(host: Arc<dyn Host>, root: InodeId, root_node: INodeNo) -> Self {
         Self(Arc::new(State {
-            runtime,
+            host,
             root,
             root_node,
-            notifier: OnceLock::new(),
+            device: OnceLock::new(),
             has_short_timeouts: false.into(),
             admission: Admission::default(),
         }))
@@ -91,8 +65,28 @@ impl Invalidator {
         &self.0.admission
     }
 
-    pub fn connect(&self, notifier: Notifier) {
-        self.0.notifier.get_or_init(|| notifier);
+    pub fn connect(&self, device: Arc<dyn Device>) {
+        self.0.device.get_or_init(|| device);
+    }
+
+    pub fn get_device(&self) -> &dyn Device {
+        &**self.0.device.wait()
+    }
+
+    /// `execve` would wait forever for a thread whose notification waits for a paused request.
+    async fn send_notifications(
+        &self,
+        gate: Gate,
+        notifications: Vec<Notification>,
+    ) -> io::Result<()> {
+        let permit = self.0.admission.acquire_permit(gate).await;
+        let (sender, receiver) = oneshot::channel();
+        let callback = Box::new(move |result| {
+            drop(permit);
+            drop(sender.send(result));
+        });
+        self.get_device().send_notifications(notifications, callback);
+        receiver.await.map_err(io::Error::other)?
     }
 
     /// Call it before the first reply if names cannot always be invalidated.
@@ -103,7 +97,7 @@ impl Invalidator {
 
     /// Never blocks.
     pub fn drop_attributes(&self, inode: InodeId) -> io::Result<()> {
-        self.0.notifier.wait().inval_inode(self.to_node(inode.into()), -1, 0)
+        self.get_device().invalidate_attributes(self.to_node(inode.into()))
     }
 
     /// Waits for reads and writes of the pages, and writes dirty mapped pages back first.
@@ -113,11 +107,11 @@ impl Invalidator {
 
     /// `range` must not be empty.
     pub async fn drop_page_range(&self, inode: InodeId, range: Range<u64>) -> io::Result<()> {
-        let (state, offset) = (self.0.clone(), range.start as i64);
+        let (node, offset) = (INodeNo(inode.0), range.start as i64);
         // A length of 0 extends to the end of the file.
         let length = i64::try_from(range.end).map_or(0, |end| end - offset);
-        let job = move || state.notifier.wait().inval_inode(INodeNo(inode.0), offset, length);
-        self.0.run_notification(Gate::PageInvalidations, job).await
+        let notification = Notification::InvalidatePages { node, offset, length };
+        self.send_notifications(Gate::PageInvalidations, vec![notification]).await
     }
 
     /// Drops the pages from `old_size` on, and only then raises the kernel's size. Any notification
@@ -130,14 +124,13 @@ impl Invalidator {
         new_size: u64,
         last_byte: u8,
     ) -> io::Result<()> {
-        let (state, inode) = (self.0.clone(), INodeNo(inode.0));
-        let job = move || {
-            let notifier = state.notifier.wait();
-            notifier.inval_inode(inode, old_size as i64, 0)?;
-            notifier.store(inode, new_size - 1, &[last_byte])?;
-            notifier.inval_inode(inode, new_size as i64 - 1, 1)
-        };
-        self.0.run_notification(Gate::PageInvalidations, job).await
+        let node = INodeNo(inode.0);
+        let notifications = vec![
+            Notification::InvalidatePages { node, offset: old_size as i64, length: 0 },
+            Notification::Store { node, offset: new_size - 1, data: vec![last_byte] },
+            Notification::InvalidatePages { node, offset: new_size as i64 - 1, length: 1 },
+        ];
+        self.send_notifications(Gate::PageInvalidations, notifications).await
     }
 }
 
@@ -154,26 +147,21 @@ impl Notifications for Invalidator {
         directory: KernelId,
         names: Vec<(Name, NameInvalidation)>,
     ) -> BoxFuture<'static, io::Result<()>> {
-        let (state, runner) = (self.0.clone(), self.0.clone());
-        let directory = self.to_node(directory);
-        let invalidate = move |(name, invalidation): (Name, NameInvalidation)| {
-            let (notifier, name) = (state.notifier.wait(), OsStr::from_bytes(name.as_bytes()));
-            match invalidation {
-                NameInvalidation::Expire => notifier.expire_entry(directory, name),
-                NameInvalidation::Remove => notifier.inval_entry(directory, name),
-            }
-        };
+        let (invalidator, directory) = (self.clone(), self.to_node(directory));
+        let notifications = (names.into_iter())
+            .map(|(name, invalidation)| Notification::InvalidateName {
+                directory,
+                name,
+                invalidation,
+            })
+            .collect();
         Box::pin(async move {
-            runner
-                .run_notification(Gate::NameInvalidations, || {
-                    names.into_iter().try_for_each(invalidate)
-                })
-                .await
+            invalidator.send_notifications(Gate::NameInvalidations, notifications).await
         })
     }
 
     fn read_clock(&self) -> Instant {
-        Instant(suspend::read_clock(ClockId::Monotonic))
+        self.0.host.read_clock()
     }
 
     fn get_max_name_timeout(&self) -> Duration {

@@ -16,6 +16,8 @@ mod handover;
 mod inline_notifications;
 mod inode_filter;
 mod invalidation;
+mod kernel;
+mod linux;
 mod locks;
 mod mount;
 mod mount_tables;
@@ -31,5 +33,7 @@ mod root_binding;
 mod slow_operations;
 mod suspend;
 
+pub use filesystem::RequestHandler;
 pub use handover::{Handover, Resumption, SavedMount};
+pub use kernel::{Device, Host, Notification, NotificationCallback};
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

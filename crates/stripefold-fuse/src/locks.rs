@@ -12,7 +12,6 @@ use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::dispatch::Caller;
 use crate::filesystem::MAX_BACKGROUND_REQUESTS;
-use crate::request_barrier::RequestBarrier;
 use crate::slow_operations::Opcode;
 
 /// How long an interrupted wait tries to take a lock that no owner holds.
@@ -73,17 +72,14 @@ impl Adapter {
     async fn wait_for_queued_requests(&self) {
         let is_background =
             |(opcode, _)| matches!(opcode, Opcode::Read | Opcode::Write | Opcode::Release);
-        let mut barrier = RequestBarrier::default();
         loop {
-            if barrier.has_passed(&self.readers) {
-                // At this limit the kernel keeps further background requests in a second queue.
-                let is_delayed = self.pending_requests.list_requests(is_background).len()
-                    >= MAX_BACKGROUND_REQUESTS.into()
-                    || self.invalidator.get_admission().has_waiters(Gate::Transfers);
-                if !is_delayed {
-                    return;
-                }
-                barrier = RequestBarrier::default();
+            self.invalidator.get_device().wait_for_queued_requests().await;
+            // At this limit the kernel keeps further background requests in a second queue.
+            let is_delayed = self.pending_requests.list_requests(is_background).len()
+                >= MAX_BACKGROUND_REQUESTS.into()
+                || self.invalidator.get_admission().has_waiters(Gate::Transfers);
+            if !is_delayed {
+                return;
             }
             self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL).await;
         }

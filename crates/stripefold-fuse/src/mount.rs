@@ -16,8 +16,7 @@ use stripefold_protocol::InodeId;
 use crate::adapter::Adapter;
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::handover::Handover;
-use crate::invalidation::Invalidator;
-use crate::procfs::ProcessTable;
+use crate::linux::LinuxHost;
 use crate::root_binding::{
     BOUND_ROOT_NODE, FUSE_HELPER_NAMES, RootBinding, TemporaryMountpoint, read_device,
 };
@@ -190,13 +189,7 @@ pub(crate) fn create_handler(
     options: &MountOptions,
     root_node: INodeNo,
 ) -> io::Result<RequestHandler> {
-    let invalidator = Invalidator::new(client.get_runtime().clone(), options.root, root_node);
-    if !ProcessTable::can_read_system_calls() {
-        invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
-    }
-    let adapter = Adapter::new(client, invalidator, options);
-    let handler = RequestHandler(Arc::new(adapter));
-    crate::locks::MountFiles::register(&handler.0);
+    let handler = RequestHandler(Adapter::start(client, Arc::new(LinuxHost), options, root_node));
     let adapter = Arc::downgrade(&handler.0);
     std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {
         if let Err(error) = watch_for_resume(&adapter) {
@@ -212,7 +205,7 @@ pub(crate) fn serve_session(
 ) -> io::Result<Mount> {
     let (readers, device) = (adapter.readers.clone(), session.as_fd().try_clone_to_owned()?);
     readers.start(device.try_clone()?)?;
-    adapter.invalidator.connect(session.notifier());
+    adapter.connect_notifier(session.notifier());
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();

@@ -1,12 +1,13 @@
 //! The state of a thread that made a request, which the FUSE protocol does not report.
 
+use std::sync::Arc;
+
 use libc::c_long;
-use rustix::fs::Access;
-use rustix::io::Errno;
-use rustix::process::{Pid, getpriority_process};
 use stripefold_coherence::{SystemCall, ThreadId, Threads};
 use stripefold_platform::Runtime;
 use stripefold_protocol::UserCredentials;
+
+use crate::kernel::Host;
 
 const SYSTEM_CALL_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
 
@@ -69,13 +70,14 @@ pub const STAT_CALLS: &[c_long] = &[
 
 /// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
 pub struct ProcessTable {
+    host: Arc<dyn Host>,
     is_usable: bool,
 }
 
 impl ProcessTable {
-    pub fn open() -> Self {
+    pub fn open(host: Arc<dyn Host>) -> Self {
         // The field lists the process's id in each namespace from that of `/proc` down to its own.
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let status = host.read_proc_file("self/status").unwrap_or_default();
         let is_usable =
             find_field(&status, "NSpid:").is_some_and(|ids| ids.split_whitespace().count() == 1);
         if !is_usable {
@@ -83,13 +85,12 @@ impl ProcessTable {
                 "/proc is not that of this PID namespace, so the kernel caches no names"
             );
         }
-        Self { is_usable }
+        Self { host, is_usable }
     }
 
     /// False if Yama lets only root read the system call of an unrelated process.
-    pub fn can_read_system_calls() -> bool {
-        let scope =
-            std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").unwrap_or_default();
+    pub fn can_read_system_calls(&self) -> bool {
+        let scope = self.host.read_proc_file("sys/kernel/yama/ptrace_scope").unwrap_or_default();
         scope.trim().parse().unwrap_or(0)
             <= if rustix::process::geteuid().is_root() { 2 } else { 0 }
     }
@@ -106,9 +107,10 @@ impl ProcessTable {
         let groups = find_field(&status, "Groups:")
             .and_then(|ids| ids.split_whitespace().map(|id| id.parse().ok()).collect());
         // Any user has all capabilities in a user namespace of their own.
-        let read_namespace = |process: &str| std::fs::read_link(format!("/proc/{process}/ns/user"));
+        let read_namespace =
+            |process: &str| self.host.read_proc_link(&format!("{process}/ns/user"));
         let is_in_own_namespace = read_namespace(&thread_id.to_string())
-            .is_ok_and(|namespace| read_namespace("self").is_ok_and(|own| own == namespace));
+            .is_some_and(|namespace| read_namespace("self") == Some(namespace));
         let capabilities = find_field(&status, "CapEff:")
             .and_then(|mask| u64::from_str_radix(mask, 16).ok())
             .filter(|_| is_in_own_namespace);
@@ -171,15 +173,21 @@ impl ProcessTable {
         }
     }
 
+    /// True if the thread will not return to user space, so that nothing observes its call's result.
+    pub fn has_fatal_signal(&self, thread_id: ThreadId) -> bool {
+        self.read_file(thread_id, "status").and_then(|status| parse_fatal_signals(&status))
+            > Some(0)
+    }
+
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {
-        self.is_usable.then(|| read_thread_file(thread_id, name))?
+        self.is_usable
+            .then(|| self.host.read_proc_file(&format!("{thread_id}/task/{thread_id}/{name}")))?
     }
 }
 
 impl Threads for ProcessTable {
     fn is_observable(&self, thread_id: ThreadId) -> bool {
-        self.is_usable
-            && rustix::fs::access(format!("/proc/{thread_id}/status"), Access::READ_OK).is_ok()
+        self.is_usable && self.host.can_read_proc_file(&format!("{thread_id}/status"))
     }
 
     /// The kernel applies a reply without an interruptible sleep and without handling a signal.
@@ -188,9 +196,7 @@ impl Threads for ProcessTable {
         match self.read_file(thread_id, "status") {
             Some(status) => find_field(&status, "State:")
                 .is_some_and(|state| state.starts_with(['S', 'T', 't', 'Z', 'X'])),
-            // `hidepid` reports a hidden thread as absent, too.
-            None => Pid::from_raw(thread_id as i32)
-                .is_some_and(|id| getpriority_process(Some(id)) == Err(Errno::SRCH)),
+            None => self.host.has_exited(thread_id),
         }
     }
 
@@ -268,17 +274,6 @@ fn find_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
 }
 
-fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
-    // The file contains the thread's name, which need not be UTF-8.
-    let bytes = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/{name}")).ok()?;
-    Some(String::from_utf8_lossy(&bytes).into_owned())
-}
-
-/// True if the thread will not return to user space, so that nothing observes its call's result.
-pub fn has_fatal_signal(thread_id: u32) -> bool {
-    read_thread_file(thread_id, "status").and_then(|status| parse_fatal_signals(&status)) > Some(0)
-}
-
 fn parse_fatal_signals(status: &str) -> Option<u64> {
     let get_mask = |key| u64::from_str_radix(find_field(status, key)?, 16).ok();
     let pending = get_mask("SigPnd:")? | get_mask("ShdPnd:")?;
@@ -296,6 +291,13 @@ mod tests {
     use rustix::fs::{CWD, FileType, Mode, OFlags};
 
     use super::*;
+    use crate::linux::LinuxHost;
+
+    /// A usable and an unusable table.
+    fn open_tables() -> (ProcessTable, ProcessTable) {
+        let host = Arc::new(LinuxHost);
+        (ProcessTable::open(host.clone()), ProcessTable { host, is_usable: false })
+    }
 
     fn get_thread_id() -> u32 {
         // SAFETY: gettid has no preconditions.
@@ -327,7 +329,7 @@ mod tests {
 
     #[test]
     fn thread_that_cannot_be_identified_has_no_known_groups_or_capabilities() {
-        let (table, unusable_table) = (ProcessTable::open(), ProcessTable { is_usable: false });
+        let (table, unusable_table) = open_tables();
         let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
         assert!(table.read_credentials(get_thread_id(), uid, gid).groups.is_some());
         for user in [
@@ -341,9 +343,9 @@ mod tests {
 
     #[test]
     fn thread_is_idle_only_on_evidence() {
-        let (table, unusable_table) = (ProcessTable::open(), ProcessTable { is_usable: false });
+        let (table, unusable_table) = open_tables();
         assert!(table.is_observable(get_thread_id()) && !table.is_idle(get_thread_id()));
-        assert!(!table.is_idle(0) && !has_fatal_signal(get_thread_id()));
+        assert!(!table.is_idle(0) && !table.has_fatal_signal(get_thread_id()));
 
         let ((id_sender, ids), (stop_sender, stop)) = (channel(), channel::<()>());
         let sleeper = thread::spawn(move || {
@@ -360,7 +362,7 @@ mod tests {
 
     #[test]
     fn open_is_a_change_only_with_o_creat() {
-        let (table, directory) = (ProcessTable::open(), tempfile::tempdir().unwrap());
+        let (table, directory) = (open_tables().0, tempfile::tempdir().unwrap());
         let path = directory.path().join("fifo");
         rustix::fs::mknodat(CWD, &path, FileType::Fifo, Mode::RWXU, 0).unwrap();
         for (flags, expected) in

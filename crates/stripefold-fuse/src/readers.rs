@@ -184,6 +184,10 @@ impl Readers {
 
     /// Starts `task`, which answers the request, and leaves the handler.
     pub fn finish_handler(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if self.device.get().is_none() {
+            // The simulator, which has no device, runs all tasks on its own thread.
+            return self.runtime.spawn(task);
+        }
         let (runtime, mut is_answered) = (&self.runtime, false);
         // The first replacement can block in a handler too.
         let can_block = || self.state.lock().parked.len() >= 2;

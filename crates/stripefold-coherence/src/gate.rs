@@ -144,11 +144,6 @@ impl Coherence {
         Err(Errno::Stale.into())
     }
 
-    /// Call it before an `ESTALE` that makes `thread` take the lock of `id` again.
-    pub fn prepare_repetition(&self, thread: ThreadId, id: KernelId) {
-        self.update_state(|state| state.stop_caching_names(thread, id));
-    }
-
     /// Call it before any request of `thread` is answered with `ESTALE`.
     pub fn record_repetition(&self, thread: ThreadId) {
         let system_call = self.0.threads.read_system_call(thread);

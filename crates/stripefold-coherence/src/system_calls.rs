@@ -19,12 +19,6 @@ impl PermissionCheck {
     }
 }
 
-impl Request {
-    pub fn get_arrival(&self) -> Sequence {
-        self.arrival
-    }
-}
-
 impl Coherence {
     /// `request` is a GETATTR of `id`. Returns `None` unless that is a directory without a lease.
     pub fn begin_permission_check(
@@ -55,13 +49,6 @@ impl Coherence {
         is_same_call
     }
 
-    /// True only if `thread` is in a system call that the kernel would repeat after `ESTALE`. Call
-    /// it before [`Self::begin_change`].
-    pub fn can_repeat_change(&self, thread: ThreadId) -> bool {
-        let system_call = self.0.threads.read_system_call(thread);
-        system_call == Some(SystemCall::Change) && self.is_first_attempt(thread, system_call)
-    }
-
     /// False if the call of `thread` can have used its one repetition after `ESTALE`.
     pub fn can_repeat_call(&self, thread: ThreadId) -> bool {
         self.is_first_attempt(thread, self.0.threads.read_system_call(thread))
@@ -71,16 +58,5 @@ impl Coherence {
         let mut state = self.0.state.lock();
         state.threads.get(&thread).is_some_and(|thread| !thread.is_repeating(call))
             && !state.has_unconfirmed_move(thread)
-    }
-
-    /// The change that arrived at `arrival` has been committed after its reply. The kernel can have
-    /// cached the previous times of `directory` in between.
-    pub fn end_early_change(&self, arrival: Sequence, directory: KernelId) {
-        self.update_state(|state| {
-            let last_grant = state.ensure_directory(directory).attribute_grant;
-            if last_grant.max(state.previous_period_start) > arrival {
-                state.close_directory(directory);
-            }
-        });
     }
 }

@@ -21,7 +21,6 @@ use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
 use crate::convert::to_attributes;
 use crate::dispatch::{Caller, PendingRequests};
-use crate::early_creates::EarlyCreates;
 use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
@@ -35,7 +34,7 @@ use crate::rename_lookups::RenameLookups;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
 
-/// An early create can have used the one repetition of the call, so the last failure reaches the caller.
+/// The call can have used its one repetition, so the last failure reaches the caller.
 const MAX_CREATE_ATTEMPTS: usize = 32;
 
 pub struct Adapter {
@@ -54,7 +53,6 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
-    pub early_creates: EarlyCreates,
     pub rename_lookups: RenameLookups,
     pub request_count: Counter,
     pub io_error_count: Counter,
@@ -109,7 +107,6 @@ impl Adapter {
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
-            early_creates: EarlyCreates::default(),
             rename_lookups: RenameLookups::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
@@ -166,12 +163,8 @@ impl Adapter {
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
-        self.early_creates.wait_for_inode(inode).await?;
         self.acls.record_getattr(inode);
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
-        if is_within_open {
-            self.detect_early_create_support(caller.thread_id);
-        }
         match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
             None => {

@@ -349,15 +349,9 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
-        let (mut call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
+        let (call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
         let caller = call.caller;
         self.0.rename_lookups.record_create(caller.thread_id, (call.kernel_id, name.clone()));
-        if let Some((response, commit)) = call.begin_early_create(&inode, flags) {
-            return respond!(call, reply, |adapter| {
-                adapter.client.get_runtime().spawn_inline(commit);
-                Ok(response)
-            });
-        }
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
     }
 
@@ -437,8 +431,7 @@ impl Filesystem for RequestHandler {
     ) {
         self.0.opening_files.lock().remove(&to_id(inode));
         respond!(self.begin(Opcode::Release, request, inode).with_gate(Some(Gate::Transfers)), reply, |adapter| {
-            let is_open = adapter.early_creates.release_handle(to_handle(handle)).await;
-            if is_open { adapter.client.release(to_handle(handle)).await } else { Ok(()) }
+            adapter.client.release(to_handle(handle)).await
         });
     }
 
@@ -556,8 +549,6 @@ impl Filesystem for RequestHandler {
         }
         let (thread_id, id, name) = (request.pid(), self.0.invalidator.to_kernel_id(inode), name.to_owned());
         respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
-            // A security module can ask for the label of a new file.
-            adapter.early_creates.wait_for_inode(adapter.coherence.get_inode_id(id)).await?;
             let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });

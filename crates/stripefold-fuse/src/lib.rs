@@ -8,7 +8,6 @@ mod adapter;
 mod admission;
 mod convert;
 mod dispatch;
-mod early_creates;
 mod exclusive_creates;
 mod file_data;
 mod filesystem;

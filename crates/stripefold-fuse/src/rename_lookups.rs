@@ -82,7 +82,6 @@ impl Adapter {
         (id, name): &Location,
     ) -> Result<(LookupReply, bool)> {
         let directory = self.coherence.get_inode_id(*id);
-        self.early_creates.wait_for_name(directory, name).await;
         let call =
             self.rename_lookups.0.lock().get_mut(&thread).and_then(|record| record.call.take());
         let call = call.and_then(|mut call| {

@@ -237,23 +237,9 @@ impl SimulatedMount {
         Ok(self.wrap_handle(open.handle, entry.attributes.inode.id, true))
     }
 
-    /// Creates an empty file, with a reserved inode number if the client has one.
-    pub async fn make_reserved_file(
-        &self,
-        location @ (directory, name): &Location,
-    ) -> Result<InodeId> {
-        let (_change, inode) =
-            (self.begin_entry_change(location), describe_new_inode(FileKind::Regular));
-        let result = match self.client.reserve_file(*directory, name, &inode) {
-            Some((ids, _)) => {
-                self.client.create_reserved(ids, *directory, name, inode).await.map(|_| ids)
-            }
-            None => Err(Errno::Stale.into()),
-        };
-        let file = match result {
-            Err(Error::Posix(Errno::Stale)) => self.create_exclusively(location).await?,
-            result => result.map(|ids| self.wrap_handle(ids.handle, ids.inode, true))?,
-        };
+    /// Creates an empty file with `O_EXCL`.
+    pub async fn make_exclusive_file(&self, location: &Location) -> Result<InodeId> {
+        let file = self.create_exclusively(location).await?;
         let inode = file.inode;
         file.close().await.map(|()| inode)
     }

@@ -65,7 +65,6 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_write_failures_total",
             "stripefold_fuse_delayed_walks_total",
             "stripefold_fuse_directory_aliases_total",
-            "stripefold_fuse_early_creates_total",
             "stripefold_fuse_prefetched_lookups_total",
             "stripefold_fuse_repeated_changes_total",
             "stripefold_fuse_skipped_lookups_total",

@@ -196,10 +196,6 @@ impl ShardCache {
         Some(self.write_leases.inode_numbers.front()?.start)
     }
 
-    pub fn take_inode_number(&mut self) -> Option<u64> {
-        self.find_inode_number().inspect(|_| self.use_inode_number())
-    }
-
     pub(super) fn use_inode_number(&mut self) {
         let numbers = &mut self.write_leases.inode_numbers;
         numbers.front_mut().and_then(Iterator::next);

@@ -105,15 +105,6 @@ impl Client {
     }
 
     pub(super) fn add_handle(&self, file: OpenFile, options: OpenOptions) -> OpenReply {
-        self.add_handle_with_id(FileHandle(self.0.file_handles.allocate_id()), file, options)
-    }
-
-    pub(super) fn add_handle_with_id(
-        &self,
-        handle: FileHandle,
-        file: OpenFile,
-        options: OpenOptions,
-    ) -> OpenReply {
         let (inode, is_dirty) = file.get_overlaid_inode();
         let (page_cache, has_kernel) =
             (&self.0.metadata.page_cache, self.0.metadata.get_kernel_cache().is_some());
@@ -134,19 +125,16 @@ impl Client {
         if !options.is_writable {
             open_inode.padding.record_reader();
         }
-        self.0.file_handles.insert_with_id(
-            handle.0,
-            OpenHandle {
-                file,
-                inode: open_inode,
-                is_writable: options.is_writable,
-                is_mappable: AtomicBool::new(false),
-                unconfirmed_version: Mutex::new(needs_confirmation.then_some(inode.data_version)),
-            },
-        );
+        let id = self.0.file_handles.insert(OpenHandle {
+            file,
+            inode: open_inode,
+            is_writable: options.is_writable,
+            is_mappable: AtomicBool::new(false),
+            unconfirmed_version: Mutex::new(needs_confirmation.then_some(inode.data_version)),
+        });
         // The kernel has applied its own writes and truncations to its size.
         let is_size_current = is_size_current || is_dirty || options.should_truncate;
-        OpenReply { handle, is_page_cache_current, is_size_current }
+        OpenReply { handle: FileHandle(id), is_page_cache_current, is_size_current }
     }
 
     /// A call on a handle proves that the kernel has completed its open.

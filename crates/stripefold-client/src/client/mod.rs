@@ -38,7 +38,6 @@ use self::files::{OpenHandle, OpenInodes};
 pub use self::handover::SavedClient;
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
-pub use self::shared_directories::FileReservation;
 use self::statistics::RecentStatistics;
 pub use self::usage::UsageReport;
 use crate::KernelCache;
@@ -191,15 +190,8 @@ impl<T> Default for HandleTable<T> {
 }
 
 impl<T> HandleTable<T> {
-    fn allocate_id(&self) -> u64 {
-        self.last_id.fetch_add(1, Ordering::Relaxed) + 1
-    }
-
     fn insert(&self, value: T) -> u64 {
-        self.insert_with_id(self.allocate_id(), value)
-    }
-
-    fn insert_with_id(&self, id: u64, value: T) -> u64 {
+        let id = self.last_id.fetch_add(1, Ordering::Relaxed) + 1;
         self.values.lock(id).insert(id, Arc::new(value));
         id
     }

@@ -6,8 +6,8 @@ use stripefold_protocol::metadata::{Effects, LeaseKey, NewInode, Operation};
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
+use super::Client;
 use super::attributes::take_changed_inode;
-use super::{Client, FileReservation};
 use crate::cache::{DeferredCreate, Partition};
 use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
 
@@ -187,7 +187,7 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<(EntryReply, OpenReply)> {
-        self.create_and_open(directory, name, inode, false, None).await
+        self.create_and_open(directory, name, inode, false).await
     }
 
     /// Like [`Self::create`], but no other client can create the name too, as `O_EXCL` requires.
@@ -198,7 +198,7 @@ impl Client {
         name: &Name,
         inode: NewInode,
     ) -> Result<(EntryReply, OpenReply)> {
-        self.create_and_open(directory, name, inode, true, None).await
+        self.create_and_open(directory, name, inode, true).await
     }
 
     /// `O_TMPFILE`: creates and opens a regular file that has no name until [`Self::link`].
@@ -221,35 +221,26 @@ impl Client {
         Ok((inode.clone(), self.add_handle(self.0.files.open(inode), options)))
     }
 
-    pub(super) async fn create_and_open(
+    async fn create_and_open(
         &self,
         directory: InodeId,
         name: &Name,
         inode: NewInode,
         is_excluding: bool,
-        reservation: Option<FileReservation>,
     ) -> Result<(EntryReply, OpenReply)> {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
         let metadata = &self.0.metadata;
         let inode = self.apply_inheritance(directory, inode).await?;
-        let (inode, deferred_create) = match reservation {
-            Some(reserved) => {
-                (self.create_reserved_inode(reserved.inode, directory, name, inode).await?, None)
-            }
-            None => self.create_inode(directory, name, inode, is_excluding).await?,
-        };
+        let (inode, deferred_create) =
+            self.create_inode(directory, name, inode, is_excluding).await?;
         let entry =
             self.create_entry_reply(metadata.locate_name(directory, name), name, inode.clone());
         let file = self.0.files.open(inode);
         deferred_create.into_iter().for_each(|create| file.set_deferred_create(create));
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        let reply = match reservation {
-            Some(reserved) => self.add_handle_with_id(reserved.handle, file, options),
-            None => self.add_handle(file, options),
-        };
-        Ok((entry, reply))
+        Ok((entry, self.add_handle(file, options)))
     }
 
     /// Returns `inode` with what it inherits from `directory`.

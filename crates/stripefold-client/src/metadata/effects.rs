@@ -100,7 +100,6 @@ pub(super) fn list_changed_names(
 ) -> [Option<(ShardId, InodeId, &Name)>; 2] {
     match operation {
         Operation::Create { directory, name, .. }
-        | Operation::CreateReserved { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
         | Operation::AttachImage { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],

@@ -28,7 +28,6 @@ impl Metadata {
         let names = match (operation, list_changed_names(shard, operation)) {
             // The commit of another client revokes this client's lease on the file's directory.
             (Operation::Create { inode, .. }, _) if inode.kind == FileKind::Regular => return,
-            (Operation::CreateReserved { .. }, _) => return,
             (Operation::Link { directory, target, .. }, _)
                 if self.is_file_within_lease(shard, *directory, target.inode) =>
             {

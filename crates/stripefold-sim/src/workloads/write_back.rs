@@ -79,7 +79,7 @@ impl WriteBack {
         }
         for index in 0..mount.world.generate_in_range(8..=20) {
             let location = create_location(self.root, format!("{name}-{index}"));
-            let inode = mount.make_reserved_file(&location).await?;
+            let inode = mount.make_exclusive_file(&location).await?;
             let (kind, times, denial_time) = (FileKind::Regular, None, None);
             changes.push(Change { location, inode, kind, is_removal: true, times, denial_time });
         }

@@ -69,9 +69,9 @@ fn assert_one_winner(results: Vec<io::Result<()>>, expected_errno: i32) {
 }
 
 #[test]
-fn early_creates_have_one_winner_before_and_after_a_split() {
+fn exclusive_creates_have_one_winner_before_and_after_a_split() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=48").start();
-    run_rounds(&cluster, &["fuse_early_creates"], |directories, round| {
+    run_rounds(&cluster, &[], |directories, round| {
         let results = run_on_all_threads(directories, |directory, index| {
             let lock_result = File::create_new(directory.join(format!("lock-{round}")));
             let log_path = directory.join(format!("log-{round}"));

@@ -29,7 +29,6 @@ pub use self::handover::SavedCoherence;
 pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
-pub use self::system_calls::PermissionCheck;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -45,13 +45,12 @@ fn find_inode_id(reply: &LookupReply) -> Option<InodeId> {
 
 impl Coherence {
     /// Call it with the `reply` to each LOOKUP. Returns one that does not make the kernel skip a
-    /// RENAME. `is_known_target` is true if the caller has proved that `location` is the target of one.
+    /// RENAME.
     pub async fn hide_moved_source(
         &self,
         request: &Request,
         location: &Location,
         reply: LookupReply,
-        is_known_target: bool,
     ) -> Result<LookupReply> {
         let (inode, thread) = (find_inode_id(&reply), request.thread);
         let (source, is_same_call, has_cached_source) = {
@@ -65,13 +64,12 @@ impl Coherence {
         };
         let LookupReply::Found(entry) = &reply else { return Ok(reply) };
         let is_renaming = || self.0.threads.read_system_call(thread) == Some(SystemCall::Rename);
-        if source.is_none() && !has_cached_source || !is_known_target && !is_renaming() {
+        if source.is_none() && !has_cached_source || !is_renaming() {
             return Ok(reply);
         }
         // The move has ended the lease, so a later call would have begun with a GETATTR.
         let is_unleased = entry.validity.get_timeout(self.0.client.get_runtime().now()).is_zero();
-        let is_target =
-            is_known_target || is_unleased && (is_same_call || !self.can_repeat_call(thread));
+        let is_target = is_unleased && (is_same_call || !self.can_repeat_call(thread));
         if let Some(source) = source.filter(|_| is_target) {
             return Box::pin(self.lookup_previous_target(&source, location)).await;
         }

@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply,
 };
-use stripefold_coherence::{Coherence, Location, Request};
-use stripefold_protocol::metadata::{AttributeChanges, NewInode};
+use stripefold_coherence::{Coherence, Location, Notifications, Request};
+use stripefold_protocol::metadata::{AttributeChanges, NewInode, RenameMode};
 use stripefold_protocol::{
     Capability, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
 };
@@ -30,7 +30,6 @@ use crate::mount_tables::MountTables;
 use crate::permissions::RepeatedChecks;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
 use crate::readers::Readers;
-use crate::rename_lookups::RenameLookups;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
 
@@ -53,7 +52,6 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
-    pub rename_lookups: RenameLookups,
     pub request_count: Counter,
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
@@ -107,7 +105,6 @@ impl Adapter {
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
-            rename_lookups: RenameLookups::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
@@ -214,13 +211,22 @@ impl Adapter {
         request: &Request,
         location: Location,
     ) -> Result<LookupReply> {
-        let (reply, is_target) = self.resolve_name(caller, request, &location).await?;
-        let reply = self.coherence.hide_moved_source(request, &location, reply, is_target).await?;
+        let directory = self.coherence.get_inode_id(location.0);
+        let reply = self.lookup_unless_creating(caller, directory, &location.1).await?;
+        let reply = self.coherence.hide_moved_source(request, &location, reply).await?;
         if let LookupReply::Found(entry) = &reply {
             self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
             self.announce_growth(entry.attributes.inode.id).await;
         }
         Ok(reply)
+    }
+
+    pub async fn rename(&self, names: [(InodeId, &Name); 2], mode: RenameMode) -> Result<()> {
+        // The kernel may not know the target, and hold the replaced file under another name.
+        if let Some(replaced) = self.client.replace_name(names, mode).await? {
+            self.invalidator.invalidate_attributes(replaced.into());
+        }
+        Ok(())
     }
 
     /// The kernel has found `name` absent, but another mount can create it first.

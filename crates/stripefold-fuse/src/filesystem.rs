@@ -251,7 +251,6 @@ impl Filesystem for RequestHandler {
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
-            adapter.record_getattr(caller.thread_id, &tracking, kernel_id);
             let attributes = adapter.get_attributes(caller, inode).await?;
             // With a handle, the kernel needs only the size.
             let attributes = match handle {
@@ -351,7 +350,6 @@ impl Filesystem for RequestHandler {
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
         let (call, parent) = self.begin_change(Opcode::Create, request, parent, &name);
         let caller = call.caller;
-        self.0.rename_lookups.record_create(caller.thread_id, (call.kernel_id, name.clone()));
         respond!(call, reply, |adapter| adapter.create(caller, parent, &name, inode, flags).await);
     }
 

@@ -25,7 +25,6 @@ mod permissions;
 mod procfs;
 mod reader_suspension;
 mod readers;
-mod rename_lookups;
 mod request_barrier;
 mod response;
 mod root_binding;

@@ -128,18 +128,6 @@ impl ProcessTable {
             && self.is_at_last_component(thread_id, " fuse_atomic_open+")
     }
 
-    /// True only if the thread waits for a LOOKUP in a rename without `RENAME_EXCHANGE`, and the kernel
-    /// has no dentry for that name.
-    pub fn is_renaming_without_dentry(&self, thread_id: ThreadId) -> bool {
-        let line = self.read_file(thread_id, "syscall").unwrap_or_default();
-        let is_exchange = |Registers { number, arguments }| {
-            number == libc::SYS_renameat2 && arguments[4] & u64::from(libc::RENAME_EXCHANGE) != 0
-        };
-        parse_system_call(&line) == Some(SystemCall::Rename)
-            && !Registers::parse(&line).is_some_and(is_exchange)
-            && self.is_at_last_component(thread_id, " fuse_lookup+")
-    }
-
     fn is_at_last_component(&self, thread_id: ThreadId, stack_frame: &str) -> bool {
         self.read_file(thread_id, "stack")
             .is_some_and(|stack| stack.contains(stack_frame) && !stack.contains(" link_path_walk"))

@@ -11,7 +11,7 @@ use super::{ShardCache, UNIT_BYTES};
 const LEASE_IDLE_TIMEOUT: Duration = Duration::from_secs(1800);
 /// How long an unused scope without a lease keeps its hints.
 const UNLEASED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A scope without a lease keeps this much while it is in use, since a rename can need a prefetched name.
+/// A scope without a lease keeps this much while it is in use, since a rename uses the last known entry.
 const MAX_UNLEASED_BYTES: usize = 256 << 10;
 const UNLEASED_ITEM_TIMEOUT: Duration = Duration::from_millis(200);
 /// Above this count the least recently used leases are released.

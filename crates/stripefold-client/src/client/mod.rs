@@ -17,7 +17,6 @@ mod quotas;
 mod removal;
 mod rename;
 mod scope;
-mod shared_directories;
 mod snapshots;
 mod statistics;
 mod usage;

@@ -87,7 +87,7 @@ impl Client {
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let found = match cached.take() {
                 Some(entry) => entry.map(|entry| (entry, None)),
-                None => metadata.fetch_name(partition, name, false).await?,
+                None => metadata.fetch_name(partition, name).await?,
             };
             let inode = match found {
                 None => None,

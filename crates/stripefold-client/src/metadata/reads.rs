@@ -95,7 +95,6 @@ impl Metadata {
         self: &Arc<Self>,
         partition: Partition,
         name: &Name,
-        is_prefetch: bool,
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
         self.access_cache(shard, |cache| cache.record_miss(partition));
@@ -111,7 +110,7 @@ impl Metadata {
             directory,
             name: name.clone(),
             cache: self.get_cache_id(),
-            is_prefetch,
+            is_prefetch: false,
         };
         let query = pin!(self.query_shard(shard, &request));
         let Versioned { index, value } =

@@ -109,9 +109,9 @@ fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name_needs_root
 }
 
 #[test]
-fn prefetched_source_of_a_rename_shows_the_changes_before_the_call() {
+fn source_of_a_rename_shows_the_changes_before_the_call() {
     let cluster = TestCluster::configure().start();
-    run_rounds(&cluster, &["fuse_prefetched_lookups"], |directories @ [a, b], round| {
+    run_rounds(&cluster, &[], |directories @ [a, b], round| {
         let [source, target] = ["source", "target"].map(|prefix| format!("{prefix}-{round}"));
         let rename =
             |directory: &Path| fs::rename(directory.join(&source), directory.join(&target));
@@ -121,7 +121,6 @@ fn prefetched_source_of_a_rename_shows_the_changes_before_the_call() {
             assert_eq!(fs::read_to_string(b.join(&target)).unwrap(), content);
         }
 
-        // These calls start a prefetch that no LOOKUP of theirs uses.
         save_file(a.join(&source), "third").unwrap();
         assert!(a.exists() && a.exists());
         rename(b).unwrap();
@@ -135,11 +134,11 @@ fn prefetched_source_of_a_rename_shows_the_changes_before_the_call() {
 }
 
 #[test]
-fn rename_checks_a_target_that_its_kernel_has_not_looked_up() {
+fn rename_checks_a_target_that_another_mount_has_created() {
     let cluster = TestCluster::configure().start();
     let root = cluster.get_mountpoint(0);
     run_script(&root, "mkdir -p shared/subdirectory stable; touch stable/file");
-    run_rounds(&cluster, &["fuse_skipped_lookups"], |[a, b], round| {
+    run_rounds(&cluster, &[], |[a, b], round| {
         let get_name = |prefix| format!("{prefix}-{round}");
         let rename = |source, target, flags| {
             renameat_with(CWD, a.join(get_name(source)), CWD, a.join(get_name(target)), flags)

@@ -26,7 +26,6 @@ use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::kernel::Host;
 use crate::locks::MountFiles;
-use crate::mount_tables::MountTables;
 use crate::permissions::RepeatedChecks;
 use crate::procfs::{CHOWN_CALLS, ProcessTable};
 use crate::readers::Readers;
@@ -60,7 +59,6 @@ pub struct Adapter {
     pub setid_filter: InodeFilter,
     pub acls: ReportedAcls,
     pub repeated_checks: RepeatedChecks,
-    pub mount_tables: MountTables,
     pub overlay_directories: InodeFilter,
     pub protocol: OnceLock<KernelProtocol>,
 }
@@ -111,7 +109,6 @@ impl Adapter {
             setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
             repeated_checks: RepeatedChecks::default(),
-            mount_tables: MountTables::default(),
             overlay_directories: InodeFilter::default(),
             protocol: OnceLock::new(),
         });
@@ -205,14 +202,9 @@ impl Adapter {
         reply.inspect(|reply| self.client.record_kernel_permissions(&reply.inode))
     }
 
-    pub async fn lookup(
-        &self,
-        caller: CallerIds,
-        request: &Request,
-        location: Location,
-    ) -> Result<LookupReply> {
+    pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {
         let directory = self.coherence.get_inode_id(location.0);
-        let reply = self.lookup_unless_creating(caller, directory, &location.1).await?;
+        let reply = self.client.lookup(directory, &location.1).await?;
         let reply = self.coherence.hide_moved_source(request, &location, reply).await?;
         if let LookupReply::Found(entry) = &reply {
             self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
@@ -251,9 +243,6 @@ impl Adapter {
                     return Ok((entry, self.describe_open_file(file, flags)?));
                 }
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
-                Err(error) if is_exclusive => {
-                    return Err(self.resolve_create_error(directory, name, error).await);
-                }
                 Err(error) => return Err(error),
             }
             let LookupReply::Found(mut entry) = self.client.lookup(directory, name).await? else {

@@ -233,8 +233,7 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(Opcode::Lookup, request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));
-        let caller = get_caller_ids(request);
-        respond!(call, reply, |adapter| adapter.lookup(caller, &tracking, location).await);
+        respond!(call, reply, |adapter| adapter.lookup(&tracking, location).await);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {

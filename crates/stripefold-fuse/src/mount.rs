@@ -102,7 +102,6 @@ impl Mount {
     }
 
     pub(crate) fn set_binding(&mut self, binding: RootBinding) {
-        self.handover.adapter.mount_tables.device.get_or_init(|| binding.device);
         self.handover.binding = Some(binding);
     }
 

@@ -117,22 +117,6 @@ impl ProcessTable {
         UserCredentials { uid, gid, groups, capabilities: capabilities.unwrap_or(0) }
     }
 
-    /// True only if the thread waits for the LOOKUP of the last component in an `open` with `O_EXCL`.
-    /// Only root can read the kernel's stack.
-    pub fn is_creating_exclusively(&self, thread_id: ThreadId) -> bool {
-        let mask = (libc::O_CREAT | libc::O_EXCL) as u64;
-        let line = self.read_file(thread_id, "syscall").unwrap_or_default();
-        Registers::parse(&line)
-            .and_then(|registers| registers.get_open_flags())
-            .is_some_and(|flags| flags & mask == mask)
-            && self.is_at_last_component(thread_id, " fuse_atomic_open+")
-    }
-
-    fn is_at_last_component(&self, thread_id: ThreadId, stack_frame: &str) -> bool {
-        self.read_file(thread_id, "stack")
-            .is_some_and(|stack| stack.contains(stack_frame) && !stack.contains(" link_path_walk"))
-    }
-
     /// False if the call is unknown. The thread must be waiting for a reply.
     pub async fn is_in_system_call(
         &self,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, LeaseKey, NewInode, Operation};
+use stripefold_protocol::metadata::{Effects, NewInode, Operation};
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
 
@@ -42,19 +42,6 @@ impl Client {
     /// How long the kernel may cache that `name` refers to `entry`. Sends no message.
     pub fn find_name_validity(&self, directory: InodeId, name: &Name, entry: Entry) -> Validity {
         self.allow_kernel_name(self.0.metadata.locate_name(directory, name), name, Some(entry))
-    }
-
-    /// The inode of `directory`, if its lease was just refused and `name` is not known to exist.
-    /// Sends no message.
-    pub fn find_unleasable_parent(&self, directory: InodeId, name: &Name) -> Option<Arc<Inode>> {
-        let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(directory));
-        let is_unknown =
-            metadata.access_cache(metadata.locate_name(directory, name).shard, |cache| {
-                cache.is_backing_off(key)
-                    && !cache.has_lease(key)
-                    && cache.get_last_known_entry(directory, name).is_none()
-            });
-        is_unknown.then(|| metadata.find_inode(directory))?
     }
 
     fn find_cached_name(&self, directory: InodeId, name: &Name) -> Option<LookupReply> {

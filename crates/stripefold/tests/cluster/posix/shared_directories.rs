@@ -1,4 +1,4 @@
-//! Changes that wait for their shard outside the kernel's directory lock.
+//! Changes in a directory that several mounts use at once.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -54,7 +54,9 @@ Linux's `drivers/usb` (871 entries). CPU times are those of the whole cluster.
 | untar on 2 cores, where nothing polls | 2590, 2161, 2224 | 2510, 2766, 2289 |
 | untar on 8 cores | 2287, 2185, 2285 | 2470, 2757, 2102 |
 
-So a quarter of the time costs four times the CPU time, on cores that were idle. It is the default because a job waits for the wall time.
+So a quarter of the time costs four times the CPU time, on cores that were idle. It was the default of 0.2.0, because a job waits for the wall time.
+That was a wrong guess: a farm pays for the CPU time of its build machines, and each of the mounts on one machine took the same cores for idle. It is now off,
+and `--busy-poll 5ms` turns it on.
 
 ## The other changes, each by itself
 

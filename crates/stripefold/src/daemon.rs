@@ -46,9 +46,11 @@ pub struct DaemonOptions {
     /// Hand every woken task to another thread, instead of running short ones where they are woken
     #[arg(long = "always-hand-off", env = "STRIPEFOLD_ALWAYS_HAND_OFF")]
     always_hands_off: bool,
-    /// Poll for this long between serial commits while half of the cores are idle; 0s disables it
+    /// Poll for this long between serial commits while half of the cores are idle, such as 5ms
+    // Off because a quarter less wall time for serial small-file work costs four times the CPU time.
+    // Turn it on only where cores stay idle. See journal/serial-commits.md.
     #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
-    #[arg(default_value = "5ms", value_parser = parse_busy_poll_duration)]
+    #[arg(default_value = "0s", value_parser = parse_busy_poll_duration)]
     busy_poll_duration: Duration,
 }
 

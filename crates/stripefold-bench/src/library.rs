@@ -1,12 +1,11 @@
-//! [`FileSystem`] directly on the client library, without a kernel mount.
+//! [`FileSystem`] directly on the client library, without a kernel mount. It makes the lookups and
+//! permission checks that the kernel would, so that the cluster gets the requests of a mount.
 
-use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::RwLock;
 use stripefold_client::{Client, FileHandle, LookupReply, OpenOptions};
 use stripefold_platform::{Network, Runtime};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
@@ -19,8 +18,6 @@ const LISTING_PAGE_LENGTH: usize = 1024;
 
 pub struct LibraryClient {
     client: Client,
-    /// Resolved once, like the descriptors of `openat`. Workloads never rename a directory.
-    directories: RwLock<HashMap<String, InodeId>>,
 }
 
 /// Starts `count` clients, each with its own cache, sessions and connections.
@@ -33,7 +30,7 @@ pub async fn connect_clients(
     futures::stream::iter(0..count)
         .map(|_| Client::connect(runtime.clone(), network.clone(), config.clone()))
         .buffered(CONCURRENT_CONNECT_COUNT)
-        .map_ok(|client| LibraryClient { client, directories: RwLock::default() })
+        .map_ok(|client| LibraryClient { client })
         .try_collect()
         .await
         .context("cannot connect to the cluster")
@@ -53,6 +50,7 @@ fn describe_inode(kind: FileKind, mode: u16) -> NewInode {
 
 impl LibraryClient {
     async fn find_entry(&self, directory: InodeId, name: &Name) -> Result<Option<Arc<Inode>>> {
+        self.client.get_needed_attributes(directory, || false).await?;
         Ok(match self.client.lookup(directory, name).await? {
             LookupReply::Found(entry) => Some(entry.attributes.inode),
             LookupReply::Absent(_) => None,
@@ -60,21 +58,20 @@ impl LibraryClient {
     }
 
     async fn resolve_directory(&self, path: &str) -> Result<InodeId> {
-        if let Some(id) = self.directories.read().get(path) {
-            return Ok(*id);
-        }
         let mut id = InodeId::ROOT;
         for name in path.split_terminator('/') {
             id =
                 self.find_entry(id, &Name::new(name.as_bytes())?).await?.ok_or(Errno::NotFound)?.id;
         }
-        self.directories.write().insert(path.to_owned(), id);
         Ok(id)
     }
 
-    async fn resolve_parent(&self, path: &str) -> Result<(InodeId, Name)> {
+    /// Returns the parent, the last name and its inode.
+    async fn resolve_path(&self, path: &str) -> Result<(InodeId, Name, Option<Arc<Inode>>)> {
         let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
-        Ok((self.resolve_directory(parent).await?, Name::new(name.as_bytes())?))
+        let (parent, name) = (self.resolve_directory(parent).await?, Name::new(name.as_bytes())?);
+        let inode = self.find_entry(parent, &name).await?;
+        Ok((parent, name, inode))
     }
 }
 
@@ -84,7 +81,7 @@ impl FileSystem for LibraryClient {
     const IS_BLOCKING: bool = false;
 
     async fn create_directory(&self, path: &str) -> io::Result<()> {
-        let (parent, name) = convert_error(self.resolve_parent(path)).await?;
+        let (parent, name, _) = convert_error(self.resolve_path(path)).await?;
         let inode = describe_inode(FileKind::Directory, 0o755);
         match convert_error(self.client.make_node(parent, &name, inode)).await {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
@@ -93,7 +90,7 @@ impl FileSystem for LibraryClient {
     }
 
     async fn remove_directory(&self, path: &str) -> io::Result<()> {
-        let (parent, name) = convert_error(self.resolve_parent(path)).await?;
+        let (parent, name, _) = convert_error(self.resolve_path(path)).await?;
         convert_error(self.client.remove_directory(parent, &name)).await
     }
 
@@ -117,31 +114,30 @@ impl FileSystem for LibraryClient {
     }
 
     async fn get_size(&self, path: &str) -> io::Result<Option<u64>> {
-        let (parent, name) = convert_error(self.resolve_parent(path)).await?;
-        Ok(convert_error(self.find_entry(parent, &name)).await?.map(|inode| inode.size))
+        Ok(convert_error(self.resolve_path(path)).await?.2.map(|inode| inode.size))
     }
 
     async fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        let (source_parent, source) = convert_error(self.resolve_parent(source)).await?;
-        let (target_parent, target) = convert_error(self.resolve_parent(target)).await?;
+        let (source_parent, source, _) = convert_error(self.resolve_path(source)).await?;
+        let (target_parent, target, _) = convert_error(self.resolve_path(target)).await?;
         let mode = RenameMode::Replace;
         convert_error(self.client.rename(source_parent, &source, target_parent, &target, mode))
             .await
     }
 
     async fn remove_file(&self, path: &str) -> io::Result<()> {
-        let (parent, name) = convert_error(self.resolve_parent(path)).await?;
+        let (parent, name, _) = convert_error(self.resolve_path(path)).await?;
         convert_error(self.client.unlink(parent, &name)).await
     }
 
     async fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Self::File> {
-        let (parent, name) = convert_error(self.resolve_parent(path)).await?;
+        let (parent, name, inode) = convert_error(self.resolve_path(path)).await?;
         let reply = convert_error(async {
             if matches!(mode, OpenMode::Create | OpenMode::CreateForAppend) {
                 let inode = describe_inode(FileKind::Regular, 0o644);
                 return Ok(self.client.create(parent, &name, inode).await?.1);
             }
-            let inode = self.find_entry(parent, &name).await?.ok_or(Errno::NotFound)?;
+            let inode = inode.ok_or(Errno::NotFound)?;
             let options =
                 OpenOptions { is_writable: mode == OpenMode::Update, ..Default::default() };
             self.client.open(inode.id, options).await

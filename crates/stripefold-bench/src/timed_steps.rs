@@ -81,10 +81,14 @@ impl<'a> TimedSteps<'a> {
 }
 
 pub fn run_command(command: &[&OsStr], directory: &Path) -> Result<()> {
+    read_command_output(command, directory, Stdio::null()).map(drop)
+}
+
+pub fn read_command_output(command: &[&OsStr], directory: &Path, stdout: Stdio) -> Result<Vec<u8>> {
     let output = Command::new(command[0])
         .args(&command[1..])
         .current_dir(directory)
-        .stdout(Stdio::null())
+        .stdout(stdout)
         .output()
         .with_context(|| format!("cannot run {:?} in {directory:?}", command[0]))?;
     let error_tail = &output.stderr[output.stderr.len().saturating_sub(SHOWN_ERROR_LENGTH)..];
@@ -94,5 +98,5 @@ pub fn run_command(command: &[&OsStr], directory: &Path) -> Result<()> {
         output.status,
         String::from_utf8_lossy(error_tail)
     );
-    Ok(())
+    Ok(output.stdout)
 }

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stripefold_bench::{
-    BuildArguments, JobArguments, MergeArguments, MountedDirectory, NamespaceArguments,
-    RunArguments, connect_clients, merge_reports, run_build, run_job, run_namespace_workload,
-    run_workloads,
+    BuildArguments, FarmCommand, JobArguments, MergeArguments, MountedDirectory,
+    NamespaceArguments, RunArguments, connect_clients, merge_reports, run_build, run_job,
+    run_namespace_workload, run_workloads,
 };
 use stripefold_protocol::Role;
 
@@ -23,6 +23,9 @@ pub enum BenchCommand {
     Build(BuildArguments),
     /// Populate, build, publish, read and delete a workspace on mounted directories and on a local disk
     Job(JobArguments),
+    /// Start one build job on each of many mounts at the same instant
+    #[command(subcommand)]
+    Farm(FarmCommand),
     /// Merge the JSON results of several generators
     Merge(MergeArguments),
 }
@@ -65,6 +68,7 @@ impl BenchCommand {
             Self::Namespace(arguments) => arguments.run(),
             Self::Build(arguments) => run_build(&arguments),
             Self::Job(arguments) => run_job(&arguments),
+            Self::Farm(command) => command.run(),
             Self::Merge(arguments) => merge_reports(&arguments).map(drop),
         }
     }

@@ -28,3 +28,51 @@ fn whole_job_passes_on_two_mounts_and_leaves_nothing() {
     assert_eq!(steps, ["step", "populate", "build", "publish", "read", "delete", "whole job"]);
     assert_eq!(std::fs::read_dir(cluster.get_mountpoint(1)).unwrap().count(), 0);
 }
+
+/// Requests that a timer causes, so that their number depends on the machine's speed.
+const PERIODIC_METHODS: [&str; 8] = [
+    "KeepAlive",
+    "PollRevocations",
+    "PollLeadership",
+    "ReportLatencies",
+    "ProbeMetadata",
+    "GetClusterStatus",
+    "PushSummaries",
+    "PushUsage",
+];
+const FARM_MOUNT_COUNT: usize = 8;
+const MAX_REQUESTS_PER_JOB: f64 = 1000.0;
+const MAX_LOG_ENTRIES_PER_JOB: f64 = 400.0;
+
+#[test]
+fn farm_jobs_stay_within_their_budgets_of_requests_and_log_entries() {
+    let cluster = TestCluster::configure().with_mounts(FARM_MOUNT_COUNT as u16).start();
+    let run_farm = |arguments: &str| {
+        let mut command = cluster.create_command(&["bench", "farm"]);
+        run_command(command.args(arguments.split(' ')).current_dir(cluster.get_state_directory()))
+    };
+    let mounts = Vec::from_iter((0..FARM_MOUNT_COUNT).map(|index| format!("mnt{index}"))).join(",");
+    let get_address = |index| cluster.get_process(&format!("metadata-{index}")).metrics_address;
+    let addresses = [0, 1, 2].map(|index| get_address(index).to_string()).join(",");
+    run_farm("prepare --mount mnt0");
+    let output = run_farm(&format!(
+        "run --mount {mounts} --metrics {addresses} --settle-time 0s --output json"
+    ));
+    let report = std::fs::read(cluster.get_state_directory().join("json")).unwrap();
+    let counters = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["counters"];
+    let request_count: f64 = (counters["metadata_requests"].as_object().unwrap().iter())
+        .filter(|(method, _)| !PERIODIC_METHODS.contains(&method.as_str()))
+        .map(|(_, count)| count.as_f64().unwrap())
+        .sum();
+    let entry_count = counters["events"]["log entries"].as_f64().unwrap();
+    for (count, limit) in
+        [(request_count, MAX_REQUESTS_PER_JOB), (entry_count, MAX_LOG_ENTRIES_PER_JOB)]
+    {
+        // Each job closes 40 written files.
+        assert!((40.0..limit).contains(&(count / FARM_MOUNT_COUNT as f64)), "{output}");
+    }
+    eprintln!("{output}");
+    run_farm(&format!("run --mount {mounts} --round 1 --temporary-names suffix,sibling"));
+    run_farm("clean --mount mnt0");
+    assert!(!cluster.get_mountpoint(1).join("farm-1").exists());
+}

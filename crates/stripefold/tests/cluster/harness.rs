@@ -59,6 +59,11 @@ impl ClusterBuilder {
         self
     }
 
+    pub fn with_executable(mut self, path: &Path) -> Self {
+        self.launch.executable = path.into();
+        self
+    }
+
     /// After `lifetime` the cluster is killed, which fails a test that is blocked on a mount.
     pub fn with_lifetime(self, lifetime: Duration) -> Self {
         Self { lifetime, ..self }

@@ -24,3 +24,4 @@ mod rebuild;
 mod recovery;
 mod rollback;
 mod scopes;
+mod upgrade;

@@ -2,14 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{AtFlags, CWD, FsWord, StatxAttributes, StatxFlags, statfs, statx};
 use rustix::io::Errno;
+use stripefold_fuse::commands::{CommandChannel, ListArguments};
 
 use crate::daemon::READY_MESSAGE;
+use crate::mount_restart::{PROGRAM_NAME, find_executable, is_restart_flag};
 
 pub const MOUNT_HELPER_NAME: &str = "mount.stripefold";
 const FUSE_SUPER_MAGIC: FsWord = 0x6573_5546;
@@ -62,7 +65,8 @@ pub struct MountHelper {
 impl MountHelper {
     pub fn run(self) -> Result<()> {
         let (flags, log_path) = self.translate_options()?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(find_executable()?);
+        command.arg0(PROGRAM_NAME);
         // The source column must equal that of /etc/fstab, or `mount -a` would mount again.
         command.args(["mount", "--new-session", "--source"]).arg(&self.config_directory);
         command.arg("--config-dir").arg(std::path::absolute(&self.config_directory)?);
@@ -73,7 +77,9 @@ impl MountHelper {
         if self.is_dry_run {
             return Ok(());
         }
-        check_unmounted(&self.mountpoint)?;
+        if is_fuse_mountpoint(&self.mountpoint)? {
+            return check_existing_mount(&self.mountpoint, &command);
+        }
         let open_log = || {
             log_path.parent().map(fs::create_dir_all).transpose()?;
             File::options().create(true).append(true).read(true).open(&log_path)
@@ -125,17 +131,27 @@ impl MountHelper {
     }
 }
 
-/// A second mount would hide the first one.
-fn check_unmounted(mountpoint: &Path) -> Result<()> {
+/// A second mount would hide the first one. An equal mount is no error, because `mount -a` takes the
+/// bound root for a bind mount, and so calls the helper again.
+fn check_existing_mount(mountpoint: &Path, command: &Command) -> Result<()> {
+    let arguments = CommandChannel::open_directory(mountpoint)
+        .and_then(|channel| channel.run_command(&ListArguments, drop))
+        .with_context(|| format!("a FUSE file system is already mounted on {mountpoint:?}"))?;
+    ensure!(
+        arguments.iter().filter(|argument| !is_restart_flag(argument)).eq(command.get_args()),
+        "Stripefold is already mounted on {mountpoint:?}, with other arguments: {arguments:?}"
+    );
+    Ok(())
+}
+
+fn is_fuse_mountpoint(mountpoint: &Path) -> Result<bool> {
     let path = mountpoint.display();
     let status = match statx(CWD, mountpoint, AtFlags::STATX_FORCE_SYNC, StatxFlags::TYPE) {
         Err(Errno::NOTCONN) => bail!("{path} is a dead mount; run `umount -l {path}` first"),
         result => result.with_context(|| format!("cannot mount on {path}"))?,
     };
-    let is_mounted = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
-        && statfs(mountpoint)?.f_type == FUSE_SUPER_MAGIC;
-    ensure!(!is_mounted, "a FUSE file system is already mounted on {path}");
-    Ok(())
+    Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        && statfs(mountpoint)?.f_type == FUSE_SUPER_MAGIC)
 }
 
 #[cfg(test)]

@@ -1,13 +1,14 @@
 //! `stripefold restart-mount`, and the `execve` that it causes. See docs/design/mount-restart.md.
 
 use std::convert::Infallible;
-use std::ffi::{CString, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
@@ -22,6 +23,10 @@ const STATE_VERSION: u32 = 1;
 /// What a binary prints after `--check-restart`.
 pub const ACCEPTANCE_MESSAGE: &str = "can resume the mount";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// For the check during the pause, beyond a multiple of the time that the first check took.
+const MIN_PAUSED_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// As `argv[0]`, because the binary's path can be that of the mount helper.
+pub const PROGRAM_NAME: &str = "stripefold";
 
 #[derive(clap::Args)]
 pub struct RestartArguments {
@@ -128,11 +133,30 @@ pub fn read_state(mut file: &File, identity: MountIdentity) -> Result<SavedMount
     ciborium::from_reader(reader).context("cannot decode the mount's state")
 }
 
+/// The path through which this process was started. Its symlinks stay unresolved, because an upgrade
+/// can change them.
+pub fn find_executable() -> Result<PathBuf> {
+    let resolved_path = std::env::current_exe().context("cannot find the own binary")?;
+    let path = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()))?;
+    // After `fexecve` it names a closed descriptor.
+    Ok(if path.canonicalize().is_ok_and(|path| path == resolved_path) {
+        path
+    } else {
+        resolved_path
+    })
+}
+
+/// Whether a restart has added `argument` to the original ones.
+pub fn is_restart_flag(argument: &OsStr) -> bool {
+    ["--resume=", "--restart-failure="]
+        .iter()
+        .any(|flag| argument.as_bytes().starts_with(flag.as_bytes()))
+}
+
 impl Invocation {
     /// Call it at the start: the path of a binary that was replaced ends in " (deleted)".
     pub fn from_current_process() -> Result<Self> {
-        let executable = std::env::current_exe().context("cannot find the own binary")?.into();
-        Ok(Self { executable, arguments: std::env::args_os().collect() })
+        Ok(Self { executable: find_executable()?.into(), arguments: std::env::args_os().collect() })
     }
 
     fn describe_failure(&self) -> String {
@@ -155,11 +179,20 @@ impl Invocation {
         handover: &Handover,
         identity: MountIdentity,
     ) -> Result<Infallible> {
-        self.check_binary(self.write_state(handover, identity)?).await?;
+        let start = Instant::now();
+        self.check_binary(self.write_state(handover, identity)?, CHECK_TIMEOUT).await?;
+        let paused_check_timeout = MIN_PAUSED_CHECK_TIMEOUT + 4 * start.elapsed();
         let executable =
             rustix::fs::open("/proc/self/exe", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         tracing::info!(executable = ?self.executable, "restarting");
         let _pause = handover.pause_mount().await?;
+        // After `execve`, nothing would answer the requests of the process's own start.
+        self.check_binary(self.write_state(handover, identity)?, paused_check_timeout)
+            .await
+            .context(
+                "it does not start while the mount is paused; the binary, its configuration and \
+             LD_LIBRARY_PATH must be outside the mount",
+            )?;
         let state = self.write_state(handover, identity)?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
         let _suspension = handover.suspend_readers()?;
@@ -177,13 +210,16 @@ impl Invocation {
     }
 
     /// Lets a child process parse the arguments and `state`, and reach the cluster.
-    async fn check_binary(&self, state: File) -> Result<()> {
+    async fn check_binary(&self, state: File, timeout: Duration) -> Result<()> {
         let mut command = tokio::process::Command::new(&self.executable);
-        command.args(&self.insert_flags(["--check-restart".to_owned()])[1..]);
-        let output =
-            tokio::time::timeout(CHECK_TIMEOUT, command.stdin(state).kill_on_drop(true).output());
-        let output =
-            output.await.with_context(|| format!("its check took over {CHECK_TIMEOUT:?}"))??;
+        command.arg0(PROGRAM_NAME).args(&self.insert_flags(["--check-restart".to_owned()])[1..]);
+        command.stdin(state).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        let run_child = async {
+            // `spawn` waits for `execve`, which blocks if the binary is on the paused mount.
+            tokio::task::spawn_blocking(move || command.spawn()).await??.wait_with_output().await
+        };
+        let output = tokio::time::timeout(timeout, run_child).await;
+        let output = output.with_context(|| format!("its check took over {timeout:.1?}"))??;
         ensure!(
             output.status.success() && output.stdout.trim_ascii() == ACCEPTANCE_MESSAGE.as_bytes(),
             "it did not accept the mount's state ({}): {}",

@@ -1,6 +1,7 @@
 //! Commands that any user sends to a mount through an open directory, without cluster credentials.
 //! docs/design/fuse.md describes the channel.
 
+mod arguments;
 mod channel;
 mod clone;
 mod context;
@@ -16,6 +17,7 @@ mod usage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::arguments::ListArguments;
 pub use self::channel::CommandChannel;
 pub use self::clone::CloneTree;
 pub use self::context::CommandContext;
@@ -53,6 +55,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
     server.register_command::<RestartMount>();
+    server.register_command::<ListArguments>();
     server.register_command::<CloneTree>();
     server.register_command::<ReportUsage>();
     server.register_command::<SetQuota>();

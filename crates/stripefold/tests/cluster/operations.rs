@@ -154,7 +154,12 @@ fn the_mount_helper_returns_once_the_mount_serves() {
     fs::write(cluster.get_mountpoint(0).join("file"), "text").unwrap();
     let mut mount = HelperMount::configure(&cluster, "ro,noexec,_netdev,log_format=json");
     run_command(&mut mount.command);
-    assert!(run_failing_command(&mut mount.command).contains("already mounted"));
+    // A second `mount -a` repeats the call, also after a restart.
+    run_stripefold(&cluster, &["restart-mount", format_path(&mount.mountpoint)]);
+    let mount_and_process = list_leftovers(&mount.mountpoint);
+    run_command(&mut mount.command);
+    assert!(run_failing_command(mount.command.arg("-orw")).contains("already mounted"));
+    assert_eq!(list_leftovers(&mount.mountpoint), mount_and_process);
     let path = mount.mountpoint.join("file");
     assert_eq!(fs::read(&path).unwrap(), b"text");
     assert_eq!(fs::write(&path, "").unwrap_err().raw_os_error(), Some(libc::EROFS));

@@ -250,6 +250,32 @@ fn installed_binary_takes_over_or_else_the_previous_one_keeps_serving() {
 }
 
 #[test]
+fn restart_follows_a_changed_symlink_and_is_refused_if_the_binary_needs_the_mount() {
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let install_script = |name: &str, variables: &str| {
+        let (link, path) = (mount.command.get_program(), cluster.get_state_directory().join(name));
+        let log_path = path.with_extension("log");
+        let script =
+            format!("#!/bin/sh\necho $2 >> {log_path:?}\n{variables} exec {EXECUTABLE} \"$@\"");
+        fs::write(&path, script).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        fs::remove_file(link).and_then(|()| std::os::unix::fs::symlink(path, link)).unwrap();
+        log_path
+    };
+    install_script("blocked", &format!("LD_LIBRARY_PATH={:?}", mount.mountpoint.join("lib")));
+    let output = run_failing_command(&mut build_restart_command(&mount.mountpoint));
+    assert!(output.contains("LD_LIBRARY_PATH must be outside the mount"), "{output}");
+    save_file(mount.mountpoint.join("file"), "text").unwrap();
+
+    let log_path = install_script("next", "");
+    restart_mount(&mount.mountpoint);
+    assert!(fs::read_to_string(log_path).unwrap().contains("--resume="));
+    assert_eq!(fs::read(mount.mountpoint.join("file")).unwrap(), b"text");
+}
+
+#[test]
 fn fsx_a_build_locks_and_a_history_run_through_restarts() {
     const BUILD_SCRIPT: &str = r#"mkdir build; stripefold tree own build; cd build
         for i in {1..24}; do echo "int f$i(void) { return $i; }" > $i.c; done

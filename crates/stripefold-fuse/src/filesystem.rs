@@ -22,7 +22,7 @@ use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::handover::KernelProtocol;
-use crate::kernel::{Device, Host};
+use crate::kernel::{Device, Host, TaskSpawner};
 use crate::mount::MountOptions;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::root_binding::BOUND_ROOT_NODE;
@@ -96,10 +96,12 @@ impl RequestHandler {
         client: client::Client,
         host: Arc<dyn Host>,
         device: Arc<dyn Device>,
+        task_spawner: TaskSpawner,
     ) -> Self {
         let options = MountOptions { thread_count: 1, ..MountOptions::default() };
         let adapter = Adapter::start(client, host, &options, INodeNo::ROOT);
         adapter.invalidator.connect(device);
+        adapter.readers.task_spawner.get_or_init(|| task_spawner);
         Self(adapter)
     }
 

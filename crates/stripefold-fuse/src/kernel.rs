@@ -32,6 +32,9 @@ pub enum Notification {
 
 pub type NotificationCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+/// Receives the task that answers a request, on the thread that has read the request.
+pub type TaskSpawner = Box<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
+
 /// The connection through `/dev/fuse`.
 pub trait Device: Send + Sync + 'static {
     /// Never blocks.

@@ -31,5 +31,5 @@ mod suspend;
 
 pub use filesystem::RequestHandler;
 pub use handover::{Handover, Resumption, SavedMount};
-pub use kernel::{Device, Host, Notification, NotificationCallback};
+pub use kernel::{Device, Host, Notification, NotificationCallback, TaskSpawner};
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};

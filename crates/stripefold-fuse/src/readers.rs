@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use stripefold_platform::{Runtime, is_readable};
 
 use crate::inline_notifications::InlineNotifications;
+use crate::kernel::TaskSpawner;
 use crate::request_barrier::parse_thread_index;
 
 /// Handlers that block for this long get a replacement. One can depend on another request, as when it
@@ -35,6 +36,8 @@ pub struct Readers {
     runtime: Runtime,
     notifications: InlineNotifications,
     device: OnceLock<OwnedFd>,
+    /// Replaces the device in the simulator.
+    pub task_spawner: OnceLock<TaskSpawner>,
     poll_duration: Duration,
     state: Mutex<State>,
     monitor_wakeup: Condvar,
@@ -97,9 +100,17 @@ impl Readers {
             handler_counts: vec![0; thread_count],
             ..State::default()
         };
-        let ((notifications, device, monitor_wakeup), state) =
+        let ((notifications, device, task_spawner, monitor_wakeup), state) =
             (Default::default(), Mutex::new(state));
-        Arc::new(Self { runtime, notifications, device, poll_duration, state, monitor_wakeup })
+        Arc::new(Self {
+            runtime,
+            notifications,
+            device,
+            task_spawner,
+            poll_duration,
+            state,
+            monitor_wakeup,
+        })
     }
 
     pub fn start(self: &Arc<Self>, device: OwnedFd) -> io::Result<()> {
@@ -184,9 +195,8 @@ impl Readers {
 
     /// Starts `task`, which answers the request, and leaves the handler.
     pub fn finish_handler(&self, task: impl Future<Output = ()> + Send + 'static) {
-        if self.device.get().is_none() {
-            // The simulator, which has no device, runs all tasks on its own thread.
-            return self.runtime.spawn(task);
+        if let Some(spawn_task) = self.task_spawner.get() {
+            return spawn_task(Box::pin(task));
         }
         let (runtime, mut is_answered) = (&self.runtime, false);
         // The first replacement can block in a handler too.

@@ -12,6 +12,7 @@ use stripefold_rpc::ClusterClient;
 use stripefold_sim_platform::{Machine, World};
 
 use crate::SimulatedMount;
+use crate::kernel::KernelOptions;
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -95,6 +96,7 @@ pub struct SimulatedCluster {
     config: ClusterConfig,
     nodes: Arc<Mutex<Vec<SimulatedNode>>>,
     admin: ClusterClient,
+    kernel_options: Option<KernelOptions>,
     /// Of new nodes.
     versions: ProtocolVersions,
 }
@@ -121,11 +123,23 @@ impl SimulatedCluster {
         };
         let platform = world.add_machine("admin").start(Role::Admin);
         let admin = ClusterClient::new(platform.runtime, platform.network, config.clone());
-        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), admin, versions };
+        let cluster = Self {
+            world: world.clone(),
+            config,
+            nodes: Arc::default(),
+            kernel_options: None,
+            admin,
+            versions,
+        };
         (0..options.metadata_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Metadata));
         (0..options.storage_node_count).for_each(|_| _ = cluster.add_node(NodeKind::Storage));
         cluster.wait_until_healthy(Duration::from_secs(30)).await;
         cluster
+    }
+
+    /// Each mount of the result has the FUSE adapter and a kernel model, unless `kernel_options` is `None`.
+    pub fn with_kernel(self, kernel_options: Option<KernelOptions>) -> Self {
+        Self { kernel_options, ..self }
     }
 
     pub fn get_world(&self) -> &World {
@@ -203,7 +217,7 @@ impl SimulatedCluster {
             Ok(client)
         };
         let client = machine.spawn(connection).await.unwrap_or(Err(Error::Timeout))?;
-        Ok(SimulatedMount::new(&self.world, machine, client))
+        Ok(SimulatedMount::new(&self.world, machine, client, self.kernel_options))
     }
 
     /// The current identity of `node` in the cluster map.

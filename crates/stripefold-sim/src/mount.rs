@@ -1,4 +1,4 @@
-//! A production client under a simulated kernel, with whole-file helpers.
+//! A production client, with whole-file helpers that call it directly.
 
 use std::sync::Arc;
 
@@ -11,7 +11,8 @@ use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials};
 use stripefold_sim_platform::{Machine, World};
 
-use crate::kernel::{CacheKey, CachedValue, LocalChange, SimulatedKernel};
+use crate::kernel::{Kernel, KernelOptions};
+use crate::lease_cache::{CacheKey, CachedValue, LeaseCache, LocalChange};
 
 /// A directory and a name in it.
 pub type Location = (InodeId, Name);
@@ -28,7 +29,9 @@ pub struct SimulatedMount {
     pub world: World,
     pub machine: Machine,
     pub client: Client,
-    kernel: SimulatedKernel,
+    cache: LeaseCache,
+    /// Its caches miss the changes that the helpers make, so use it on other files.
+    kernel: Option<Arc<Kernel>>,
 }
 
 /// An open file. Dropping it releases the handle in the background, as a process's exit does.
@@ -67,25 +70,39 @@ pub fn describe_new_inode(kind: FileKind) -> NewInode {
 }
 
 impl SimulatedMount {
-    pub(crate) fn new(world: &World, machine: &Machine, client: Client) -> Self {
-        let kernel = SimulatedKernel::new(client.get_runtime().clone());
-        client.set_kernel_cache(Arc::new(kernel.clone()));
-        Self { world: world.clone(), machine: machine.clone(), client, kernel }
+    pub(crate) fn new(
+        world: &World,
+        machine: &Machine,
+        client: Client,
+        kernel_options: Option<KernelOptions>,
+    ) -> Self {
+        let cache = LeaseCache::new(client.get_runtime().clone());
+        let kernel = kernel_options.map(|options| Kernel::mount_client(world, &client, options));
+        if kernel.is_none() {
+            client.set_kernel_cache(Arc::new(cache.clone()));
+        }
+        Self { world: world.clone(), machine: machine.clone(), client, cache, kernel }
+    }
+
+    /// # Panics
+    /// Unless the mount is from a cluster [with a kernel](crate::SimulatedCluster::with_kernel).
+    pub fn get_kernel(&self) -> &Arc<Kernel> {
+        self.kernel.as_ref().expect("the cluster has kernel options")
     }
 
     fn begin_entry_change(&self, (directory, name): &Location) -> LocalChange {
-        self.kernel.begin_change(CacheKey::Entry(*directory, name.clone()))
+        self.cache.begin_change(CacheKey::Entry(*directory, name.clone()))
     }
 
     /// Keep the result while this mount changes the attributes of `inode`.
     pub fn begin_attribute_change(&self, inode: InodeId) -> LocalChange {
-        self.kernel.begin_change(CacheKey::Attributes(inode))
+        self.cache.begin_change(CacheKey::Attributes(inode))
     }
 
-    /// Uses the kernel's cache. A name in a removed directory is absent.
+    /// Uses the cache. A name in a removed directory is absent.
     pub async fn lookup(&self, (directory, name): &Location) -> Result<Option<InodeId>> {
         let key = CacheKey::Entry(*directory, name.clone());
-        if let Some(CachedValue::Entry(inode)) = self.kernel.get_value(&key) {
+        if let Some(CachedValue::Entry(inode)) = self.cache.get_value(&key) {
             return Ok(inode);
         }
         let start = self.client.get_runtime().now();
@@ -95,19 +112,23 @@ impl SimulatedMount {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => return Ok(None),
             Err(error) => return Err(error),
         };
-        self.kernel.insert_value(key, CachedValue::Entry(inode), start, Some(validity));
+        self.cache.insert_value(key, CachedValue::Entry(inode), start, Some(validity));
         Ok(inode)
     }
 
-    /// Uses the kernel's cache, which ignores this mount's own changes of link counts and times.
+    /// Uses the cache, which ignores this mount's own changes of link counts and times.
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Arc<Inode>> {
         let key = CacheKey::Attributes(inode);
-        if let Some(CachedValue::Attributes(attributes)) = self.kernel.get_value(&key) {
+        if let Some(CachedValue::Attributes(attributes)) = self.cache.get_value(&key) {
             return Ok(attributes);
         }
         let start = self.client.get_runtime().now();
         let reply = self.client.get_attributes(inode).await?;
-        self.kernel.insert_value(
+        // The client then reports the new times of a directory to the adapter instead.
+        if self.kernel.is_some() && reply.inode.kind == FileKind::Directory {
+            return Ok(reply.inode);
+        }
+        self.cache.insert_value(
             key,
             CachedValue::Attributes(reply.inode.clone()),
             start,
@@ -217,7 +238,7 @@ impl SimulatedMount {
 
     fn wrap_handle(&self, handle: FileHandle, inode: InodeId, is_writable: bool) -> OpenHandle {
         let keys = [CacheKey::Pages(inode), CacheKey::Attributes(inode)];
-        let changes = is_writable.then(|| keys.map(|key| self.kernel.begin_change(key)));
+        let changes = is_writable.then(|| keys.map(|key| self.cache.begin_change(key)));
         OpenHandle { handle, inode, client: Some(self.client.clone()), changes }
     }
 
@@ -248,7 +269,7 @@ impl SimulatedMount {
         let _truncation = options.should_truncate.then(|| self.begin_attribute_change(inode));
         let reply = self.client.open(inode, options).await?;
         if !reply.is_page_cache_current {
-            drop(self.kernel.begin_change(CacheKey::Pages(inode)));
+            drop(self.cache.begin_change(CacheKey::Pages(inode)));
         }
         Ok(self.wrap_handle(reply.handle, inode, options.is_writable))
     }
@@ -283,13 +304,13 @@ impl SimulatedMount {
         let file = self.open_file(inode, OpenOptions::default()).await?;
         self.client.record_access(file.handle)?;
         let (key, start) = (CacheKey::Pages(inode), self.client.get_runtime().now());
-        if let Some(CachedValue::Pages(content)) = self.kernel.get_value(&key)
+        if let Some(CachedValue::Pages(content)) = self.cache.get_value(&key)
             && self.world.generate_bool(0.3)
         {
             return Ok(content);
         }
         let content = self.read_to_end(&file).await?;
-        self.kernel.insert_value(key, CachedValue::Pages(content.clone()), start, None);
+        self.cache.insert_value(key, CachedValue::Pages(content.clone()), start, None);
         Ok(content)
     }
 }

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use stripefold_protocol::{ErasureCode, ProtocolVersions, Settings};
 use stripefold_sim_platform::World;
 
+use crate::kernel::{KernelOptions, Visibility};
 use crate::{ClusterOptions, FaultKind, Procedure, WorkloadKind};
 
 /// Replaces the seed's own choices, to aim a search or to narrow a failure down.
@@ -54,14 +55,26 @@ pub(crate) async fn wait_for_burst(world: &World, burst_count: u32, max_delay: D
 }
 
 /// A seed enables a random subset of the features, because a feature can mask the bugs of others.
-fn choose_subset<T: ValueEnum>(world: &World, probability: f64) -> Vec<T> {
-    let variants = T::value_variants();
+fn choose_subset<T: Clone>(world: &World, variants: &[T], probability: f64) -> Vec<T> {
     let required_index = world.generate_in_range(0..variants.len());
     let is_chosen = |index| world.generate_bool(probability) || index == required_index;
     (0..variants.len()).filter(|index| is_chosen(*index)).map(|i| variants[i].clone()).collect()
 }
 
 impl Plan {
+    /// Returns `None` unless a workload makes system calls.
+    pub fn generate_kernel_options(&self, world: &World) -> Option<KernelOptions> {
+        use Visibility::*;
+        self.workloads.iter().any(WorkloadKind::needs_kernel).then(|| KernelOptions {
+            visibility: *world.choose_item(&[Full, Full, Mixed, Mixed, NoSystemCalls, Hidden]),
+            can_expire: world.generate_bool(0.9),
+            is_direct_io_coherent: world.generate_bool(0.7),
+            // A longer delay after a reply can outlast the lease of a mount that is paused.
+            max_starvation: Duration::from_millis(*world.choose_item(&[1, 20])),
+            defect: None,
+        })
+    }
+
     pub fn generate(world: &World, overrides: &Overrides) -> Self {
         let choose_seconds = |values: &[u64]| Duration::from_secs(*world.choose_item(values));
         let (metadata_node_count, replica_count) =
@@ -94,7 +107,10 @@ impl Plan {
             ..Settings::default()
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
-        let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
+        let mut kinds = WorkloadKind::value_variants().to_vec();
+        kinds.retain(|kind| !kind.needs_kernel());
+        let workloads = choose_subset(world, &kinds, 0.2);
+        let faults = choose_subset(world, FaultKind::value_variants(), 0.25);
         let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();
         let procedure = Some(*world.choose_item(Procedure::value_variants()))
             .filter(|_| world.generate_bool(0.125) && !is_restricted);

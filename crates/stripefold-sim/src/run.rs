@@ -40,9 +40,11 @@ pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
 async fn run_scenario(world: World, overrides: &Overrides) -> Report {
     let mut plan = Plan::generate(&world, overrides);
     plan.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
-    tracing::info!(?plan, "starting");
+    let kernel_options = plan.generate_kernel_options(&world);
+    tracing::info!(?plan, ?kernel_options, "starting");
     let cluster =
         SimulatedCluster::start_with_versions(&world, plan.cluster.clone(), plan.versions).await;
+    let cluster = cluster.with_kernel(kernel_options);
     world.get_network().set_latency(Duration::from_micros(50)..=plan.max_network_latency);
     for node in
         [NodeKind::Metadata, NodeKind::Storage].iter().flat_map(|kind| cluster.get_nodes(*kind))

@@ -53,7 +53,7 @@ impl Fixture {
         let client_network = platform.network.clone();
         let client = Client::connect(platform.runtime, platform.network, config.clone());
         let mount =
-            SimulatedMount::new(world, &machine, client.await.expect("the client connects"));
+            SimulatedMount::new(world, &machine, client.await.expect("the client connects"), None);
         run_workload(&mount, &cluster.add_mount("other").await).await.expect("the workload runs");
 
         if metadata_node_count > 1 {

@@ -5,6 +5,7 @@ mod clones;
 mod contention;
 mod exclusive;
 mod files;
+mod kernel;
 mod namespace;
 mod owned_trees;
 mod packs;
@@ -24,6 +25,8 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::{InodeId, Result};
 use stripefold_sim_platform::World;
 
+pub use self::kernel::KernelNames;
+use self::kernel::KernelWorkload;
 pub use self::snapshots::read_snapshot;
 use crate::SimulatedMount;
 
@@ -43,6 +46,12 @@ pub enum WorkloadKind {
     Namespace,
     /// Concurrent renames, exchanges, exclusive creates and removals in shared directories.
     Contention,
+    /// System calls on a few names, through the FUSE adapter.
+    KernelNames,
+    /// Mapped stores beside every other access to a file, through the FUSE adapter.
+    KernelFiles,
+    /// Scripts that change their directories and publish a result, through the FUSE adapter.
+    KernelJobs,
     /// Files that are created under a write lease, while other mounts use their names.
     Exclusive,
     /// Walks that read listings and files ahead, while other mounts change the tree.
@@ -61,6 +70,12 @@ pub enum WorkloadKind {
     OwnedTrees,
     /// All mounts remove their own files from one directory, and read those of the others.
     SharedRemovals,
+}
+
+impl WorkloadKind {
+    pub(crate) fn needs_kernel(&self) -> bool {
+        matches!(self, Self::KernelNames | Self::KernelFiles | Self::KernelJobs)
+    }
 }
 
 pub(crate) trait Workload: Send + Sync {
@@ -83,6 +98,9 @@ pub(crate) async fn create_workload(
         WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
+        WorkloadKind::KernelNames => KernelNames::new(root, mount, true).await?.into_workload(),
+        WorkloadKind::KernelFiles => kernel::KernelFiles::new().into_workload(),
+        WorkloadKind::KernelJobs => kernel::KernelJobs::default().into_workload(),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::TreeRemoval => Arc::new(tree_removal::TreeRemoval::new(root)),

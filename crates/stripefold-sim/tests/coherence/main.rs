@@ -1,28 +1,19 @@
-//! The coherence module and the client under a model of the kernel's caches and locks.
+//! The FUSE adapter under the kernel model, with longer starvation than in the seed search.
 //! `STRIPEFOLD_COHERENCE_SEEDS=1000` searches longer.
 
-mod history;
-mod kernel;
-mod requests;
 mod scenarios;
-mod system_calls;
 mod workload;
 
 use std::time::Duration;
 
 use stripefold_sim::counters::CounterTotals;
+use stripefold_sim::kernel::{Defect, KernelOptions, Visibility};
 use stripefold_sim_platform::Simulation;
 
-use crate::kernel::{Defect, KernelOptions, Visibility};
 use crate::workload::{LEASE_TERM, Plan, Statistics, run_workload};
 
 const HEALTHY: Plan = Plan {
-    kernel: KernelOptions {
-        visibility: Visibility::Full,
-        can_expire: true,
-        max_starvation: Duration::from_millis(1),
-        defect: None,
-    },
+    kernel: KernelOptions::HEALTHY,
     is_split: false,
     has_partitions: false,
     has_pauses: false,

@@ -4,12 +4,9 @@ use std::time::Duration;
 
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{FileKind, InodeId, Name};
+use stripefold_sim::kernel::{KernelOptions, Path, Thread};
 use stripefold_sim::{ClusterOptions, SimulatedCluster};
 use stripefold_sim_platform::Simulation;
-
-use crate::HEALTHY;
-use crate::requests::{Mount, Mutation, Thread};
-use crate::system_calls::Path;
 
 #[test]
 fn late_reply_does_not_create_an_inode_with_revoked_attributes() {
@@ -20,25 +17,29 @@ fn late_reply_does_not_create_an_inode_with_revoked_attributes() {
             writer.make_directory(InodeId::ROOT, "name").await.unwrap(),
             Name::new(b"name").unwrap(),
         );
-        let mount = Mount::start(&cluster, "reader", HEALTHY.kernel).await;
-        let [starved, other] = [1, 2].map(|id| Thread::new(id, &mount));
-        let path = Path(mount.kernel.get_inode(InodeId::ROOT.into(), FileKind::Directory), name);
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("reader").await;
+        let [starved, other] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path(mount.get_kernel().root.clone(), name);
         // The client gets its leases, and the kernel only the attributes of the root.
         for _ in 0..5 {
             world.sleep(Duration::from_millis(300)).await;
             mount.client.lookup(InodeId::ROOT, &path.1).await.unwrap();
             mount.client.get_attributes(inode).await.unwrap();
-            other.fstat(&path.0).await.unwrap();
+            other.stat_inode(&path.0).await.unwrap();
         }
-        starved.next_delay.set(Duration::from_millis(200));
+        starved.delay_next_reply(Duration::from_millis(200));
         let change_mode = async {
             world.sleep(Duration::from_millis(50)).await;
             let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
             writer.client.set_attributes(inode, None, changes).await.unwrap();
         };
-        futures::join!(starved.stat(&path), change_mode).0.unwrap();
-        let (_, found) = other.stat(&path).await.unwrap();
-        assert_eq!(found, Some((inode, 0o700)), "[stale answer]");
+        futures::join!(starved.stat_path(&path), change_mode).0.unwrap();
+        let (_, found) = other.stat_path(&path).await.unwrap();
+        assert_eq!(
+            found.map(|found| (found.inode, found.mode)),
+            Some((inode, 0o700)),
+            "[stale answer]"
+        );
     });
 }
 
@@ -47,14 +48,14 @@ fn slow_repetition_of_a_change_meets_no_new_hazard() {
     Simulation::new(1).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let writer = cluster.add_mount("writer").await;
-        let mount = Mount::start(&cluster, "mount", HEALTHY.kernel).await;
-        let [changer, reader] = [1, 2].map(|id| Thread::new(id, &mount));
-        let root = mount.kernel.get_inode(InodeId::ROOT.into(), FileKind::Directory);
-        let create_path = |name: &str| Path(root.clone(), Name::new(name.as_bytes()).unwrap());
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [changer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let root = mount.get_kernel().root.clone();
+        let create_path = |name: &str| Path::new(&root, name);
         let cache_names = async || {
             for index in 0..300 {
                 world.sleep(Duration::from_millis(10)).await;
-                reader.stat(&create_path(&index.to_string())).await.unwrap();
+                reader.stat_path(&create_path(&index.to_string())).await.unwrap();
             }
         };
         cache_names().await;
@@ -62,7 +63,7 @@ fn slow_repetition_of_a_change_meets_no_new_hazard() {
         // The purge waits for this lock, so the change gets `ESTALE`.
         let lock = root.lock.write().await;
         let (start, delay) = (world.now(), Duration::from_secs(5));
-        changer.next_delay.set(delay);
+        changer.delay_next_reply(delay);
         let revoke_names_again = async {
             world.sleep(Duration::from_millis(50)).await;
             drop(lock);
@@ -72,7 +73,7 @@ fn slow_repetition_of_a_change_meets_no_new_hazard() {
             writer.make_directory(InodeId::ROOT, "second").await.unwrap();
         };
         let path = create_path("name");
-        let change = changer.change_name(&path, Mutation::Make(FileKind::Directory));
+        let change = changer.make_node(&path, FileKind::Directory);
         futures::join!(change, revoke_names_again).0.unwrap();
         let stall = world.now() - start - delay;
         assert!(stall < Duration::from_millis(500), "[stall] the change waited for {stall:?}");

@@ -1,4 +1,5 @@
-//! An ideal cache of names, attributes and pages above a client (I7), without locks or late replies.
+//! A cache that keeps each answer for as long as the client says that it is valid. It checks I7 in the
+//! workloads that call the client directly.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,13 +33,13 @@ struct CacheSlot {
 }
 
 #[derive(Clone)]
-pub(crate) struct SimulatedKernel {
+pub(crate) struct LeaseCache {
     runtime: Runtime,
     slots: Arc<Mutex<BTreeMap<CacheKey, CacheSlot>>>,
 }
 
 /// A change by the mount itself, for which the kernel updates its caches without an invalidation.
-pub struct LocalChange(SimulatedKernel, CacheKey);
+pub struct LocalChange(LeaseCache, CacheKey);
 
 impl Drop for LocalChange {
     fn drop(&mut self) {
@@ -49,7 +50,7 @@ impl Drop for LocalChange {
     }
 }
 
-impl SimulatedKernel {
+impl LeaseCache {
     pub fn new(runtime: Runtime) -> Self {
         Self { runtime, slots: Arc::default() }
     }
@@ -85,7 +86,7 @@ impl SimulatedKernel {
     }
 }
 
-impl KernelCache for SimulatedKernel {
+impl KernelCache for LeaseCache {
     fn refresh_times(&self, directory: InodeId) {
         self.slots.lock().entry(CacheKey::Attributes(directory)).or_default().value = None;
     }

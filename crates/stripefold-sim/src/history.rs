@@ -7,18 +7,26 @@ use std::time::Duration;
 
 /// Registers with one writer at a time.
 pub struct History<K, V> {
+    initial_value: V,
+    /// The start of each key's first write whose outcome is unknown. Later reads are not checked.
+    failure_times: BTreeMap<K, Duration>,
     /// Each write with its time span. It ends at the latest when every later read must see it.
     writes: BTreeMap<K, Vec<(Range<Duration>, V)>>,
     reads: Vec<(K, Range<Duration>, V)>,
 }
 
 impl<K: Ord + Debug, V: Copy + PartialEq + Debug> History<K, V> {
-    pub fn new() -> Self {
-        Self { writes: BTreeMap::new(), reads: Vec::new() }
+    pub fn new(initial_value: V) -> Self {
+        let (failure_times, writes, reads) = Default::default();
+        Self { initial_value, failure_times, writes, reads }
     }
 
-    pub fn record_write(&mut self, key: K, span: Range<Duration>, value: V) {
-        self.writes.entry(key).or_default().push((span, value));
+    /// `value` is `None` if the write has failed.
+    pub fn record_write(&mut self, key: K, span: Range<Duration>, value: Option<V>) {
+        match value {
+            Some(value) => self.writes.entry(key).or_default().push((span, value)),
+            None => _ = self.failure_times.entry(key).or_insert(span.start),
+        }
     }
 
     pub fn record_read(&mut self, key: K, span: Range<Duration>, value: V) {
@@ -28,7 +36,7 @@ impl<K: Ord + Debug, V: Copy + PartialEq + Debug> History<K, V> {
     /// Ends the writes of the values that `is_selected` accepts with the first read that returned them.
     pub fn end_writes_at_first_read(&mut self, is_selected: impl Fn(V) -> bool) {
         for (key, read, value) in self.reads.iter().filter(|(_, _, value)| is_selected(*value)) {
-            let writes = self.writes.get_mut(key).unwrap();
+            let Some(writes) = self.writes.get_mut(key) else { continue };
             if writes.iter().filter(|(_, written)| written == value).count() == 1 {
                 let (write, _) = writes.iter_mut().find(|(_, written)| written == value).unwrap();
                 write.end = write.end.min(read.end);
@@ -38,7 +46,11 @@ impl<K: Ord + Debug, V: Copy + PartialEq + Debug> History<K, V> {
 
     pub fn check_reads(&self) {
         for (key, read, value) in &self.reads {
-            let writes = &self.writes[key];
+            if self.failure_times.get(key).is_some_and(|time| *time <= read.end) {
+                continue;
+            }
+            let mut writes = vec![(Duration::ZERO..Duration::ZERO, self.initial_value)];
+            writes.extend(self.writes.get(key).into_iter().flatten().cloned());
             let first_index =
                 writes.iter().rposition(|(write, _)| write.end < read.start).unwrap_or(0);
             let candidates =

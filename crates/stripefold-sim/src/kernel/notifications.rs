@@ -1,0 +1,101 @@
+//! The notifications that the mount sends, after fs/fuse/notify.c.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use stripefold_coherence::{KernelId, NameInvalidation};
+use stripefold_fuse::{Device, Notification, NotificationCallback};
+use stripefold_platform::BoxFuture;
+
+use super::inodes::ALL_ATTRIBUTES;
+use super::{Defect, Kernel, KernelInode, PAGE_SIZE, Path};
+
+const NOTIFICATION_DELAY: Duration = Duration::from_micros(20);
+
+pub struct ModelDevice(pub Arc<Kernel>);
+
+impl Device for ModelDevice {
+    fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
+        self.0.find_inode(node).inspect(|inode| self.0.advance_version(inode, ALL_ATTRIBUTES));
+        Ok(())
+    }
+
+    fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {
+        let kernel = self.0.clone();
+        self.0.runtime.spawn(async move {
+            for notification in notifications {
+                kernel.world.sleep(NOTIFICATION_DELAY).await;
+                tracing::debug!("{notification:x?}");
+                // A pause of the process does not stop a thread that is in the kernel.
+                let task = kernel.clone().apply_notification(notification);
+                if let Err(error) = kernel.world.get_runtime().spawn_scoped(task).await {
+                    return callback(Err(error));
+                }
+            }
+            callback(Ok(()));
+        });
+    }
+
+    fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.0.connection.wait_for_queued_requests())
+    }
+}
+
+impl Kernel {
+    fn find_inode(&self, node: INodeNo) -> Option<Arc<KernelInode>> {
+        self.caches.lock().inodes.get(&KernelId(node.0)).cloned()
+    }
+
+    async fn apply_notification(self: Arc<Self>, notification: Notification) -> io::Result<()> {
+        match notification {
+            // `fuse_reverse_inval_inode`.
+            Notification::InvalidatePages { node, offset, length } => {
+                self.preempt_thread().await;
+                let Some(inode) = self.find_inode(node) else { return Ok(()) };
+                self.advance_version(&inode, ALL_ATTRIBUTES);
+                let end = if length > 0 { (offset + length) as usize } else { usize::MAX };
+                self.invalidate_pages(&inode, offset as usize..end).await;
+            }
+            // `fuse_notify_store`.
+            Notification::Store { node, offset, data } => {
+                self.preempt_thread().await;
+                let Some(inode) = self.find_inode(node) else { return Ok(()) };
+                let (offset, old_size) = (offset as usize, inode.get_size());
+                if offset + data.len() > old_size {
+                    self.raise_size(&inode, offset + data.len());
+                }
+                let (page, _lock) = inode.grab_page(offset).await;
+                page.write_bytes(offset, &data);
+                page.state.lock().is_uptodate |=
+                    offset.is_multiple_of(PAGE_SIZE) && offset + data.len() >= old_size;
+            }
+            Notification::InvalidateName { directory, name, invalidation } => {
+                let Some(directory) = self.find_inode(directory) else { return Ok(()) };
+                return self.invalidate_name(Path(directory, name), invalidation).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// `fuse_reverse_inval_entry`.
+    async fn invalidate_name(&self, path: Path, invalidation: NameInvalidation) -> io::Result<()> {
+        let is_expiry = invalidation == NameInvalidation::Expire;
+        if is_expiry && !self.options.can_expire {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let _lock = match self.options.defect {
+            Some(Defect::InvalidationTakesNoLock) => None,
+            _ => Some(path.0.lock.write().await),
+        };
+        if let Some(dentry) = self.find_dentry(&path) {
+            path.0.invalidate_attributes(ALL_ATTRIBUTES);
+            self.set_timeout(&dentry, Duration::ZERO);
+            if !is_expiry && self.options.defect != Some(Defect::RemovalOnlyExpires) {
+                self.unhash_dentry(&dentry);
+            }
+        }
+        Ok(())
+    }
+}

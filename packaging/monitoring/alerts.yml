@@ -64,6 +64,11 @@ groups:
         expr: increase(stripefold_client_expired_sessions_total[15m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} lost a session, and with it its locks"}
+      - alert: StripefoldSnapshotScheduleFailing
+        expr: max(stripefold_metadata_failing_snapshot_schedules) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} snapshot schedules keep failing"}
       - alert: StripefoldCertificateExpiring
         expr: stripefold_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

@@ -33,10 +33,11 @@ tests:
       - {series: 'stripefold_raft_log_batch_seconds_bucket{le="1"}', values: 0+10x120 1200+10x120}
       - {series: 'stripefold_raft_log_batch_seconds_bucket{le="+Inf"}', values: 0+10x120 1200+10x120}
       - {series: stripefold_storage_repaired_fragments_total, values: 0x120 0+1x120}
+      - {series: stripefold_metadata_failing_snapshot_schedules, values: 0x120 1x120}
       - {series: stripefold_certificate_remaining_seconds, values: 2599260-60x240}
       - {series: stripefold_fuse_io_errors_total, values: 0x120 0+1x120}
       - {series: stripefold_client_expired_sessions_total, values: 0x120 0+1x120}
       - {series: stripefold_rpc_server_rejected_connections_total, values: 0x120 0+1x120}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 4h, exp_samples: [{labels: '{}', value: 12}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 4h, exp_samples: [{labels: '{}', value: 13}]}

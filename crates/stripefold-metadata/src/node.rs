@@ -8,8 +8,8 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_client::{ImageReader, PackStore};
 use stripefold_controller::Member;
-use stripefold_platform::{Network, NodePlatform, Task};
-use stripefold_protocol::{ClusterConfig, Error, NodeConfig, Result, ShardId};
+use stripefold_platform::{NodePlatform, Task};
+use stripefold_protocol::{ClusterConfig, Error, InodeId, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
@@ -46,7 +46,6 @@ pub struct Shards {
     pub member: Member<ShardState>,
     pub guard: Arc<Guard>,
     pub clock: Arc<NodeClock>,
-    pub network: Arc<dyn Network>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
@@ -71,7 +70,6 @@ pub async fn start_metadata_node(
             guard: Arc::new(Guard::new(shards.clone(), member.get_cluster().clone())),
             member: member.clone(),
             clock: NodeClock::new(member.get_cluster().clone()),
-            network: platform.network.clone(),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
@@ -198,6 +196,11 @@ impl Shards {
         let mut shard_metrics = ShardMetrics::default();
         loop {
             shard_metrics.export(self.sample_shards());
+            let root_leader = self.find_leaders(&[InodeId::ROOT.get_shard()]).pop();
+            let failure_count =
+                root_leader.map_or(0, |(_, leader)| leader.count_schedule_failures());
+            metrics::gauge!("stripefold_metadata_failing_snapshot_schedules")
+                .set(failure_count as f64);
             platform.runtime.sleep(MONITOR_INTERVAL).await;
         }
     }

@@ -1,6 +1,7 @@
 //! Requests between shards.
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Renewal, SessionHandle};
 use stripefold_protocol::{CacheId, InodeId, Result, Role, ShardId, Timestamp, define_request};
 use stripefold_raft::HostSpace;
 
@@ -46,6 +47,29 @@ pub struct PushUsage {
     pub batch: crate::state::UsageBatch,
 }
 define_request!(564, PushUsage => (), Role::NODE);
+
+/// Returns the time since the shard last had a decrease of usage to apply or to deliver, or 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUsageIdleTime {
+    pub shard: ShardId,
+}
+define_request!(1043, GetUsageIdleTime => std::time::Duration, Role::NODE);
+
+/// Applies `charge` to the next holds of its image. Returns true once all in `shard` have it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChargeHolds {
+    pub shard: ShardId,
+    pub charge: crate::state::ImageCharge,
+}
+define_request!(1044, ChargeHolds => bool, Role::NODE);
+
+/// Like [`stripefold_protocol::metadata::KeepAlive`] for one session, so that it can follow the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewNodeSession {
+    pub session: SessionHandle,
+    pub pin_request: u64,
+}
+define_request!(1045, RenewNodeSession => Renewal, Role::NODE);
 
 /// Answered by any metadata node that has a replica of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]

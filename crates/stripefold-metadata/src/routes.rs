@@ -8,15 +8,20 @@ use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::image::{FindImageTree, GetImageExtents, ScanReferences};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
-use stripefold_protocol::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
+use stripefold_protocol::usage::{
+    CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
+};
 use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::{ExecuteStep, GetMetadataSpace, PushSummaries, PushUsage};
+use crate::requests::{
+    ChargeHolds, ExecuteStep, GetMetadataSpace, GetUsageIdleTime, PushSummaries, PushUsage,
+    RenewNodeSession,
+};
 use crate::scope_routes::grant_permitted_leases;
-use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads};
+use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads, list_page};
 use crate::stripe_states::{read_image_states, read_stripe_states};
 
 /// The methods for clients that reveal no name, and that a repair or its operator needs.
@@ -149,6 +154,25 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &RequestQuotaCredit| request.directory.get_shard(),
         |leader, _, request| leader.grant_quota_credit(request),
+    );
+    routes.add(
+        |request: &GetQuotaUsage| request.directory.get_shard(),
+        |leader, _, request| async move {
+            leader.flush_usage().await?;
+            leader.query(move |reader| reader.read_quota_usage(request.directory)).await
+        },
+    );
+    routes.add(
+        |request: &CheckUsagePropagation| request.directory.get_shard(),
+        |leader, _, _| async move { Ok(leader.check_usage_propagation().await) },
+    );
+    routes.add(
+        |request: &GetUsageIdleTime| request.shard,
+        |leader, _, _| async move { leader.get_usage_idle_time().await },
+    );
+    routes.add(
+        |request: &ChargeHolds| request.shard,
+        |leader, _, request| leader.charge_holds(request.charge),
     );
 }
 
@@ -515,13 +539,28 @@ fn add_snapshot_routes(routes: &mut Routes<'_>) {
     routes.add(
         |_| InodeId::ROOT.get_shard(),
         |leader, _, ListSnapshots { after }| async move {
-            leader.query(move |reader| Ok(reader.state.snapshots.list_page(after))).await
+            leader.query(move |reader| Ok(list_page(&reader.state.snapshots, after))).await
         },
     );
     routes.add(
         |_| InodeId::ROOT.get_shard(),
         |leader, _, ListSnapshotSchedules { after }| async move {
-            leader.query(move |reader| Ok(reader.state.snapshot_schedules.list_page(after))).await
+            leader.query(move |reader| Ok(list_page(&reader.state.snapshot_schedules, after))).await
+        },
+    );
+    routes.add(
+        |_| InodeId::ROOT.get_shard(),
+        |leader, _, ListScheduleFailures { after }| async move {
+            let index = leader.query(|_| Ok(())).await?.index;
+            Ok(Versioned { index, value: leader.list_schedule_failures(after) })
+        },
+    );
+    routes.add(
+        |request: &RenewNodeSession| request.session.shard,
+        |leader, peer, RenewNodeSession { session, pin_request }| async move {
+            leader
+                .renew_session(session.id, peer.certificate_id, pin_request, Default::default())
+                .await
         },
     );
 }

@@ -11,7 +11,9 @@ use crate::history::{DescribeReplicas, FindLeader};
 use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
-use crate::usage::{GetNameCounts, GetUsage, ListUsage, RequestQuotaCredit};
+use crate::usage::{
+    CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
+};
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
     StripeId, define_request,
@@ -125,6 +127,8 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],
+        GetQuotaUsage => vec![Inode(request.directory, ReadUsage)],
+        CheckUsagePropagation => vec![Inode(request.directory, FindQuota)],
         RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
         RecordAccesses => {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));

@@ -218,6 +218,11 @@ impl Settings {
     pub fn get_effective_lease_term(&self) -> Duration {
         self.lease_term.min(self.session_timeout)
     }
+
+    /// A mutation can wait a whole lease term for a dead holder.
+    pub fn get_mutation_timeout(&self) -> Duration {
+        self.request_timeout.max(2 * self.get_effective_lease_term())
+    }
 }
 
 fn check_range<T: PartialOrd + fmt::Debug>(

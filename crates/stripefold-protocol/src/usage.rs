@@ -65,6 +65,10 @@ impl TreeUsage {
         Self { bytes: 0, inode_count, restricted_count: 0, restricted_checksum: 0 }
     }
 
+    pub const fn from_bytes(bytes: i64) -> Self {
+        Self { bytes, ..Self::ZERO }
+    }
+
     /// What one name of `inode` counts, without the contents of a directory.
     pub fn from_inode(inode: &Inode) -> Self {
         let usage = Self { bytes: inode.allocated_bytes as i64, ..Self::from_inode_count(1) };
@@ -252,3 +256,29 @@ pub struct QuotaCredit {
     /// The limit minus the usage, regardless of credits.
     pub available: Usage,
 }
+
+/// Returns what counts towards a quota of `directory`, whether or not it has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetQuotaUsage {
+    pub directory: InodeId,
+}
+define_request!(1040, GetQuotaUsage => Versioned<QuotaUsage>, Role::ANY);
+
+/// The snapshots of a directory are those whose source was the directory or below it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaUsage {
+    /// The usage without the snapshot directory, plus `retained_bytes`.
+    pub total: Usage,
+    /// The stripes of its snapshots that only snapshots refer to. Each counts once.
+    pub retained_bytes: u64,
+    /// The stripes of its snapshots, except for packs, which mix the files of many directories.
+    pub held_bytes: u64,
+}
+
+/// Returns true if each decrease of usage that any shard committed before the call has reached all
+/// ancestors. The leader of the quota's `directory` asks the shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckUsagePropagation {
+    pub directory: InodeId,
+}
+define_request!(1041, CheckUsagePropagation => bool, Role::ANY);

@@ -10,12 +10,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use stripefold_fuse::commands::{
-    CommandChannel, CreateSnapshot, DeleteSnapshot, ListSnapshots, SetSnapshotSchedule,
+    CommandChannel, CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots,
+    SetSnapshotSchedule,
 };
-use stripefold_protocol::Name;
-use stripefold_protocol::metadata::{SchedulePolicy, format_snapshot_time};
+use stripefold_protocol::metadata::{self, ScheduleFailure, SchedulePolicy, format_snapshot_time};
+use stripefold_protocol::{InodeId, Name};
+use stripefold_rpc::ClusterClient;
 
 use crate::tree::create_progress_reporter;
+
+const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_WARNING_COUNT: usize = 10;
 
 #[derive(clap::Subcommand)]
 pub enum SnapshotCommand {
@@ -142,6 +147,8 @@ fn list_snapshots(path: &Path, is_json: bool) -> Result<()> {
     let (directory, removed_names) = split_removed_names(path)?;
     let (removed_count, command) = (removed_names.len(), ListSnapshots { removed_names });
     let listing = CommandChannel::open_directory(&directory)?.run_command(&command, drop)?;
+    let failures = CommandChannel::open_directory(&directory)?
+        .run_command_if_supported(&ListScheduleFailures)?;
     let root = find_root_path(&directory, &listing.path[..listing.path.len() - removed_count]);
     let format_path = |names: &[Name]| join_names(&root, names).to_string_lossy().into_owned();
     let format_name = |name: &Name| String::from_utf8_lossy(name.as_bytes()).into_owned();
@@ -164,17 +171,53 @@ fn list_snapshots(path: &Path, is_json: bool) -> Result<()> {
     for schedule in &listing.schedules {
         let (name, source) = (format_name(&schedule.key.name), format_path(&schedule.key.source));
         let SchedulePolicy { interval, keep_count } = schedule.policy;
+        let failure = failures
+            .iter()
+            .flatten()
+            .find(|failure| failure.key == schedule.key)
+            .map(describe_failure);
         if !is_json {
             let interval = humantime::format_duration(interval);
-            print_line!("Schedule {name:?} of {source:?}: every {interval}, keep {keep_count}");
+            let suffix = failure.as_ref().map_or(String::new(), |failure| format!("; {failure}"));
+            print_line!(
+                "Schedule {name:?} of {source:?}: every {interval}, keep {keep_count}{suffix}"
+            );
         }
         schedules.push(serde_json::json!({
             "name": name, "source": source, "uid": schedule.creator.uid,
-            "interval_seconds": interval.as_secs(), "keep": keep_count,
+            "interval_seconds": interval.as_secs(), "keep": keep_count, "failure": failure,
         }));
     }
     if is_json {
         print_line!("{:#}", serde_json::json!({ "snapshots": snapshots, "schedules": schedules }));
     }
     Ok(())
+}
+
+fn describe_failure(ScheduleFailure { time, error, .. }: &ScheduleFailure) -> String {
+    format!("failed at {}: {error}", format_snapshot_time(*time))
+}
+
+/// For `status`, which reports an unavailable shard itself. A restricted certificate gets none.
+pub(crate) async fn list_schedule_warnings(cluster: &ClusterClient) -> Vec<String> {
+    if !cluster.get_map().is_version_active(3) {
+        return Vec::new();
+    }
+    let request = metadata::ListScheduleFailures { after: None };
+    let deadline = cluster.get_runtime().now() + WARNING_TIMEOUT;
+    let reply = cluster.call_leader(InodeId::ROOT.get_shard(), &request, deadline).await;
+    let create_warning = |(_, failure): (u64, ScheduleFailure)| {
+        let name = OsStr::from_bytes(failure.key.name.as_bytes());
+        let (source, failure) =
+            (join_names(Path::new("/"), &failure.key.source), describe_failure(&failure));
+        format!(
+            "snapshot schedule {name:?} of {source:?} {failure}; see `stripefold snapshot list`"
+        )
+    };
+    reply
+        .into_iter()
+        .flat_map(|page| page.value)
+        .take(MAX_WARNING_COUNT)
+        .map(create_warning)
+        .collect()
 }

@@ -38,6 +38,7 @@ impl StatusArguments {
             let should_clear = self.watch && std::io::stdout().is_terminal();
             loop {
                 let mut report = fetch_report(&cluster).await;
+                report.warnings.extend(crate::snapshot::list_schedule_warnings(&cluster).await);
                 let revoked_ids = &cluster.get_map().revoked_certificates;
                 report
                     .warnings

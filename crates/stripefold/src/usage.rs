@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde_json::json;
-use stripefold_fuse::commands::{CommandChannel, ReportUsage, SetQuota};
+use stripefold_fuse::commands::{CommandChannel, ReportQuotaUsage, ReportUsage, SetQuota};
 use stripefold_protocol::FileKind;
-use stripefold_protocol::usage::{EntryUsage, Usage};
+use stripefold_protocol::usage::EntryUsage;
 
 use crate::status::write_table;
 
@@ -49,7 +49,9 @@ pub enum QuotaCommand {
 impl QuotaCommand {
     pub fn run(self) -> Result<()> {
         let (path, bytes, inode_count) = match self {
-            Self::Show { path, json } => return UsageArguments { path, children: 0, json }.run(),
+            Self::Show { path, json } => {
+                return UsageArguments { path, children: 0, json }.print_usage(true);
+            }
             Self::Set { path, bytes, inodes } => (path, bytes.map(|bytes| bytes.as_u64()), inodes),
             Self::Remove { path } => (path, Some(u64::MAX), Some(u64::MAX)),
         };
@@ -61,13 +63,27 @@ impl QuotaCommand {
 
 impl UsageArguments {
     pub fn run(self) -> Result<()> {
+        self.print_usage(false)
+    }
+
+    /// With `is_for_quota`, each amount with a limit is what counts towards that limit.
+    fn print_usage(self, is_for_quota: bool) -> Result<()> {
         let (path, command) = (&self.path, ReportUsage { max_entry_count: self.children });
         let result = CommandChannel::open_directory(path)?.run_command(&command, drop);
         let (report, quota) =
             result.with_context(|| format!("cannot read the usage of {path:?}"))?;
         let [byte_limit, inode_limit] =
             [quota.bytes, quota.inode_count].map(|limit| (limit != u64::MAX).then_some(limit));
-        let Usage { bytes, inode_count } = report.total;
+        let quota_usage =
+            CommandChannel::open_directory(path)?.run_command_if_supported(&ReportQuotaUsage)?;
+        let snapshot_bytes = quota_usage.unwrap_or_default().retained_bytes;
+        let get_total = |limit: Option<u64>| {
+            quota_usage
+                .filter(|_| is_for_quota && limit.is_some())
+                .map_or(report.total, |usage| usage.total)
+        };
+        let (bytes, inode_count) =
+            (get_total(byte_limit).bytes, get_total(inode_limit).inode_count);
         if self.json {
             let convert_entry = |EntryUsage { name, kind, usage }: &EntryUsage| {
                 json!({
@@ -80,6 +96,7 @@ impl UsageArguments {
             let object = json!({
                 "bytes": bytes,
                 "inodes": inode_count,
+                "snapshot_bytes": snapshot_bytes,
                 "quota": { "bytes": byte_limit, "inodes": inode_limit },
                 "unlisted_directories": report.unlisted_count,
                 "children": Vec::from_iter(report.largest_entries.iter().map(convert_entry)),
@@ -91,6 +108,9 @@ impl UsageArguments {
         let inode_limit = inode_limit.map(|limit| format!(" of {limit}"));
         print_line!("Bytes:  {}{}", ByteSize(bytes), byte_limit.unwrap_or_default());
         print_line!("Inodes: {inode_count}{}", inode_limit.unwrap_or_default());
+        if snapshot_bytes > 0 {
+            print_line!("Retained only by snapshots: {}", ByteSize(snapshot_bytes));
+        }
         if let count @ 1.. = report.unlisted_count {
             print_line!("Directories left out for lack of permission: {count}");
         }

@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::image::{
-    AttachOptions, FindImageTree, ImageDirectory, ImageEntry, ImageId, ImageTree,
-    decode_image_entries,
-};
+use stripefold_protocol::image::{AttachOptions, FindImageTree, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
@@ -54,15 +51,5 @@ impl Client {
     pub async fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
         let request = FindImageTree { directory };
         Ok(self.0.metadata.query_shard(directory.get_shard(), &request).await?.value)
-    }
-
-    /// The image must be sealed and pinned.
-    pub async fn read_image_directory(
-        &self,
-        image: ImageId,
-        directory: &ImageDirectory,
-    ) -> Result<Vec<ImageEntry>> {
-        let reader = self.0.files.get_image_reader();
-        decode_image_entries(&reader.read_range(image, directory.range.clone()).await?)
     }
 }

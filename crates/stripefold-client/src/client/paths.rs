@@ -1,13 +1,8 @@
 //! Paths from the root of the file system.
 
-use std::sync::Arc;
-
-use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, Result, UserCredentials,
-};
+use stripefold_protocol::{Errno, InodeId, Name, Result};
 
 use super::Client;
-use crate::LookupReply;
 
 /// A path of `PATH_MAX` bytes has at most this many components.
 const MAX_DEPTH: usize = 2048;
@@ -27,25 +22,5 @@ impl Client {
         }
         names.reverse();
         Ok(names)
-    }
-
-    /// Returns the root and each directory of `path`, if `user` may search them.
-    pub(super) async fn resolve_directory_path(
-        &self,
-        path: &[Name],
-        user: &UserCredentials,
-    ) -> Result<Vec<Arc<Inode>>> {
-        let mut directories = vec![self.get_attributes(InodeId::ROOT).await?.inode];
-        for (index, name) in path.iter().enumerate() {
-            user.check_access(&directories[index].get_access_rules(), EXECUTE_ACCESS)?;
-            let LookupReply::Found(entry) = self.lookup(directories[index].id, name).await? else {
-                return Err(Errno::NotFound.into());
-            };
-            if entry.attributes.inode.kind != FileKind::Directory {
-                return Err(Errno::NotDirectory.into());
-            }
-            directories.push(entry.attributes.inode);
-        }
-        Ok(directories)
     }
 }

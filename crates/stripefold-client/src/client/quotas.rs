@@ -1,7 +1,7 @@
 //! Quotas of directories.
 
 use stripefold_protocol::metadata::{Operation, RenameMode, check_name_not_reserved};
-use stripefold_protocol::usage::Usage;
+use stripefold_protocol::usage::{GetQuotaUsage, QuotaUsage, Usage};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
 
 use super::Client;
@@ -13,6 +13,21 @@ impl Client {
     pub async fn set_quota(&self, directory: InodeId, limit: Usage) -> Result<()> {
         let operation = Operation::SetQuota { directory, limit };
         self.0.metadata.mutate(directory.get_shard(), operation).await.map(drop)
+    }
+
+    pub async fn get_quota_usage(&self, directory: InodeId) -> Result<QuotaUsage> {
+        if !self.get_cluster().get_map().is_version_active(3) {
+            return Ok(QuotaUsage {
+                total: self.get_usage(directory).await?,
+                ..Default::default()
+            });
+        }
+        Ok(self
+            .0
+            .metadata
+            .query_shard(directory.get_shard(), &GetQuotaUsage { directory })
+            .await?
+            .value)
     }
 
     /// Fails with `QuotaExceeded` unless `amount` fits below `directory`. Commit it right afterwards.
@@ -39,7 +54,7 @@ impl Client {
     }
 
     async fn charge_quotas(&self, quotas: &QuotaList, amount: Usage) -> Result<QuotaCharge> {
-        self.0.metadata.charge_quotas(quotas, amount, || self.0.files.start_commits()).await
+        self.0.metadata.charge_quotas(quotas, amount, Some(&|| self.0.files.start_commits())).await
     }
 
     /// Charges what a rename moves into a quota, and its whiteout. `names` are the source and the target.
@@ -90,10 +105,10 @@ impl Client {
         let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
         for (directory, (limit, _)) in quotas {
-            let available = match self.get_usage(directory).await {
+            let available = match self.get_quota_usage(directory).await {
                 // The quota was above the scope of the certificate, and has just been removed.
                 Err(error) if error.to_errno() == Errno::AccessDenied => continue,
-                usage => limit - usage?,
+                usage => limit - usage?.total,
             };
             if limit.bytes != u64::MAX && available.bytes < min_available.bytes {
                 min_available.bytes = available.bytes;

@@ -4,25 +4,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use stripefold_capture::{HeldStripes, OpenImage};
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
 use stripefold_protocol::metadata::Operation;
-use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, ShardId, Stripe, StripeId};
+use stripefold_protocol::{ExtentData, Result, ShardId};
 
 use super::{Context, Files};
 use crate::metadata::{Session, StripeReservation};
-
-/// Limits the time for which one entry occupies a shard's state machine.
-const MAX_HOLD_COUNT: usize = 1024;
 
 /// Pins its image until it is dropped or its session ends.
 pub struct ImageWriter {
     context: Arc<Context>,
     session: Arc<Session>,
     image: ImageId,
-    held_stripes: Mutex<FxHashSet<StripeId>>,
+    held_stripes: HeldStripes,
 }
 
 impl Files {
@@ -31,16 +27,12 @@ impl Files {
         let session = context.metadata.get_session(shard).await?;
         let number = context.runtime.generate_u64();
         let image = ImageId { shard, session: session.get_handle().id, number };
-        let writer = ImageWriter { context, session, image, held_stripes: Mutex::default() };
+        let writer = ImageWriter { context, session, image, held_stripes: HeldStripes::default() };
         writer.send_change(ImageChange::Begin, Vec::new()).await.map(|()| writer)
     }
 }
 
 impl ImageWriter {
-    pub fn get_image_id(&self) -> ImageId {
-        self.image
-    }
-
     /// The length for which [`Self::write_data`] writes one full stripe.
     pub fn get_stripe_length(&self) -> usize {
         self.context.write_budget.batch_capacity
@@ -70,27 +62,8 @@ impl ImageWriter {
         let parts = stored.slice(0, data.len()).collect();
         let change = ImageChange::CommitStripes(stored.stripes.clone());
         self.send_change(change, stored.reservations).await?;
-        self.held_stripes.lock().extend(stored.stripes.iter().map(|stripe| stripe.id));
+        self.held_stripes.record_holds(&stored.stripes);
         Ok(parts)
-    }
-
-    /// Holds committed `stripes` of any shards. Returns false if some have lost their last reference.
-    pub async fn hold_stripes(&self, mut stripes: Vec<Stripe>) -> Result<bool> {
-        stripes.sort_unstable_by_key(|stripe| stripe.id);
-        stripes.dedup();
-        stripes.retain(|stripe| !self.held_stripes.lock().contains(&stripe.id));
-        let holds: Vec<_> =
-            stripes.chunks(MAX_HOLD_COUNT).map(|list| self.hold_batch(list)).collect();
-        Ok(try_join_all(holds).await?.into_iter().all(|has_held_all| has_held_all))
-    }
-
-    async fn hold_batch(&self, stripes: &[Stripe]) -> Result<bool> {
-        match self.send_change(ImageChange::HoldStripes(stripes.to_vec()), Vec::new()).await {
-            Err(Error::Posix(Errno::Stale)) => return Ok(false),
-            result => result?,
-        }
-        self.held_stripes.lock().extend(stripes.iter().map(|stripe| stripe.id));
-        Ok(true)
     }
 
     /// Stores the tree below `root_key`. Keep the writer until that tree is attached. Fails with
@@ -104,14 +77,7 @@ impl ImageWriter {
             .runtime
             .spawn(async move { runtime.run_blocking(move || drop(builder)).await });
         let EncodedImage { content, root, directory, stripes } = encoded?;
-        let (has_held_all, parts) =
-            futures::try_join!(self.hold_stripes(stripes), self.write_data(content))?;
-        has_held_all.then_some(()).ok_or(Errno::Stale)?;
-        let mut extents = Vec::<Extent>::new();
-        for data in parts {
-            extents.push(Extent { offset: extents.last().map_or(0, Extent::get_end), data });
-        }
-        self.send_change(ImageChange::Seal(extents), Vec::new()).await?;
+        self.seal_content(self.store_content(content, stripes).await?).await?;
         Ok(ImageTree { image: self.image, root, directory })
     }
 
@@ -123,6 +89,24 @@ impl ImageWriter {
         let operation = Operation::ChangeImage { image: self.image, change };
         let metadata = &self.context.metadata;
         metadata.mutate_in_session(&self.session, operation, reservations).await.map(drop)
+    }
+}
+
+impl OpenImage for ImageWriter {
+    fn get_image_id(&self) -> ImageId {
+        self.image
+    }
+
+    fn get_held_stripes(&self) -> &HeldStripes {
+        &self.held_stripes
+    }
+
+    async fn store_data(&self, data: Bytes) -> Result<Vec<ExtentData>> {
+        self.write_data(data).await
+    }
+
+    async fn change_image(&self, change: ImageChange) -> Result<()> {
+        self.send_change(change, Vec::new()).await
     }
 }
 

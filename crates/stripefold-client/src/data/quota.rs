@@ -1,12 +1,14 @@
 //! Charges the growth of an open file to its quotas.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::Result;
 use stripefold_protocol::usage::Usage;
+use stripefold_protocol::{Errno, Error, Result};
 
+use super::batch::Change;
 use super::file::File;
 use crate::quota::{QuotaCharge, QuotaList};
 
@@ -14,7 +16,6 @@ use crate::quota::{QuotaCharge, QuotaList};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// After this time a refresh gives way to the previous list, since an ancestor's shard can be down.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
-const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct FileQuotas {
     list: QuotaList,
@@ -32,12 +33,43 @@ impl File {
         if quotas.is_empty() {
             return Ok(QuotaCharge::default());
         }
-        let inode = self.get_overlaid_inode().0;
-        let overlap = inode.size.saturating_sub(offset.unwrap_or(u64::MAX)).min(length);
-        let overwritten_bytes =
-            overlap.saturating_sub(inode.size.saturating_sub(inode.allocated_bytes));
-        let (context, growth) = (&self.context, Usage::from_bytes(length - overwritten_bytes));
-        context.metadata.charge_quotas(&quotas, growth, || context.seal_open_batches()).await
+        let (inode, metadata) = (self.get_overlaid_inode().0, &self.context.metadata);
+        let start = offset.unwrap_or(inode.size);
+        let overlap = inode.size.saturating_sub(start).min(length);
+        let compute_growth = |hole_bytes| Usage::from_bytes(length - overlap + hole_bytes);
+        // The overlay counts each uncommitted overwrite as allocated again.
+        let allocated_bytes = self.state.lock().inode.allocated_bytes;
+        let mut hole_bytes = overlap.min(inode.size.saturating_sub(allocated_bytes));
+        if hole_bytes > 0 {
+            // The exact number can need a request, so this upper bound is charged while it fits.
+            match metadata.charge_quotas(&quotas, compute_growth(hole_bytes), None).await {
+                Err(Error::Posix(Errno::QuotaExceeded)) => {}
+                result => return result,
+            }
+            hole_bytes = Box::pin(self.count_hole_bytes(start..start + overlap)).await?;
+        }
+        let start_commits = || self.context.seal_open_batches();
+        metadata.charge_quotas(&quotas, compute_growth(hole_bytes), Some(&start_commits)).await
+    }
+
+    async fn count_hole_bytes(self: &Arc<Self>, range: Range<u64>) -> Result<u64> {
+        let has_overlap = |change: &Change| {
+            let changed = change.get_range();
+            changed.start < range.end && range.start < changed.end
+        };
+        if self.state.lock().iterate_changes().any(has_overlap) {
+            self.commit().await?;
+        }
+        let (mut position, mut hole_bytes) = (range.start, range.end - range.start);
+        while position < range.end {
+            let view = self.get_extent_view(position).await?;
+            let end = view.get_range().end.min(range.end);
+            for extent in view.iterate(position..end) {
+                hole_bytes -= extent.get_end().min(end) - extent.offset.max(position);
+            }
+            position = end;
+        }
+        Ok(hole_bytes)
     }
 
     async fn list_quotas(&self) -> Result<QuotaList> {
@@ -50,9 +82,15 @@ impl File {
             }
         };
         let refresh = Box::pin(self.context.metadata.list_inode_quotas(&inode));
-        let timeout = if previous_list.is_some() { REFRESH_TIMEOUT } else { FIRST_READ_TIMEOUT };
-        let list = runtime.run_until(now + timeout, refresh).await.ok().and_then(Result::ok);
-        let list = list.or(previous_list).unwrap_or_default();
+        let list = match previous_list {
+            Some(list) => runtime
+                .run_until(now + REFRESH_TIMEOUT, refresh)
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .unwrap_or(list),
+            None => refresh.await?,
+        };
         let refresh_time = runtime.now() + REFRESH_INTERVAL;
         self.state.lock().quotas = Some(FileQuotas { list: list.clone(), refresh_time });
         Ok(list)

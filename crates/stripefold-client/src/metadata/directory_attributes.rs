@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use stripefold_protocol::metadata::{
     GetPartitionReport, HotThreshold, LeaseKey, PartitionAttributes,
 };
-use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId, Timestamp};
+use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::{AttributeReply, Validity};
@@ -17,7 +17,6 @@ use crate::{AttributeReply, Validity};
 /// Partitions are asked in growing batches, since the first few show a hot directory.
 const FIRST_BATCH_LENGTH: usize = 8;
 const BATCH_GROWTH_FACTOR: usize = 4;
-const TIME_CHECKSUM_MODULUS: i128 = 1024;
 
 struct Report {
     inode: Option<Arc<Inode>>,
@@ -29,21 +28,6 @@ fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
     let writers = reports.iter().flat_map(|report| &report.recent_writers);
     HotThreshold::GENERAL.is_reached(writers.clone())
         || !inode.partitions.is_empty() && HotThreshold::SPLIT.is_reached(writers)
-}
-
-/// Completes the inode of a split directory with the attributes of all its partitions.
-pub(super) fn merge_partitions(inode: &mut Inode, partitions: &[PartitionAttributes]) {
-    let counts = partitions.iter().map(|partition| partition.subdirectory_count);
-    inode.link_count = counts.fold(2, u32::saturating_add);
-    let times = partitions.iter().map(|partition| partition.change_time);
-    let latest_time = times.clone().max().unwrap_or_default();
-    // Of two concurrent changes the older can complete last, and it has to show too.
-    let checksum = times.map(|time| time.0 % TIME_CHECKSUM_MODULUS).sum::<i128>();
-    let time = Timestamp(latest_time.0 + checksum % TIME_CHECKSUM_MODULUS);
-    if latest_time > inode.mtime_set_time.unwrap_or_default() {
-        inode.mtime = time;
-    }
-    inode.ctime = inode.ctime.max(time);
 }
 
 impl Metadata {
@@ -59,7 +43,7 @@ impl Metadata {
                 partitions.push(attributes);
                 validity = validity.intersect(partition_validity);
             }
-            merge_partitions(Arc::make_mut(&mut inode), &partitions);
+            Arc::make_mut(&mut inode).merge_partitions(&partitions);
             self.clock.observe_time(inode.ctime);
         }
         Some(AttributeReply { inode, validity })
@@ -149,7 +133,7 @@ impl Metadata {
                 self.access_cache(shard, |cache| cache.request_lease(LeaseKey::Contents(id)));
             }
             partitions.extend(reports.iter().map(|report| report.attributes));
-            merge_partitions(Arc::make_mut(&mut inode), &partitions);
+            Arc::make_mut(&mut inode).merge_partitions(&partitions);
             self.clock.observe_time(inode.ctime);
         }
         Ok(inode)

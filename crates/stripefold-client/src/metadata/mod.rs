@@ -1,7 +1,6 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
 mod access_times;
-mod capture;
 mod directory_attributes;
 mod effects;
 mod exposure;
@@ -34,7 +33,6 @@ use stripefold_protocol::{CacheId, ClientId, Error, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
-pub(crate) use self::capture::CapturedTree;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;

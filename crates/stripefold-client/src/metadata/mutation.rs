@@ -59,10 +59,8 @@ impl Metadata {
         Ok(())
     }
 
-    /// A mutation can wait a whole lease term for a dead holder.
     pub fn create_mutation_deadline(&self) -> Instant {
-        let lease_term = self.cluster.get_settings().get_effective_lease_term();
-        self.create_deadline().max(self.get_runtime().now() + 2 * lease_term)
+        self.get_runtime().now() + self.cluster.get_settings().get_mutation_timeout()
     }
 
     fn run_uninterrupted(

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
-use stripefold_protocol::usage::{CREDIT_LIFETIME, MAX_USAGE_DELAY, RequestQuotaCredit, Usage};
+use stripefold_protocol::usage::{
+    CREDIT_LIFETIME, CheckUsagePropagation, MAX_USAGE_DELAY, RequestQuotaCredit, Usage,
+};
 use stripefold_protocol::{Errno, InodeId, Result};
 
 use crate::metadata::Metadata;
@@ -83,38 +85,65 @@ impl Credit {
         })
     }
 
-    /// Fails with `QuotaExceeded` if the usage leaves no room at `min_refusal_time` or later. Calls
-    /// `start_commits` before it waits for credits to end.
+    /// Renews the credit at most once. Without a share, returns the limit minus the usage.
+    pub async fn request_share(
+        self: &Arc<Self>,
+        metadata: &Arc<Metadata>,
+        amount: Usage,
+    ) -> Result<Result<CreditShare, Usage>> {
+        if let Some(share) = self.try_take_share(amount) {
+            return Ok(Ok(share));
+        }
+        let _guard =
+            self.runtime.run_until(metadata.create_deadline(), self.renewal.lock()).await?;
+        if let Some(share) = self.try_take_share(amount) {
+            return Ok(Ok(share));
+        }
+        let available = self.renew_credit(metadata, amount).await?;
+        Ok(self.try_take_share(amount).ok_or(available))
+    }
+
+    /// Fails with `QuotaExceeded` if the usage leaves no room at `min_refusal_time` or later, although
+    /// it includes all removals before the call. Calls `start_commits` before it waits.
     pub async fn take_share(
         self: &Arc<Self>,
         metadata: &Arc<Metadata>,
         amount: Usage,
         min_refusal_time: Instant,
-        start_commits: &impl Fn(),
+        start_commits: &(dyn Fn() + Sync),
     ) -> Result<CreditShare> {
-        if let Some(share) = self.try_take_share(amount) {
-            return Ok(share);
-        }
         let (deadline, mut backoff) = (metadata.create_deadline(), Backoff::FOREGROUND);
+        let mut propagation_time = self.runtime.now() + MAX_USAGE_DELAY;
         loop {
-            let guard =
-                self.runtime.run_until(metadata.create_deadline(), self.renewal.lock()).await?;
-            if let Some(share) = self.try_take_share(amount) {
-                return Ok(share);
-            }
             let request_time = self.runtime.now();
-            let available = self.renew_credit(metadata, amount).await?;
-            if let Some(share) = self.try_take_share(amount) {
-                return Ok(share);
-            }
-            drop(guard);
-            if request_time >= if amount.is_within(available) { deadline } else { min_refusal_time }
+            let is_exceeded = match self.request_share(metadata, amount).await? {
+                Ok(share) => return Ok(share),
+                Err(available) => !amount.is_within(available),
+            };
+            if request_time
+                >= if is_exceeded { min_refusal_time.max(propagation_time) } else { deadline }
             {
                 return Err(Errno::QuotaExceeded.into());
             }
             start_commits();
-            backoff.wait(&self.runtime).await;
+            if is_exceeded
+                && request_time < propagation_time
+                && self.check_propagation(metadata).await?
+            {
+                propagation_time = request_time;
+            } else {
+                backoff.wait(&self.runtime).await;
+            }
         }
+    }
+
+    async fn check_propagation(&self, metadata: &Metadata) -> Result<bool> {
+        let (cluster, request) =
+            (metadata.get_cluster(), CheckUsagePropagation { directory: self.directory });
+        Ok(cluster.get_map().is_version_active(3)
+            && cluster
+                .call_leader(self.directory.get_shard(), &request, metadata.create_deadline())
+                .await?)
     }
 
     /// Returns the limit minus the usage.

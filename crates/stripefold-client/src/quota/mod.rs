@@ -17,14 +17,12 @@ use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result, ShardI
 use self::credit::{Credit, CreditShare};
 use crate::metadata::Metadata;
 
-/// After an own removal, a call that exceeds a quota waits this long for the usage to fall.
+/// An own removal can be uncommitted, so a call that exceeds a quota then waits this long.
 const REMOVAL_DELAY: Duration = Duration::from_secs(2);
 /// Parents that were read at different times can form a cycle.
 const MAX_ANCESTOR_COUNT: usize = 65_536;
 /// After this time the read of an ancestor gives way to its last known state.
 const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for an ancestor without a known state, whose quota is then skipped. Outlasts a failover.
-const UNKNOWN_ANCESTOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
@@ -66,9 +64,8 @@ impl Metadata {
         for _ in 0..MAX_ANCESTOR_COUNT {
             let inode = match self.get_ancestor(directory).await {
                 // A hard link can be outside the scope of the certificate.
-                Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) | Ok(None) => break,
-                Err(error) => return Err(error),
-                Ok(Some(inode)) => inode,
+                Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
+                result => result?,
             };
             quotas.extend(inode.quota.as_ref().map(|limit| (directory, (**limit, 1))));
             if inode.parent == directory || inode.link_count == 0 {
@@ -79,27 +76,26 @@ impl Metadata {
         Ok(quotas)
     }
 
-    /// Returns the last known state, if any, while the shard of `directory` is unavailable, so that
-    /// its outage does not stop the changes in other shards below it.
-    async fn get_ancestor(self: &Arc<Self>, directory: InodeId) -> Result<Option<Arc<Inode>>> {
-        if let inode @ Some(_) = self.find_inode(directory) {
+    /// Returns the last known state while the shard of `directory` is unavailable, so that its outage
+    /// does not stop the changes in other shards below it. Without such a state, the read has to succeed.
+    async fn get_ancestor(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
+        if let Some(inode) = self.find_inode(directory) {
             return Ok(inode);
         }
         let (shard, now) = (directory.get_shard(), self.get_runtime().now());
-        let stale_inode = self.access_cache(shard, |cache| cache.find_stale_inode(directory));
+        let read_inode = Box::pin(self.get_parent_inode(directory));
+        let Some(stale_inode) = self.access_cache(shard, |cache| cache.find_stale_inode(directory))
+        else {
+            return read_inode.await;
+        };
         let start = self.quotas.unresponsive_shards.lock().get(&shard).copied().unwrap_or(now);
-        let deadline =
-            start + if stale_inode.is_some() { ANCESTOR_TIMEOUT } else { UNKNOWN_ANCESTOR_TIMEOUT };
+        let deadline = start + ANCESTOR_TIMEOUT;
         if now >= deadline {
             return Ok(stale_inode);
         }
-        match self
-            .get_runtime()
-            .run_until(deadline, Box::pin(self.get_parent_inode(directory)))
-            .await
-        {
+        match self.get_runtime().run_until(deadline, read_inode).await {
             Ok(Err(error)) if error.to_errno() == Errno::Io => {}
-            Ok(result) => return result.map(Some),
+            Ok(result) => return result,
             Err(_) if self.quotas.unresponsive_shards.lock().insert(shard, start).is_none() => {
                 let metadata = self.clone();
                 self.spawn_background(async move {
@@ -130,19 +126,30 @@ impl Metadata {
         Ok(quotas)
     }
 
-    /// Fails with `QuotaExceeded`. Calls `start_commits` before it waits for other charges to end.
+    /// Fails with `QuotaExceeded`. Calls `start_commits` before it waits for other charges to end
+    /// or for the usage to fall. Without `start_commits` it does not wait, so a refusal proves nothing.
     pub async fn charge_quotas(
         self: &Arc<Self>,
         quotas: &QuotaList,
         amount: Usage,
-        start_commits: impl Fn(),
+        start_commits: Option<&(dyn Fn() + Sync)>,
     ) -> Result<QuotaCharge> {
         let mut charge = QuotaCharge::default();
         for (directory, (limit, name_count)) in quotas.iter().filter(|_| amount != Usage::ZERO) {
             let (credit, amount) = (self.get_credit(*directory), amount * *name_count);
             credit.update_limit(*limit);
             let min_refusal_time = *self.quotas.min_refusal_time.lock();
-            let share = credit.take_share(self, amount, min_refusal_time, &start_commits);
+            let share = async {
+                match start_commits {
+                    Some(start_commits) => {
+                        credit.take_share(self, amount, min_refusal_time, start_commits).await
+                    }
+                    None => credit
+                        .request_share(self, amount)
+                        .await?
+                        .or(Err(Errno::QuotaExceeded.into())),
+                }
+            };
             match Box::pin(share).await {
                 Ok(share) => charge.0.push(share),
                 Err(error) => {

@@ -76,6 +76,17 @@ impl CommandChannel {
         self.wait_for_reply::<C>(report_progress)
     }
 
+    /// Returns `None` if the mount's release lacks the command.
+    pub fn run_command_if_supported<C: MountCommand>(
+        &self,
+        command: &C,
+    ) -> Result<Option<C::Reply>> {
+        match self.run_command(command, drop) {
+            Err(error) if error.to_string().starts_with("the mount has no command") => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     pub fn start_command<C: MountCommand>(&self, command: &C) -> Result<()> {
         if C::IS_MUTATING {
             let (name, flags) = (WRITE_PROOF_XATTR_NAME, XattrFlags::empty());

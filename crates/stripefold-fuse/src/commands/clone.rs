@@ -24,11 +24,10 @@ async fn capture_source(
 ) -> Result<(ImageTree, ImageWriter), Error> {
     let (client, report_progress) = (&context.client, |count| context.report_progress(count, None));
     let writer = client.begin_image(source.get_shard()).await?;
-    let builder =
-        client.capture_tree(source, &context.credentials, &writer, &report_progress).await?;
+    let tree = client.capture_tree(source, &context.credentials, &writer, &report_progress).await?;
     // `tree remove` empties a tree after it has lost its path.
     client.find_directory_path(source).await?;
-    Ok((writer.seal(builder, source.0).await?, writer))
+    Ok((tree, writer))
 }
 
 impl MountCommand for CloneTree {

@@ -27,8 +27,10 @@ pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
 pub use self::restart::RestartMount;
 pub(crate) use self::server::{CommandServer, SavedChannel};
-pub use self::snapshots::{CreateSnapshot, DeleteSnapshot, ListSnapshots, SetSnapshotSchedule};
-pub use self::usage::{ReportUsage, SetQuota};
+pub use self::snapshots::{
+    CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots, SetSnapshotSchedule,
+};
+pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
 
 /// The mount trusts no field of a command: any local process can send any value.
 pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
@@ -51,6 +53,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<CreateSnapshot>();
     server.register_command::<DeleteSnapshot>();
     server.register_command::<ListSnapshots>();
+    server.register_command::<ListScheduleFailures>();
     server.register_command::<SetSnapshotSchedule>();
     server.register_command::<ChangeOwnership>();
     server.register_command::<RemoveTree>();
@@ -58,6 +61,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<ListArguments>();
     server.register_command::<CloneTree>();
     server.register_command::<ReportUsage>();
+    server.register_command::<ReportQuotaUsage>();
     server.register_command::<SetQuota>();
     server.register_command::<ImportTree>();
 }

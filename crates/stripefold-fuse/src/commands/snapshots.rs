@@ -2,7 +2,9 @@
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey, SnapshotSchedule};
+use stripefold_protocol::metadata::{
+    ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, SnapshotSchedule,
+};
 use stripefold_protocol::{Errno, Error, Name};
 
 use super::{CommandContext, MountCommand};
@@ -59,6 +61,24 @@ impl MountCommand for ListSnapshots {
         let mut schedules = context.client.list_snapshot_schedules().await?;
         schedules.retain(|row| row.key.source.starts_with(&path) && user.is_owner(row.creator.uid));
         Ok(SnapshotListing { path, snapshots, schedules })
+    }
+}
+
+/// Those of the schedules that the caller may list.
+#[derive(Serialize, Deserialize)]
+pub struct ListScheduleFailures;
+
+impl MountCommand for ListScheduleFailures {
+    type Reply = Vec<ScheduleFailure>;
+    const NAME: &'static str = "list-schedule-failures";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<Vec<ScheduleFailure>> {
+        let mut schedules = context.client.list_snapshot_schedules().await?;
+        schedules.retain(|schedule| context.credentials.is_owner(schedule.creator.uid));
+        let mut failures = context.client.list_schedule_failures().await?;
+        failures.retain(|failure| schedules.iter().any(|schedule| schedule.key == failure.key));
+        Ok(failures)
     }
 }
 
@@ -126,6 +146,9 @@ pub(super) fn describe_capture_error<T>(
     result: Result<T, Error>,
 ) -> Result<T> {
     match result {
+        Err(Error::Posix(Errno::QuotaExceeded)) => {
+            bail!("Disk quota exceeded: delete files or snapshots of the tree with the quota")
+        }
         Err(Error::Posix(Errno::AccessDenied)) => {
             bail!("Permission denied: uid {} cannot read all of it", context.credentials.uid)
         }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_client::UsageReport;
-use stripefold_protocol::usage::Usage;
+use stripefold_protocol::usage::{QuotaUsage, Usage};
 use stripefold_protocol::{Capability, READ_ACCESS};
 
 use super::{CommandContext, MountCommand};
@@ -27,6 +27,25 @@ impl MountCommand for ReportUsage {
         let quota = context.check_access(directory, READ_ACCESS).await?.get_quota();
         let report = context.client.report_usage(directory, &context.credentials, count);
         Ok((context.run_until_cancelled(report).await??, quota))
+    }
+}
+
+/// The total includes directories that the caller cannot list, so it is 0 unless `df` shows it too.
+#[derive(Serialize, Deserialize)]
+pub struct ReportQuotaUsage;
+
+impl MountCommand for ReportQuotaUsage {
+    type Reply = QuotaUsage;
+    const NAME: &'static str = "report-quota-usage";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<QuotaUsage> {
+        let quota = context.check_access(context.directory, READ_ACCESS).await?.get_quota();
+        let usage = context.client.get_quota_usage(context.directory).await?;
+        let total = usage
+            .total
+            .combine_fields(quota, |amount, limit| if limit == u64::MAX { 0 } else { amount });
+        Ok(QuotaUsage { total, ..usage })
     }
 }
 

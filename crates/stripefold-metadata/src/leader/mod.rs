@@ -1,6 +1,7 @@
 //! The leader of one shard for one Raft term: everything that needs a clock or the network.
 
 mod access_times;
+mod capture_context;
 mod captures;
 mod clients;
 mod cold_reads;
@@ -23,6 +24,7 @@ mod quotas;
 mod recovery;
 mod removal;
 mod sessions;
+mod snapshot_charges;
 mod snapshot_schedules;
 mod split_conflicts;
 mod staging_credits;
@@ -92,6 +94,8 @@ pub struct Leader {
     drivers: Mutex<Drivers>,
     quota_ledgers: Mutex<quotas::QuotaLedgers>,
     usage_round_due: Notify,
+    usage_propagation: usage::Propagation,
+    schedule_failures: snapshot_schedules::ScheduleFailures,
     early_collection: EarlyCollection,
     /// The log index of each reply that waits for a revocation.
     delayed_replies: Mutex<Vec<Weak<u64>>>,
@@ -124,6 +128,7 @@ impl Leader {
             group,
             runtime: cluster.get_runtime().clone(),
             packing: Packing::new(node.pack_store.clone(), cluster.get_runtime().now()),
+            usage_propagation: usage::Propagation::new(cluster.get_runtime().now()),
             image_reader: node.image_reader.clone(),
             materializations: Mutex::default(),
             staging_budget: node.staging_budget.clone(),
@@ -139,6 +144,7 @@ impl Leader {
             drivers: Mutex::default(),
             quota_ledgers: Mutex::default(),
             usage_round_due: Notify::new(),
+            schedule_failures: Default::default(),
             early_collection: EarlyCollection::default(),
             delayed_replies: Mutex::default(),
             early_replies: EarlyReplies::default(),
@@ -159,7 +165,9 @@ impl Leader {
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         if shard == InodeId::ROOT.get_shard() {
-            leader.spawn(leader.clone().run_snapshot_schedules(node.network.clone()));
+            let context = capture_context::NodeContext::new(node);
+            leader.spawn(leader.clone().charge_snapshots(context.clone()));
+            leader.spawn(leader.clone().run_snapshot_schedules(context));
         }
         leader
     }

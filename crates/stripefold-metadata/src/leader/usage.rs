@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_PAGE_LENGTH;
 use stripefold_protocol::{Error, Result, ShardId};
 
 use super::{Leader, SHARD_CALL_TIMEOUT};
-use crate::requests::PushUsage;
+use crate::requests::{GetUsageIdleTime, PushUsage};
 use crate::state::{Command, Prefetch, Reader};
 
 /// How long this shard's own changes are collected.
@@ -19,6 +21,23 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const DELAY_PER_ENTRY: Duration = Duration::from_millis(20);
 /// Bounds the wait of a read in a shard that receives changes all the time.
 const MAX_FLUSH_ENTRY_COUNT: usize = 4;
+/// Limits the rate of a leader's [`GetUsageIdleTime`] requests.
+const POLL_DELAY_PER_SHARD: Duration = Duration::from_micros(500);
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Tells whether decreases of usage are still on their way.
+pub struct Propagation {
+    /// When this shard has last delivered a decrease, as far as this leader can know.
+    delivery_time: Mutex<Instant>,
+    /// The start and the result of the latest poll of all shards. Held during a poll.
+    latest_poll: tokio::sync::Mutex<(Instant, bool)>,
+}
+
+impl Propagation {
+    pub fn new(now: Instant) -> Self {
+        Self { delivery_time: now.into(), latest_poll: Default::default() }
+    }
+}
 
 impl Leader {
     pub(super) async fn propagate_usage(self: Arc<Self>) {
@@ -73,7 +92,49 @@ impl Leader {
         let create_deadline = || self.runtime.now() + SHARD_CALL_TIMEOUT;
         let push = || self.cluster.call_leader(request.shard, &request, create_deadline());
         self.create_worker("push the usage of shard").retry_until_success(push).await;
+        if request.batch.has_decrease() {
+            self.record_delivered_decrease();
+        }
         (request.shard, request.batch.index)
+    }
+
+    pub(super) fn record_delivered_decrease(&self) {
+        *self.usage_propagation.delivery_time.lock() = self.runtime.now();
+    }
+
+    /// See [`GetUsageIdleTime`].
+    pub async fn get_usage_idle_time(&self) -> Result<Duration> {
+        self.confirm_leadership().await?;
+        if self.read(|reader| reader.state.usage.has_decrease()) {
+            self.usage_round_due.notify_one();
+            return Ok(Duration::ZERO);
+        }
+        let delivery_time = *self.usage_propagation.delivery_time.lock();
+        Ok(self.runtime.now() - delivery_time)
+    }
+
+    /// True if no shard has had a decrease since the start of a poll. One that has delivered its last
+    /// during the poll does not count, because the receiver can have answered before.
+    pub async fn check_usage_propagation(&self) -> bool {
+        let (call_time, mut latest_poll) =
+            (self.runtime.now(), self.usage_propagation.latest_poll.lock().await);
+        if latest_poll.0 <= call_time {
+            let shard_count = self.cluster.get_map().shard_count;
+            self.runtime
+                .sleep_until(latest_poll.0 + POLL_DELAY_PER_SHARD * shard_count.into())
+                .await;
+            let start = self.runtime.now();
+            let polls = FuturesUnordered::from_iter((0..shard_count).map(ShardId).map(
+                |shard| async move {
+                    let request = GetUsageIdleTime { shard };
+                    let result =
+                        self.cluster.call_leader(shard, &request, start + POLL_TIMEOUT).await;
+                    result.is_ok_and(|idle_time| idle_time > self.runtime.now() - start)
+                },
+            ));
+            *latest_poll = (start, polls.all(std::future::ready).await);
+        }
+        latest_poll.1
     }
 
     pub async fn receive_usage(self: Arc<Self>, request: PushUsage) -> Result<()> {

@@ -99,6 +99,11 @@ pub enum Command {
     PropagateUsage(Vec<(stripefold_protocol::ShardId, u64)>),
     ReceiveUsage(stripefold_protocol::ShardId, super::UsageBatch),
     ApplyUsageChanges,
+    /// The number of a snapshot, its image, and the directories of its source's path.
+    BeginSnapshotCharge(u64, stripefold_protocol::image::ImageId, Vec<InodeId>),
+    /// The number of a snapshot, and the index of the charge that all shards have applied.
+    ConfirmSnapshotCharge(u64, u64),
+    ChargeHolds(super::ImageCharge),
     EvictClient(stripefold_protocol::ClientId),
     ChangeBackup(u64, super::BackupChange),
     Rewrite(u64, super::RewriteChange),

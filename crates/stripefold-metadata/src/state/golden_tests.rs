@@ -37,6 +37,9 @@ stripefold_golden::define_golden_tests!(
     pending_links: materialization::PendingLinks,
     unused_image: ImageResource,
     usage_change: ((InodeId, usage::ChangeKind), stripefold_protocol::usage::TreeUsage),
+    snapshot_charge: (u64, usage::SnapshotCharge),
+    charged_image: (ImageId, usage::ChargedImage),
+    charged_stripe: usage::ChargedStripe,
     usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
 );

@@ -232,9 +232,11 @@ impl Applier<'_> {
                 }
                 self.store
                     .put_new(build_encoded_key(Prefix::ImagePins, (image, pin)), encode(&shard));
+                self.update_snapshot_charge(|_, other_image| other_image == image)?;
             }
             ImageStep::Unpin { image, pin } => {
                 self.store.delete(build_encoded_key(Prefix::ImagePins, (image, pin)));
+                self.update_snapshot_charge(|_, other_image| other_image == image)?;
                 self.enqueue_if_unused(ImageResource::Image(image))?;
             }
             ImageStep::HoldStripes { image, stripes } => {
@@ -294,6 +296,7 @@ impl Applier<'_> {
             };
             self.get_reader().store.scan_records(&start, &build_encoded_end(&start), add_hold)?;
             budget -= holds.len();
+            self.remove_hold_charges(item.value, &holds, budget > 0)?;
             for (key, stripe) in holds {
                 self.store.delete(key);
                 references.add_bytes(stripe, -i64::from(stripe.length));

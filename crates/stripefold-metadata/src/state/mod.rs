@@ -99,12 +99,13 @@ pub use self::rewrite::{
     KEY_RANGE, KeyChanges, KeyPage, Rewrite, RewriteChange, is_replaced_by_restore,
 };
 use self::sessions::Session;
+pub use self::snapshots::list_page;
 pub use self::splits::PartitionSummary;
 pub use self::steps::{Step, StepId, StepOutput, StepValue};
 use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
-pub use self::usage::UsageBatch;
+pub use self::usage::{ImageCharge, UsageBatch};
 pub use self::workflows::is_outcome_decided;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -416,6 +417,13 @@ impl<'a> Applier<'a> {
             Command::PropagateUsage(batches) => self.propagate_usage(batches)?,
             Command::ReceiveUsage(sender, batch) => self.receive_usage(sender, batch)?,
             Command::ApplyUsageChanges => self.apply_usage_changes()?,
+            Command::BeginSnapshotCharge(number, image, directories) => {
+                self.begin_snapshot_charge(number, image, directories)?
+            }
+            Command::ConfirmSnapshotCharge(number, index) => {
+                self.confirm_snapshot_charge(number, index)
+            }
+            Command::ChargeHolds(charge) => self.charge_holds(charge)?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::RecordAccesses(accesses) => self.record_accesses(accesses)?,
             Command::DeleteDetachedNames { end } => self.delete_detached_names(end)?,

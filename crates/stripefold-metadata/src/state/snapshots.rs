@@ -1,6 +1,7 @@
 //! The registry of snapshots and schedules, and the directory that shows the snapshots. Both are in
 //! the root directory's shard, so one entry changes them together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -18,7 +19,7 @@ use super::directories::PartitionStatus;
 use super::images::ImageStep;
 use super::transactions::{Execution, WorkflowResult};
 use super::workflows::Workflow;
-use super::{Applier, ShardState, Step, Table};
+use super::{Applier, ShardState, Step};
 
 /// Of snapshots, and of schedules.
 const MAX_ROW_COUNT: usize = 16_384;
@@ -64,11 +65,9 @@ impl Execution<'_, '_> {
     }
 }
 
-impl<V: Clone> Table<u64, V> {
-    pub fn list_page(&self, after: Option<u64>) -> Vec<(u64, V)> {
-        let rows = self.range(after.map_or(0, |number| number.saturating_add(1))..);
-        rows.take(MAX_PAGE_ROW_COUNT).map(|(number, row)| (*number, row.clone())).collect()
-    }
+pub fn list_page<V: Clone>(rows: &BTreeMap<u64, V>, after: Option<u64>) -> Vec<(u64, V)> {
+    let rows = rows.range(after.map_or(0, |number| number.saturating_add(1))..);
+    rows.take(MAX_PAGE_ROW_COUNT).map(|(number, row)| (*number, row.clone())).collect()
 }
 
 impl ShardState {
@@ -197,6 +196,7 @@ impl Applier<'_> {
             result => result?.record.entry,
         };
         self.state.snapshots.remove(self.store, number);
+        self.update_snapshot_charge(|other_number, _| other_number == number)?;
         Ok(entry.map(|entry| SnapshotWorkflow::Detach { directory, name, root: entry.inode }))
     }
 

@@ -105,6 +105,15 @@ impl Reader<'_> {
         Ok((count.map_or(StoredCount::Damaged, StoredCount::Bytes), marker_index))
     }
 
+    /// A count that is absent or damaged exceeds any real one.
+    pub(super) fn read_reference_count(&self, stripe: StripeId) -> Result<u64> {
+        Ok(if let StoredCount::Bytes(count) = self.read_count(stripe)?.0 {
+            count
+        } else {
+            UNKNOWN_COUNT
+        })
+    }
+
     fn has_marker(&self, stripe: StripeId) -> Result<bool> {
         let (start, end) = (build_marker_key(stripe, 0), build_marker_key(stripe, u64::MAX));
         self.store.has_keys(&start, &end)
@@ -188,6 +197,9 @@ impl Applier<'_> {
             let is_retained =
                 count == 0 && !is_new && self.retain_for_backup(stripe, backup_end_index);
             let count = count + u64::from(is_retained);
+            if let StoredCount::Bytes(previous_count) = previous {
+                self.observe_reference_count(stripe, previous_count, count)?;
+            }
             let is_sparse = |count| count <= u64::from(stripe.length) / 2;
             let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
             let key = build_stripe_key(stripe.id);

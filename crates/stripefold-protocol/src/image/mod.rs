@@ -2,6 +2,7 @@
 //! docs/design/trees.md.
 
 mod builder;
+mod encoder;
 mod format;
 mod references;
 mod requests;
@@ -10,6 +11,7 @@ mod requests;
 mod tests;
 
 pub use builder::*;
+pub use encoder::*;
 pub use format::*;
 pub use references::*;
 pub use requests::*;

@@ -90,6 +90,24 @@ pub struct PartitionAttributes {
     pub subdirectory_count: u32,
 }
 
+impl Inode {
+    /// Completes the inode of a split directory with the attributes of all its partitions.
+    pub fn merge_partitions(&mut self, partitions: &[PartitionAttributes]) {
+        const TIME_CHECKSUM_MODULUS: i128 = 1024;
+        let counts = partitions.iter().map(|partition| partition.subdirectory_count);
+        self.link_count = counts.fold(2, u32::saturating_add);
+        let times = partitions.iter().map(|partition| partition.change_time);
+        let latest_time = times.clone().max().unwrap_or_default();
+        // Of two concurrent changes the older can complete last, and it has to show too.
+        let checksum = times.map(|time| time.0 % TIME_CHECKSUM_MODULUS).sum::<i128>();
+        let time = Timestamp(latest_time.0 + checksum % TIME_CHECKSUM_MODULUS);
+        if latest_time > self.mtime_set_time.unwrap_or_default() {
+            self.mtime = time;
+        }
+        self.ctime = self.ctime.max(time);
+    }
+}
+
 /// The limit of inodes, extents or entries in one response.
 pub const MAX_PAGE_LENGTH: usize = 1024;
 

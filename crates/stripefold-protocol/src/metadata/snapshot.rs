@@ -140,3 +140,17 @@ pub struct ListSnapshotSchedules {
     pub after: Option<u64>,
 }
 define_request!(523, ListSnapshotSchedules => Versioned<Vec<(u64, SnapshotSchedule)>>, Role::ANY);
+
+/// Like [`ListSnapshots`], for the schedules whose latest run has failed. A new leader repeats them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListScheduleFailures {
+    pub after: Option<u64>,
+}
+define_request!(1042, ListScheduleFailures => Versioned<Vec<(u64, ScheduleFailure)>>, Role::ANY);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleFailure {
+    pub key: SnapshotKey,
+    pub time: Timestamp,
+    pub error: Error,
+}

@@ -2,6 +2,7 @@
 
 mod namespace;
 mod packs;
+mod snapshot_charges;
 mod stripes;
 mod usage;
 

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{FileKind, InodeId};
 
+use super::snapshot_charges::check_snapshot_charges;
 use super::{call_concurrently, list_tree, scan_inodes};
 use crate::{SimulatedCluster, SimulatedMount};
 
@@ -27,5 +28,5 @@ pub async fn check_usage(cluster: &SimulatedCluster, mount: &SimulatedMount) -> 
         let expected = totals[directory];
         ensure!(actual == expected, "directory {directory} has {actual:?}, expected {expected:?}");
     }
-    Ok(())
+    check_snapshot_charges(cluster, mount).await
 }

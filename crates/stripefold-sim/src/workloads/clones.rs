@@ -116,9 +116,9 @@ impl Clones {
     async fn clone_live_tree(&self, mount: &SimulatedMount, tree: Tree) -> Result<()> {
         let (client, root, model) = (&mount.client, tree.root, tree.model.clone());
         let writer = client.begin_image(root.get_shard()).await?;
-        let builder = client.capture_tree(root, &UserCredentials::ROOT, &writer, &drop).await?;
+        let image_tree = client.capture_tree(root, &UserCredentials::ROOT, &writer, &drop).await?;
         self.release_tree(tree);
-        self.attach_tree(mount, writer.seal(builder, root.0).await?, model).await
+        self.attach_tree(mount, image_tree, model).await
     }
 
     async fn create_snapshot(&self, mount: &SimulatedMount, tree: Tree) -> Result<()> {

@@ -23,6 +23,7 @@ mod restarts;
 mod scopes;
 mod sessions;
 mod settings;
+mod snapshot_quotas;
 mod snapshots;
 mod tail_latency;
 mod times;

@@ -88,8 +88,8 @@ fn each_call_accepts_the_id_of_a_preview() {
 
         let (id, writer) =
             (find_id("/8/x/y").await, a.client.begin_image(ShardId(0)).await.unwrap());
-        let builder = a.client.capture_tree(id, &UserCredentials::ROOT, &writer, &drop).await;
-        assert_eq!(writer.seal(builder.unwrap(), id.0).await.unwrap().directory.inode_count, 1);
+        let tree = a.client.capture_tree(id, &UserCredentials::ROOT, &writer, &drop).await;
+        assert_eq!(tree.unwrap().directory.inode_count, 1);
         check_references(&scenario.cluster).await.unwrap();
     });
 }

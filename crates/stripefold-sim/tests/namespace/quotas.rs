@@ -2,14 +2,18 @@
 
 use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::usage::{MAX_USAGE_DELAY, Usage};
-use stripefold_protocol::{Errno, Error, Result};
+use stripefold_protocol::{Errno, Error, Result, UserCredentials};
 
 use crate::*;
 
-const EXCEEDED: Error = Error::Posix(Errno::QuotaExceeded);
+pub const EXCEEDED: Error = Error::Posix(Errno::QuotaExceeded);
 const BLOCK: [u8; 10_000] = [1; _];
 
-async fn make_limited_directory(mount: &SimulatedMount, parent: InodeId, limit: Usage) -> InodeId {
+pub async fn make_limited_directory(
+    mount: &SimulatedMount,
+    parent: InodeId,
+    limit: Usage,
+) -> InodeId {
     let directory = mount.make_directory(parent, "limited").await.unwrap();
     mount.client.set_quota(directory, limit).await.unwrap();
     directory
@@ -164,6 +168,63 @@ fn quota_follows_renames_and_links() {
             write_block(files[0], index).await.unwrap();
             write_block(files[1], index).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn removal_on_another_mount_makes_room_at_once() {
+    for seed in 0..3 {
+        run_scenario(
+            seed,
+            |_| {},
+            async |scenario @ Scenario { a, b, .. }| {
+                let limited = make_limited_directory(a, ROOT, build_block_limit(10)).await;
+                let (tree, file) =
+                    (create_location(limited, "tree"), create_location(limited, "file"));
+                for depth in 1..5 {
+                    let mut directory = limited;
+                    // A directory in a tree of another mount goes to the shard that its name selects.
+                    for mount in [b, a].into_iter().cycle().take(depth) {
+                        directory = mount.make_directory(directory, "tree").await.unwrap();
+                    }
+                    let deep_file = create_location(directory, "file");
+                    assert_eq!(fill_file(scenario, b, deep_file.clone(), Duration::ZERO).await, 10);
+                    scenario
+                        .sleep(a.world.generate_duration(MAX_USAGE_DELAY..=2 * MAX_USAGE_DELAY))
+                        .await;
+                    let refusal =
+                        fill_file(scenario, a, create_location(limited, "empty"), Duration::ZERO);
+                    let (block_count, duration) = scenario.measure_duration(refusal).await;
+                    assert!(block_count == 0 && duration < MAX_USAGE_DELAY / 4, "{duration:?}");
+                    match depth % 2 {
+                        0 => b.unlink(&deep_file).await.unwrap(),
+                        _ => b.remove_tree(&tree, &UserCredentials::ROOT).await.unwrap(),
+                    }
+                    assert_eq!(fill_file(scenario, a, file.clone(), Duration::ZERO).await, 10);
+                    stripefold_sim::checks::remove_tree(a, limited).await.unwrap();
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn full_quota_refuses_only_the_writes_into_holes() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_block_limit(20)).await;
+        let file = a.create_file(&create_location(limited, "sparse")).await.unwrap();
+        let write_block = |offset: usize| a.client.write(file.handle, offset as u64, &BLOCK);
+        // The blocks are new, then uncommitted, and then part of the usage.
+        for delay in [Duration::ZERO, 2 * MAX_USAGE_DELAY, Duration::ZERO] {
+            for index in 0..20 {
+                write_block(2 * index * BLOCK.len()).await.unwrap();
+            }
+            scenario.sleep(delay).await;
+        }
+        for offset in [1, BLOCK.len(), 38 * BLOCK.len() + 1] {
+            assert_eq!(write_block(offset).await, Err(EXCEEDED));
+        }
+        file.close().await.unwrap();
     });
 }
 

@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 
+use anyhow::Context;
 use futures::future::join;
+use stripefold_capture::CaptureContext;
+use stripefold_protocol::image::{ImageBuilder, ImageInode, decode_image_entries};
 use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey};
 use stripefold_protocol::{NodeKind, UserCredentials};
-use stripefold_sim::{generate_content, read_snapshot};
+use stripefold_sim::{describe_new_inode, generate_content, read_snapshot, resolve_path};
 
 use super::*;
 
@@ -104,5 +107,65 @@ fn schedule_runs_without_mounts_across_restarts_and_keeps_snapshots_of_a_removed
             let state = read_snapshot(b, snapshot).await.unwrap();
             assert!(state["/file"].as_deref() == Some(&content));
         }
+    });
+}
+
+#[test]
+fn no_change_waits_for_the_failed_leader_that_ran_a_schedule() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        a.make_directory(ROOT, "source").await.unwrap();
+        let policy = SchedulePolicy { interval: Duration::from_secs(1), keep_count: 2 };
+        a.client.set_snapshot_schedule(build_key("often"), USER, Some(policy)).await.unwrap();
+        scenario.sleep(LEASE_TERM).await;
+        assert!(a.client.list_snapshots().await.unwrap().len() >= 2);
+        cluster.find_leader(ROOT.get_shard()).unwrap().machine.kill();
+        let (result, duration) = scenario.measure_duration(a.make_directory(ROOT, "new")).await;
+        assert!(result.is_ok() && duration < LEASE_TERM / 2, "{result:?} after {duration:?}");
+    });
+}
+
+#[test]
+fn schedule_captures_a_tree_whose_inodes_exceed_the_buffer_of_a_node() {
+    const FILE_COUNT: u64 = 100;
+    crate::images::run_image_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let build_xattrs = |key| vec![("user.large".into(), vec![key as u8; 100_000].into())];
+        let build_inode = |kind, xattrs| {
+            let inode = describe_new_inode(kind).into_inode(ROOT, ROOT, 0, Default::default());
+            ImageInode::new(&inode, xattrs, Vec::new())
+        };
+        let mut builder = ImageBuilder::default();
+        builder.insert_inode(FILE_COUNT, build_inode(FileKind::Directory, Vec::new()));
+        for key in 0..FILE_COUNT {
+            builder.insert_inode(key, build_inode(FileKind::Regular, build_xattrs(key)));
+            builder
+                .insert_entry(FILE_COUNT, create_location(ROOT, key.to_string()).1, key)
+                .unwrap();
+        }
+        let (writer, source) =
+            (a.client.begin_image(ShardId(1)).await.unwrap(), create_location(ROOT, "source"));
+        let tree = writer.seal(builder, FILE_COUNT).await.unwrap();
+        a.attach_image(&source, tree, Default::default()).await.unwrap();
+        drop(writer);
+
+        let policy = SchedulePolicy { interval: Duration::from_hours(10_000), keep_count: 1 };
+        a.client.set_snapshot_schedule(build_key("large"), USER, Some(policy)).await.unwrap();
+        let find_snapshot =
+            || async { b.client.list_snapshots().await?.pop().context("none exists") };
+        let snapshot = cluster.wait_until_ok("snapshot", 4 * LEASE_TERM, find_snapshot).await;
+        let root =
+            b.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await.unwrap();
+        let directory = resolve_path(b, root.unwrap(), "/source").await.unwrap();
+        let tree = b.client.find_image_tree(directory).await.unwrap().unwrap();
+        let content = b.client.read_image(tree.image, tree.directory.range).await.unwrap();
+        let entries = decode_image_entries(&content).unwrap().into_iter();
+        let expected = (0..FILE_COUNT)
+            .map(|key| (create_location(ROOT, key.to_string()).1, build_xattrs(key)));
+        assert!(entries.map(|entry| (entry.name, entry.inode.xattrs)).eq(expected));
+
+        a.client.set_snapshot_schedule(build_key("large"), USER, None).await.unwrap();
+        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        a.remove_tree(&source, USER).await.unwrap();
+        stripefold_sim::checks::remove_tree(a, ROOT).await.unwrap();
+        scenario.wait_for_reclamation().await;
     });
 }

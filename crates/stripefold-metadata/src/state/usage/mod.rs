@@ -6,6 +6,8 @@
 mod backfill;
 mod propagation;
 mod queries;
+mod retention;
+mod snapshot_charges;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +17,10 @@ use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId, encode};
 use stripefold_raft::GroupStore;
 
 pub use self::propagation::UsageBatch;
+pub use self::retention::ImageCharge;
+#[cfg(test)]
+pub use self::retention::{ChargedImage, ChargedStripe};
+pub use self::snapshot_charges::SnapshotCharge;
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key, parse_key};
 use super::store::Table;
@@ -47,6 +53,9 @@ pub enum ChangeKind {
     Names(InodeId),
     /// A file with names in several directories has to report its size.
     Size,
+    /// The fields of [`stripefold_protocol::usage::QuotaUsage`]. Each ancestor gets its own change.
+    RetainedBytes,
+    HeldBytes,
 }
 
 #[derive(Clone)]
@@ -58,6 +67,8 @@ pub struct UsageTables {
     received_indexes: Table<ShardId, u64>,
     /// One row: the directory and name hash from which entries of format 1 are not counted yet.
     backfill_position: Table<(), [u64; 2]>,
+    /// In the root directory's shard, by the number of the snapshot.
+    snapshot_charges: Table<u64, SnapshotCharge>,
 }
 
 impl UsageTables {
@@ -67,11 +78,17 @@ impl UsageTables {
             outbox: Table::load(Prefix::UsageOutbox, store)?,
             received_indexes: Table::load(Prefix::UsageReceivedIndexes, store)?,
             backfill_position: Table::load(Prefix::UsageBackfillPosition, store)?,
+            snapshot_charges: Table::load(Prefix::SnapshotCharges, store)?,
         })
     }
 
+    fn get_queued_contents(&self, directory: InodeId) -> TreeUsage {
+        self.changes.get(&(directory, ChangeKind::Contents)).copied().unwrap_or_default()
+    }
+
     pub(super) fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let Self { changes, outbox, received_indexes, backfill_position } = self;
+        let Self { changes, outbox, received_indexes, backfill_position, snapshot_charges } = self;
+        snapshot_charges.observe_change(key, value)?;
         changes.observe_change(key, value)?;
         outbox.observe_change(key, value)?;
         received_indexes.observe_change(key, value)?;
@@ -126,12 +143,7 @@ impl Applier<'_> {
     }
 
     pub(super) fn get_queued_contents(&self, directory: InodeId) -> TreeUsage {
-        self.state
-            .usage
-            .changes
-            .get(&(directory, ChangeKind::Contents))
-            .copied()
-            .unwrap_or_default()
+        self.state.usage.get_queued_contents(directory)
     }
 
     /// Call it before `record` is stored. Reports a change of its size, permissions or parent.

@@ -30,11 +30,19 @@ impl UsageBatch {
     pub fn list_inodes(&self) -> impl Iterator<Item = InodeId> {
         self.changes.iter().map(|((inode, _), _)| *inode)
     }
+
+    pub fn has_decrease(&self) -> bool {
+        self.changes.iter().any(|((_, kind), change)| can_decrease(*kind, *change))
+    }
+}
+
+fn can_decrease(kind: ChangeKind, change: TreeUsage) -> bool {
+    kind == ChangeKind::Size || change.is_negative()
 }
 
 fn get_key_range(shard: ShardId) -> RangeInclusive<(InodeId, ChangeKind)> {
     let last_inode = InodeId::new(shard, InodeId(u64::MAX).get_number());
-    (InodeId::new(shard, 0), ChangeKind::Contents)..=(last_inode, ChangeKind::Size)
+    (InodeId::new(shard, 0), ChangeKind::Contents)..=(last_inode, ChangeKind::HeldBytes)
 }
 
 impl UsageTables {
@@ -63,6 +71,13 @@ impl UsageTables {
 
     pub(super) fn count_changes(&self) -> usize {
         self.changes.len()
+    }
+
+    /// True if this shard still has to apply or deliver a decrease of some usage.
+    pub fn has_decrease(&self) -> bool {
+        self.changes.iter().any(|((_, kind), change)| can_decrease(*kind, *change))
+            || self.outbox.values().any(UsageBatch::has_decrease)
+            || self.list_unconfirmed_charges().next().is_some()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -120,6 +135,10 @@ impl Applier<'_> {
             self.state.usage.changes.remove(self.store, key);
             written_bytes += QUEUED_CHANGE_BYTES;
             let (inode, kind) = key;
+            if let ChangeKind::RetainedBytes | ChangeKind::HeldBytes = kind {
+                self.add_snapshot_total(key, change)?;
+                continue;
+            }
             let Some(mut record) = self.get_reader().find_inode(inode)? else { continue };
             match kind {
                 ChangeKind::Contents => {
@@ -132,6 +151,7 @@ impl Applier<'_> {
                 ChangeKind::Names(directory) => {
                     self.add_names(&mut record, directory, change.get_inode_count())?
                 }
+                ChangeKind::RetainedBytes | ChangeKind::HeldBytes => {}
                 ChangeKind::Size => {
                     let usage = record.get_usage();
                     self.report_size(&mut record, usage)?;

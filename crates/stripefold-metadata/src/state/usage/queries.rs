@@ -1,13 +1,16 @@
 //! Reads of usage.
 
+use stripefold_protocol::metadata::SNAPSHOT_DIRECTORY_NAME;
 use stripefold_protocol::usage::{
-    EntryUsage, ListUsage, MAX_NAME_DIRECTORY_COUNT, TreeUsage, Usage, UsagePage,
+    EntryUsage, ListUsage, MAX_NAME_DIRECTORY_COUNT, QuotaUsage, TreeUsage, Usage, UsagePage,
     keep_largest_entries,
 };
-use stripefold_protocol::{FileKind, InodeId, Result};
+use stripefold_protocol::{FileKind, InodeId, Name, Result};
 
+use super::ChangeKind;
+use crate::state::directories::EntryRecord;
 use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_key};
+use crate::state::keys::{Prefix, build_entry_key, build_key};
 use crate::state::{Reader, collect_reads};
 
 /// Bounds the time for which a page holds the shard's lock.
@@ -24,7 +27,41 @@ impl Reader<'_> {
         let Some(record) = record.filter(|record| record.inode.quota.is_some()) else {
             return Ok((Usage::UNLIMITED, Usage::ZERO));
         };
-        Ok((record.inode.get_quota(), record.get_usage().to_usage()))
+        Ok((record.inode.get_quota(), self.compute_quota_usage(&record)?.total))
+    }
+
+    pub fn read_quota_usage(&self, directory: InodeId) -> Result<QuotaUsage> {
+        self.compute_quota_usage(&self.get_inode(directory)?)
+    }
+
+    fn compute_quota_usage(&self, record: &InodeRecord) -> Result<QuotaUsage> {
+        let (id, mut usage) = (record.inode.id, record.get_usage());
+        if id == InodeId::ROOT {
+            // The snapshot directory's latest report can still be queued.
+            usage +=
+                self.state.usage.get_queued_contents(id) - self.read_snapshot_directory_usage()?;
+        }
+        let retained = self.read_snapshot_total((id, ChangeKind::RetainedBytes))?.to_usage();
+        let held_bytes = self.read_snapshot_total((id, ChangeKind::HeldBytes))?.to_usage().bytes;
+        Ok(QuotaUsage {
+            total: usage.to_usage() + retained,
+            retained_bytes: retained.bytes,
+            held_bytes,
+        })
+    }
+
+    /// What the snapshot directory has reported to the root.
+    fn read_snapshot_directory_usage(&self) -> Result<TreeUsage> {
+        let key = build_entry_key(InodeId::ROOT, &Name::new(SNAPSHOT_DIRECTORY_NAME)?);
+        let entry = self.store.get_record::<EntryRecord>(&key)?.and_then(|record| record.entry);
+        // The entry of a split root can be in another shard.
+        let registered_id =
+            self.state.snapshots.values().next_back().map(|snapshot| snapshot.directory);
+        let Some(id) = registered_id.or(entry.map(|entry| entry.inode)) else {
+            return Ok(TreeUsage::ZERO);
+        };
+        let record = self.find_inode(id)?.filter(|record| record.inode.is_read_only);
+        Ok(record.map_or(TreeUsage::ZERO, |record| record.account.reported))
     }
 
     pub fn read_name_counts(&self, inode: InodeId) -> Result<Vec<(InodeId, i64)>> {

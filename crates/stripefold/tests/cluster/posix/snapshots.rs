@@ -107,7 +107,27 @@ fn schedule_runs_on_the_metadata_nodes() {
     wait_until("a snapshot exists", || get_oldest_name().is_string());
     let first_name = get_oldest_name();
     wait_until("it is replaced", || get_oldest_name() != first_name);
+    let get_status = || run_command(&mut cluster.create_command(&["status"]));
+    let count_failing_schedules = || -> f64 {
+        let read_gauge =
+            |name| cluster.read_metric(name, "stripefold_metadata_failing_snapshot_schedules");
+        ["metadata-0", "metadata-1", "metadata-2"].map(read_gauge).iter().sum()
+    };
+    assert!(list_registry()["schedules"][0]["failure"].is_null());
+    run_script(&a, "rmdir tree");
+    wait_until("the gauge counts the failure", || count_failing_schedules() == 1.0);
+    for read_output in
+        [&get_status as &dyn Fn() -> _, &|| run_cli_script(&b, "stripefold snapshot list")]
+    {
+        wait_until("the output names the schedule and the cause", || {
+            read_output()
+                .lines()
+                .any(|line| line.contains("often") && line.contains("No such file"))
+        });
+    }
     run_cli_script(&b, "stripefold snapshot unschedule tree often");
+    wait_until("the failure is gone", || count_failing_schedules() == 0.0);
+    assert!(!get_status().contains("often"));
     assert_eq!(list_registry()["schedules"], serde_json::json!([]));
     assert!(get_oldest_name().as_str().unwrap().starts_with("often-2"));
 }

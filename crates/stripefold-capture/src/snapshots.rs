@@ -1,0 +1,179 @@
+//! Creates snapshots.
+
+use stripefold_protocol::image::{ImageInode, ImageTree};
+use stripefold_protocol::metadata::{
+    FoundEntry, GetInodes, Lookup, NewInode, Operation, SNAPSHOT_DIRECTORY_MODE,
+    SNAPSHOT_DIRECTORY_NAME, Snapshot, SnapshotChange, SnapshotKey,
+};
+use stripefold_protocol::usage::GetQuotaUsage;
+use stripefold_protocol::{
+    CacheId, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
+    get_entry_shard,
+};
+
+use crate::CaptureContext;
+use crate::rounds::read_tree;
+
+/// Another client can create the snapshot directory meanwhile, or remove it while it is empty.
+const MAX_PUBLISH_ATTEMPT_COUNT: usize = 8;
+
+/// A captured tree that nobody sees yet. Dropping it returns its space.
+pub struct PreparedSnapshot<I> {
+    pub snapshot: Snapshot,
+    tree: ImageTree,
+    _image: I,
+}
+
+async fn fetch_inode(context: &impl CaptureContext, id: InodeId) -> Result<Inode> {
+    let request = GetInodes { shard: id.get_shard(), inodes: vec![id], cache: CacheId::default() };
+    Ok(context.query_shard(request.shard, request).await?.pop().flatten().ok_or(Errno::NotFound)?)
+}
+
+async fn look_up_name(
+    context: &impl CaptureContext,
+    parent: &Inode,
+    name: &Name,
+) -> Result<Option<FoundEntry>> {
+    let build_request = |partitions: &[_]| {
+        let (directory, name) = (parent.id, name.clone());
+        let shard = get_entry_shard(directory, partitions, &name);
+        Lookup { shard, directory, name, cache: CacheId::default(), is_prefetch: false }
+    };
+    let request = build_request(&parent.partitions);
+    let request = match context.query_shard(request.shard, request).await {
+        Err(Error::DirectorySplit { partitions, .. }) => build_request(&partitions),
+        result => return result,
+    };
+    context.query_shard(request.shard, request).await
+}
+
+/// Appends the root and each directory of `path` to `directories`, until one is missing or `user` may
+/// not search one.
+pub async fn resolve_path_prefix(
+    context: &impl CaptureContext,
+    path: &[Name],
+    user: &UserCredentials,
+    directories: &mut Vec<Inode>,
+) -> Result<()> {
+    directories.push(fetch_inode(context, InodeId::ROOT).await?);
+    for name in path {
+        let parent = &directories[directories.len() - 1];
+        user.check_access(&parent.get_access_rules(), EXECUTE_ACCESS)?;
+        let found = look_up_name(context, parent, name).await?.ok_or(Errno::NotFound)?;
+        directories.push(match found.inode {
+            _ if found.entry.kind != FileKind::Directory => return Err(Errno::NotDirectory.into()),
+            Some(inode) => inode,
+            None => fetch_inode(context, found.entry.inode).await?,
+        });
+    }
+    Ok(())
+}
+
+/// Returns the root and each directory of `path`, if `user` may search them.
+pub async fn resolve_directory_path(
+    context: &impl CaptureContext,
+    path: &[Name],
+    user: &UserCredentials,
+) -> Result<Vec<Inode>> {
+    let mut directories = Vec::new();
+    resolve_path_prefix(context, path, user, &mut directories).await.map(|()| directories)
+}
+
+/// An overwrite is never refused, so only this check limits what snapshots retain.
+async fn check_quotas(context: &impl CaptureContext, directories: &[Inode]) -> Result<()> {
+    for directory in directories {
+        if directory.quota.is_some() && context.get_cluster().get_map().is_version_active(3) {
+            let request = GetQuotaUsage { directory: directory.id };
+            let usage = context.query_shard(directory.id.get_shard(), request).await?;
+            // A removed file counts as retained only after its purge, but is held all the time.
+            if usage.total.bytes.max(usage.held_bytes) > directory.get_quota().bytes {
+                return Err(Errno::QuotaExceeded.into());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// `report_progress` gets the number of inodes so far.
+pub async fn prepare_snapshot<C: CaptureContext>(
+    context: &C,
+    key: SnapshotKey,
+    user: &UserCredentials,
+    report_progress: &(dyn Fn(u64) + Sync),
+) -> Result<PreparedSnapshot<C::Image>> {
+    key.validate()?;
+    let directories = resolve_directory_path(context, &key.source, user).await?;
+    check_quotas(context, &directories).await?;
+    let (depth, image) = (key.source.len(), context.open_image(InodeId::ROOT.get_shard()).await?);
+    let source = directories[depth].id;
+    let mut tree = read_tree(context, &image, source, report_progress).await?;
+    let time = context.choose_time();
+    // `tree remove` empties a tree after it has lost its path.
+    let directories = resolve_directory_path(context, &key.source, user).await?;
+    if directories[depth].id != source {
+        return Err(Errno::NotFound.into());
+    }
+    // Copies of the ancestors hide the snapshot from those who could not reach its source.
+    let (mut names, mut ancestor_rules) = (tree.take_names().await?, Vec::new());
+    for (pair, name) in directories.windows(2).zip(&key.source) {
+        tree.insert_inode(pair[0].id.0, &ImageInode::new(&pair[0], Vec::new(), Vec::new()));
+        names.insert_entry(pair[0].id.0, name.clone(), pair[1].id.0)?;
+        let rules = pair[0].get_access_rules();
+        ancestor_rules.extend((!ancestor_rules.contains(&rules)).then_some(rules));
+    }
+    let path_keys = Vec::from_iter(directories.iter().map(|directory| directory.id.0));
+    let tree = tree.seal_image(names, &path_keys, user).await?;
+    let snapshot = Snapshot {
+        key,
+        directory: InodeId::default(),
+        number: context.get_cluster().get_runtime().generate_u64() as u32,
+        creator_uid: user.uid,
+        time,
+        inode_count: tree.directory.inode_count + 1 - depth as u64,
+        byte_count: tree.directory.byte_count,
+        ancestor_rules,
+        schedule: None,
+    };
+    Ok(PreparedSnapshot { snapshot, tree, _image: image })
+}
+
+/// Fails with `Exists` if a snapshot has the same key.
+pub async fn publish_snapshot<C: CaptureContext>(
+    context: &C,
+    mut prepared: PreparedSnapshot<C::Image>,
+) -> Result<Snapshot> {
+    for _ in 0..MAX_PUBLISH_ATTEMPT_COUNT {
+        let Some(directory) = create_snapshot_directory(context).await? else { continue };
+        prepared.snapshot.directory = directory;
+        let (snapshot, tree) = (prepared.snapshot.clone(), Box::new(prepared.tree.clone()));
+        match change_snapshots(context, SnapshotChange::Create(snapshot, tree)).await {
+            Err(Error::Posix(Errno::NotFound)) => {}
+            result => return result.map(|()| prepared.snapshot),
+        }
+    }
+    Err(Error::Unavailable("other clients keep removing the snapshot directory".into()))
+}
+
+/// Returns the existing one, if any. Returns `None` if another client has just created it.
+async fn create_snapshot_directory(context: &impl CaptureContext) -> Result<Option<InodeId>> {
+    let (root, name) =
+        (fetch_inode(context, InodeId::ROOT).await?, Name::new(SNAPSHOT_DIRECTORY_NAME)?);
+    if let Some(found) = look_up_name(context, &root, &name).await? {
+        return Ok(Some(found.entry.inode));
+    }
+    let shard = get_entry_shard(root.id, &root.partitions, &name);
+    let inode = NewInode::new(FileKind::Directory, SNAPSHOT_DIRECTORY_MODE, 0, 0);
+    let effects = match context
+        .mutate_shard(shard, Operation::Create { directory: root.id, name, inode })
+        .await
+    {
+        Err(Error::Posix(Errno::Exists) | Error::DirectorySplit { .. }) => return Ok(None),
+        result => result?,
+    };
+    Ok(effects.entries.iter().find_map(|change| change.entry).map(|entry| entry.inode))
+}
+
+pub async fn change_snapshots(context: &impl CaptureContext, change: SnapshotChange) -> Result<()> {
+    let operation = Operation::ChangeSnapshots(Box::new(change));
+    context.mutate_shard(InodeId::ROOT.get_shard(), operation).await.map(drop)
+}

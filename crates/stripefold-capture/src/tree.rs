@@ -1,0 +1,333 @@
+//! What a capture has read: the names in memory, and the inodes in a log.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use stripefold_protocol::image::{
+    ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
+};
+use stripefold_protocol::metadata::{
+    CaptureRecord, CaptureRoot, CapturedInode, LazyTree, MAX_CAPTURE_INODE_COUNT,
+    PartitionAttributes,
+};
+use stripefold_protocol::{
+    Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, Result, ShardId, Stripe,
+    decode, encode,
+};
+
+use crate::record_log::RecordLog;
+use crate::{CaptureContext, OpenImage};
+
+/// The limit of [`CapturedTree::memory_bytes`].
+const MAX_MEMORY_BYTES: u64 = 256 << 20;
+/// The memory of an entry besides its name.
+const ENTRY_BYTES: usize = 64;
+const MAX_RECORD_BYTES: u64 = 2 << 30;
+const MAX_UNHELD_STRIPE_COUNT: usize = 65_536;
+/// Above all inode ids.
+const FIRST_LAZY_KEY: u64 = (u16::MAX as u64) << 48;
+
+#[derive(Default)]
+struct CapturedPartition {
+    attributes: PartitionAttributes,
+    entries: FxHashMap<Name, InodeId>,
+}
+
+struct InodeLocation {
+    offset: u64,
+    length: u32,
+    is_directory: bool,
+}
+
+/// Can also contain inodes that have left the tree. The key of a materialized inode is its id.
+pub(crate) struct CapturedTree<'a, C: CaptureContext> {
+    pub context: &'a C,
+    /// Holds the stripes of the tree.
+    pub image: &'a C::Image,
+    root: InodeId,
+    pub log: RecordLog<'a, C>,
+    inodes: FxHashMap<u64, InodeLocation>,
+    /// The records with further extents of an inode.
+    extent_ranges: FxHashMap<u64, Vec<Range<u64>>>,
+    partitions: FxHashMap<(InodeId, ShardId), CapturedPartition>,
+    split_directories: FxHashMap<InodeId, Inode>,
+    lazy_trees: FxHashMap<InodeId, Box<LazyTree>>,
+    /// For the descendants of lazy directories.
+    next_lazy_key: u64,
+    /// An estimate for the names and the lazy directories.
+    memory_bytes: usize,
+    /// The length of the records that are not replaced.
+    log_bytes: u64,
+    pub unread_roots: BTreeMap<ShardId, Vec<CaptureRoot>>,
+    unheld_stripes: Vec<Stripe>,
+}
+
+impl<'a, C: CaptureContext> CapturedTree<'a, C> {
+    pub fn new(context: &'a C, image: &'a C::Image, root: InodeId) -> Self {
+        Self {
+            context,
+            image,
+            root,
+            log: RecordLog::new(context, image.get_image_id().shard),
+            inodes: FxHashMap::default(),
+            extent_ranges: FxHashMap::default(),
+            partitions: FxHashMap::default(),
+            split_directories: FxHashMap::default(),
+            lazy_trees: FxHashMap::default(),
+            next_lazy_key: FIRST_LAZY_KEY,
+            memory_bytes: 0,
+            log_bytes: 0,
+            unread_roots: [(root.get_shard(), vec![CaptureRoot::Inode(root)])].into(),
+            unheld_stripes: Vec::new(),
+        }
+    }
+
+    pub fn count_inodes(&self) -> usize {
+        self.inodes.len()
+    }
+
+    pub async fn apply_page(&mut self, shard: ShardId, records: Vec<CaptureRecord>) -> Result<()> {
+        records.into_iter().try_for_each(|record| self.apply_record(shard, record))?;
+        self.enforce_limits().await
+    }
+
+    /// The next round reads the files that have dropped a stripe before it was held.
+    pub async fn hold_new_stripes(&mut self) -> Result<()> {
+        self.image.hold_stripes(take(&mut self.unheld_stripes)).await.map(drop)
+    }
+
+    async fn enforce_limits(&mut self) -> Result<()> {
+        check_limit(self.inodes.len() as u64, MAX_CAPTURE_INODE_COUNT as u64, "inodes")?;
+        check_limit(self.memory_bytes as u64, MAX_MEMORY_BYTES, "bytes of directory entries")?;
+        check_record_bytes(self.log_bytes)?;
+        if self.unheld_stripes.len() >= MAX_UNHELD_STRIPE_COUNT {
+            self.hold_new_stripes().await?;
+        }
+        self.log.spill_full_buffer().await
+    }
+
+    fn add_root(&mut self, shard: ShardId, root: CaptureRoot) {
+        self.unread_roots.entry(shard).or_default().push(root);
+    }
+
+    fn apply_record(&mut self, shard: ShardId, record: CaptureRecord) -> Result<()> {
+        match record {
+            CaptureRecord::Inode(id, captured) => {
+                self.log_bytes -= self.get_encoded_length(id.0);
+                self.inodes.remove(&id.0);
+                self.extent_ranges.remove(&id.0);
+                let captured = captured.filter(|item| id != self.root || item.inode.link_count > 0);
+                let Some(CapturedInode { mut inode, xattrs }) = captured.map(|item| *item) else {
+                    return Ok(());
+                };
+                let extents = inode.extents.take().unwrap_or_default();
+                self.insert_inode(id.0, &ImageInode::new(&inode, xattrs, extents));
+                for shard in &inode.partitions {
+                    self.add_root(*shard, CaptureRoot::Partition(id));
+                }
+                if !inode.partitions.is_empty() {
+                    self.split_directories.insert(id, inode);
+                }
+            }
+            CaptureRecord::Extents(id, extents) => self.append_extents(id.0, &extents)?,
+            CaptureRecord::LazyTree(directory, tree) => {
+                self.memory_bytes += size_of::<LazyTree>() + encode(&tree).len();
+                self.lazy_trees.insert(directory, tree);
+            }
+            CaptureRecord::Entries(directory, attributes, entries) => {
+                self.lazy_trees.remove(&directory);
+                let ids = entries.iter().filter_map(|(_, id)| *id);
+                for id in ids.filter(|id| id.get_shard() != shard) {
+                    self.add_root(id.get_shard(), CaptureRoot::Inode(id));
+                }
+                let partition = self.partitions.entry((directory, shard)).or_default();
+                partition.attributes = attributes;
+                partition.entries.reserve(entries.len());
+                for (name, id) in entries {
+                    let size = estimate_name_size(&name);
+                    let previous = match id {
+                        Some(id) => partition.entries.insert(name, id),
+                        None => partition.entries.remove(&name),
+                    };
+                    self.memory_bytes += id.map_or(0, |_| size);
+                    self.memory_bytes -= previous.map_or(0, |_| size);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends `record`, which contains `extents`, to the log.
+    fn log_record(&mut self, record: &[u8], extents: &[Extent]) -> Range<u64> {
+        for extent in extents {
+            if let ExtentData::Stripe { stripe, .. } = extent.data
+                && self.unheld_stripes.last() != Some(&stripe)
+            {
+                self.unheld_stripes.push(stripe);
+            }
+        }
+        self.log_bytes += record.len() as u64;
+        let offset = self.log.append_record(record);
+        offset..offset + record.len() as u64
+    }
+
+    pub fn insert_inode(&mut self, key: u64, inode: &ImageInode) {
+        let Range { start: offset, end } = self.log_record(&encode(inode), &inode.extents);
+        let (length, is_directory) = ((end - offset) as u32, inode.kind == FileKind::Directory);
+        self.inodes.insert(key, InodeLocation { offset, length, is_directory });
+    }
+
+    fn append_extents(&mut self, key: u64, extents: &[Extent]) -> Result<()> {
+        self.inodes.get(&key).ok_or(Errno::Stale)?;
+        let range = self.log_record(&encode(extents), extents);
+        self.extent_ranges.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(range);
+        Ok(())
+    }
+
+    /// Call it after the last round. Also reads the descendants of lazy directories.
+    pub async fn take_names(&mut self) -> Result<ImageNames> {
+        if !self.is_directory(self.root.0)? {
+            return Err(Errno::NotDirectory.into());
+        }
+        let (mut names, mut stack) = (ImageNames::default(), vec![self.root]);
+        let mut directories = Vec::new();
+        while let Some(id) = stack.pop() {
+            if let Some(tree) = self.lazy_trees.remove(&id) {
+                self.copy_lazy_tree(id, &tree, &mut names).await?;
+            }
+            let split_directory = self.split_directories.get_mut(&id);
+            let shards = split_directory
+                .as_ref()
+                .map_or(vec![id.get_shard()], |inode| inode.partitions.clone());
+            let take_partition = |shard| self.partitions.remove(&(id, shard)).unwrap_or_default();
+            let partitions = Vec::from_iter(shards.into_iter().map(take_partition));
+            if let Some(inode) = split_directory {
+                inode.merge_partitions(&Vec::from_iter(
+                    partitions.iter().map(|part| part.attributes),
+                ));
+            }
+            for CapturedPartition { entries, .. } in partitions {
+                for &child in entries.values() {
+                    stack.extend(self.is_directory(child.0)?.then_some(child));
+                }
+                directories.push((id, entries));
+            }
+        }
+        let insert_entries = move || {
+            for (id, entries) in directories {
+                entries
+                    .into_iter()
+                    .try_for_each(|(name, child)| names.insert_entry(id.0, name, child.0))?;
+            }
+            Ok(names)
+        };
+        self.context.get_cluster().get_runtime().run_blocking(insert_entries).await
+    }
+
+    /// An image stays pinned for `garbage_retention` after the removal of its lazy directory.
+    async fn copy_lazy_tree(
+        &mut self,
+        root: InodeId,
+        tree: &LazyTree,
+        names: &mut ImageNames,
+    ) -> Result<()> {
+        let (mut stack, mut link_keys) =
+            (vec![(root.0, tree.directory.range.clone())], FxHashMap::default());
+        while let Some((parent_key, mut range)) = stack.pop() {
+            // The inode of the latest entry, unless an earlier hard link has added it.
+            let mut new_key = None;
+            while !range.is_empty() {
+                let end =
+                    range.end.min(range.start.saturating_add(2 * MAX_IMAGE_RECORD_LENGTH as u64));
+                let bytes = self.context.read_image(tree.image, range.start..end).await?;
+                let mut rest = &bytes[..];
+                while let Some(record) = ImageRecord::take_from(&mut rest)? {
+                    let ImageEntry { name, mut inode, target } = match record {
+                        ImageRecord::Entry(entry) => *entry,
+                        ImageRecord::Extents(extents) => {
+                            new_key.map_or(Ok(()), |key| self.append_extents(key, &extents))?;
+                            continue;
+                        }
+                    };
+                    let mut key = self.next_lazy_key;
+                    match target {
+                        ImageTarget::File => {}
+                        ImageTarget::HardLink { id, .. } => {
+                            key = *link_keys.entry(id).or_insert(key)
+                        }
+                        ImageTarget::Directory(directory) => stack.push((key, directory.range)),
+                    }
+                    self.memory_bytes += estimate_name_size(&name);
+                    names.insert_entry(parent_key, name, key)?;
+                    new_key = Some(key).filter(|key| *key == self.next_lazy_key);
+                    if new_key.is_some() {
+                        self.next_lazy_key += 1;
+                        tree.options.restrict_inode(&mut inode);
+                        self.insert_inode(key, &inode);
+                    }
+                }
+                if rest.len() == bytes.len() {
+                    let (image, offset) = (tree.image, range.start);
+                    return Err(Error::Invalid(format!(
+                        "the record at offset {offset} of image {image} is incomplete"
+                    )));
+                }
+                range.start = end - rest.len() as u64;
+                self.enforce_limits().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_directory(&self, key: u64) -> Result<bool> {
+        Ok(self.inodes.get(&key).ok_or(Errno::NotFound)?.is_directory)
+    }
+
+    /// 0 for an unknown `key`.
+    pub fn get_encoded_length(&self, key: u64) -> u64 {
+        let Some(location) = self.inodes.get(&key) else { return 0 };
+        let ranges = self.extent_ranges.get(&key).into_iter().flatten();
+        u64::from(location.length) + ranges.map(|range| range.end - range.start).sum::<u64>()
+    }
+
+    /// Reads the log in order of offset, and returns the inodes in the order of `keys`.
+    pub async fn read_inodes(&self, keys: &[u64]) -> Result<Vec<ImageInode>> {
+        let mut locations = Vec::with_capacity(keys.len());
+        for (index, key) in keys.iter().enumerate() {
+            let location = self.inodes.get(key).ok_or(Errno::NotFound)?;
+            locations.push((location.offset, location.length, index));
+        }
+        locations.sort_unstable();
+        let mut inodes = vec![None; keys.len()];
+        for (offset, length, index) in locations {
+            let record = self.log.read_record(offset..offset + u64::from(length)).await?;
+            let inode: &mut ImageInode = inodes[index].insert(decode(&record)?);
+            for range in self.extent_ranges.get(&keys[index]).map_or(&[][..], Vec::as_slice) {
+                inode
+                    .extents
+                    .extend(decode::<Vec<Extent>>(&self.log.read_record(range.clone()).await?)?);
+            }
+            if let Some(merged) = self.split_directories.get(&InodeId(keys[index])) {
+                (inode.mtime, inode.ctime) = (merged.mtime, merged.ctime);
+            }
+        }
+        Ok(inodes.into_iter().flatten().collect())
+    }
+}
+
+fn estimate_name_size(name: &Name) -> usize {
+    ENTRY_BYTES + name.as_bytes().len()
+}
+
+pub(crate) fn check_record_bytes(byte_count: u64) -> Result<()> {
+    check_limit(byte_count, MAX_RECORD_BYTES, "bytes of attributes and extents")
+}
+
+fn check_limit(amount: u64, limit: u64, unit: &str) -> Result<()> {
+    if amount > limit {
+        return Err(Error::Invalid(format!("the tree exceeds the limit of {limit} {unit}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,207 @@
+//! Counts this shard's stripes that snapshots hold, for the directories of the snapshots' sources.
+//!
+//! A hold counts as a reference to every byte, so a stripe is *retained* by snapshots alone if its
+//! reference count is its length times the number of their holds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::ImageId;
+use stripefold_protocol::usage::TreeUsage;
+use stripefold_protocol::{InodeId, Result, Stripe, encode};
+
+use super::ChangeKind;
+use crate::state::images::{build_encoded_end, build_encoded_key};
+use crate::state::keys::Prefix;
+use crate::state::{Applier, Reader};
+
+/// Limits the time for which one entry occupies the state machine.
+const MAX_CHARGED_HOLD_COUNT: usize = 256;
+
+/// How each hold of a snapshot's image counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldCharge {
+    /// Empty once the snapshot is deleted.
+    pub directories: Vec<InodeId>,
+    /// False while a clone uses the image, and with it all its stripes.
+    pub is_snapshot_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImageCharge {
+    pub(super) image: ImageId,
+    /// In the log of the root directory's shard. The larger index is the newer charge.
+    pub index: u64,
+    pub(super) hold_charge: HoldCharge,
+}
+
+/// Exists as long as the holds of its image in this shard.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ChargedImage {
+    index: u64,
+    hold_charge: HoldCharge,
+    /// The key of the first hold that still has the previous charge, and that charge.
+    remainder: Option<(Vec<u8>, HoldCharge)>,
+}
+
+/// The sum over the charges of a stripe's holds.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChargedStripe {
+    directory_hold_counts: BTreeMap<InodeId, i64>,
+    snapshot_only_hold_count: i64,
+    is_retained: bool,
+}
+
+impl ChargedStripe {
+    fn add_charge(&mut self, charge: &HoldCharge, sign: i64) {
+        for directory in &charge.directories {
+            *self.directory_hold_counts.entry(*directory).or_default() += sign;
+        }
+        self.directory_hold_counts.retain(|_, count| *count != 0);
+        self.snapshot_only_hold_count += sign * i64::from(charge.is_snapshot_only);
+    }
+
+    fn update_retention(&mut self, stripe: Stripe, reference_count: u64) {
+        self.is_retained =
+            reference_count as i64 == self.snapshot_only_hold_count * i64::from(stripe.length);
+    }
+}
+
+impl Reader<'_> {
+    pub(super) fn read_snapshot_total(&self, key: (InodeId, ChangeKind)) -> Result<TreeUsage> {
+        Ok(self
+            .store
+            .get_record(&build_encoded_key(Prefix::SnapshotTotals, key))?
+            .unwrap_or_default())
+    }
+
+    fn read_charged_image(&self, image: ImageId) -> Result<ChargedImage> {
+        Ok(self
+            .store
+            .get_record(&build_encoded_key(Prefix::ChargedImages, image))?
+            .unwrap_or_default())
+    }
+
+    /// True if each hold of the image in this shard has `charge` or a newer one.
+    pub fn is_charge_applied(&self, charge: &ImageCharge) -> Result<bool> {
+        let ChargedImage { index, remainder, .. } = self.read_charged_image(charge.image)?;
+        let start = build_encoded_key(Prefix::StripeHolds, charge.image);
+        Ok(index >= charge.index && remainder.is_none()
+            || !self.store.has_keys(&start, &build_encoded_end(&start))?)
+    }
+}
+
+impl Applier<'_> {
+    /// A total does not depend on its directory's inode, which a snapshot can outlive.
+    pub(super) fn add_snapshot_total(
+        &mut self,
+        key: (InodeId, ChangeKind),
+        change: TreeUsage,
+    ) -> Result<()> {
+        let stored_key = build_encoded_key(Prefix::SnapshotTotals, key);
+        match self.get_reader().read_snapshot_total(key)? + change {
+            TreeUsage::ZERO => self.store.delete(stored_key),
+            total => self.store.put(stored_key, encode(&total)),
+        }
+        Ok(())
+    }
+
+    /// Continues an unfinished charge of the image, or else starts `charge`.
+    pub(in crate::state) fn charge_holds(&mut self, charge: ImageCharge) -> Result<()> {
+        if self.get_reader().is_charge_applied(&charge)? {
+            return Ok(());
+        }
+        let mut row = self.get_reader().read_charged_image(charge.image)?;
+        let first_key = build_encoded_key(Prefix::StripeHolds, charge.image);
+        let (end, mut stripes) = (build_encoded_end(&first_key), Vec::new());
+        let (start, previous_charge) = row.remainder.take().unwrap_or_else(|| {
+            row.index = charge.index;
+            (first_key, std::mem::replace(&mut row.hold_charge, charge.hold_charge))
+        });
+        self.get_reader().store.scan_records(&start, &end, |key, stripe: Stripe| {
+            match stripes.len() {
+                MAX_CHARGED_HOLD_COUNT => {
+                    row.remainder = Some((key.to_vec(), previous_charge.clone()))
+                }
+                _ => stripes.push(stripe),
+            }
+            Ok(row.remainder.is_none())
+        })?;
+        for stripe in stripes {
+            let reference_count = self.get_reader().read_reference_count(stripe.id)?;
+            self.change_charged_stripe(stripe, |record| {
+                record.add_charge(&previous_charge, -1);
+                record.add_charge(&row.hold_charge, 1);
+                record.update_retention(stripe, reference_count);
+            })?;
+        }
+        self.store.put(build_encoded_key(Prefix::ChargedImages, charge.image), encode(&row));
+        Ok(())
+    }
+
+    /// Call it with the keys and stripes of `holds` that are being purged, before their references fall.
+    pub(in crate::state) fn remove_hold_charges(
+        &mut self,
+        image: ImageId,
+        holds: &[(Vec<u8>, Stripe)],
+        is_last_batch: bool,
+    ) -> Result<()> {
+        let row @ ChargedImage { index: 1.., .. } = self.get_reader().read_charged_image(image)?
+        else {
+            return Ok(());
+        };
+        for (key, stripe) in holds {
+            let remainder = row.remainder.as_ref().filter(|(start, _)| key >= start);
+            let charge = remainder.map_or(&row.hold_charge, |(_, previous_charge)| previous_charge);
+            self.change_charged_stripe(*stripe, |record| record.add_charge(charge, -1))?;
+        }
+        if is_last_batch {
+            self.store.delete(build_encoded_key(Prefix::ChargedImages, image));
+        }
+        Ok(())
+    }
+
+    /// Call it when the reference count of `stripe` changes.
+    pub(in crate::state) fn observe_reference_count(
+        &mut self,
+        stripe: Stripe,
+        previous_count: u64,
+        count: u64,
+    ) -> Result<()> {
+        // This saves the read for a stripe without a hold.
+        if previous_count.min(count) < stripe.length.into() {
+            return Ok(());
+        }
+        self.change_charged_stripe(stripe, |record| record.update_retention(stripe, count))
+    }
+
+    fn change_charged_stripe(
+        &mut self,
+        stripe: Stripe,
+        change: impl FnOnce(&mut ChargedStripe),
+    ) -> Result<()> {
+        let key = build_encoded_key(Prefix::ChargedStripes, stripe.id);
+        let previous: ChargedStripe = self.get_reader().store.get_record(&key)?.unwrap_or_default();
+        let mut record = previous.clone();
+        change(&mut record);
+        if record == previous {
+            return Ok(());
+        }
+        let usage = TreeUsage::from_bytes(stripe.length.into());
+        for (sum, sign) in [(&record, 1), (&previous, -1)] {
+            for &directory in sum.directory_hold_counts.keys() {
+                for (kind, is_counted) in [
+                    (ChangeKind::RetainedBytes, sum.is_retained),
+                    (ChangeKind::HeldBytes, !stripe.id.is_pack()),
+                ] {
+                    self.queue_change((directory, kind), usage * (sign * i64::from(is_counted)));
+                }
+            }
+        }
+        match record.directory_hold_counts.is_empty() && record.snapshot_only_hold_count == 0 {
+            true => self.store.delete(key),
+            false => self.store.put(key, encode(&record)),
+        }
+        Ok(())
+    }
+}

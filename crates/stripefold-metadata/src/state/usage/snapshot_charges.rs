@@ -1,0 +1,101 @@
+//! The charge that the holds of each snapshot should have. The root directory's leader sends it to
+//! all shards.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{ImageId, PinId};
+use stripefold_protocol::{InodeId, Result, decode};
+
+use super::UsageTables;
+use super::retention::{HoldCharge, ImageCharge};
+use crate::state::images::{build_encoded_end, build_encoded_key};
+use crate::state::keys::Prefix;
+use crate::state::{Applier, ShardState};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SnapshotCharge {
+    charge: ImageCharge,
+    is_confirmed: bool,
+}
+
+impl ShardState {
+    pub fn list_uncharged_snapshots(&self) -> Vec<u64> {
+        self.snapshots.find_keys(|number, _| !self.usage.snapshot_charges.contains_key(number))
+    }
+}
+
+impl UsageTables {
+    pub fn list_unconfirmed_charges(&self) -> impl Iterator<Item = (u64, ImageCharge)> {
+        let rows = self.snapshot_charges.iter().filter(|(_, row)| !row.is_confirmed);
+        rows.map(|(number, row)| (*number, row.charge.clone()))
+    }
+}
+
+impl Applier<'_> {
+    pub(in crate::state) fn begin_snapshot_charge(
+        &mut self,
+        number: u64,
+        image: ImageId,
+        directories: Vec<InodeId>,
+    ) -> Result<()> {
+        if self.state.usage.snapshot_charges.contains_key(&number) {
+            return Ok(());
+        }
+        self.store_snapshot_charge(number, image, directories)
+    }
+
+    /// Call it after the deletion of a snapshot, or a change of its image's pins.
+    pub(in crate::state) fn update_snapshot_charge(
+        &mut self,
+        is_affected: impl Fn(u64, ImageId) -> bool,
+    ) -> Result<()> {
+        let mut rows = self.state.usage.snapshot_charges.iter();
+        let Some((&number, row)) =
+            rows.find(|(number, row)| is_affected(**number, row.charge.image))
+        else {
+            return Ok(());
+        };
+        self.store_snapshot_charge(
+            number,
+            row.charge.image,
+            row.charge.hold_charge.directories.clone(),
+        )
+    }
+
+    fn store_snapshot_charge(
+        &mut self,
+        number: u64,
+        image: ImageId,
+        mut directories: Vec<InodeId>,
+    ) -> Result<()> {
+        if !self.state.snapshots.contains_key(&number) {
+            directories.clear();
+        }
+        let mut hold_charge = HoldCharge { directories, is_snapshot_only: true };
+        let snapshot_pin = PinId { shard: self.state.id, index: number };
+        let start = build_encoded_key(Prefix::ImagePins, image);
+        self.get_reader().store.scan_values(&start, &build_encoded_end(&start), |key, _| {
+            hold_charge.is_snapshot_only = decode::<(ImageId, PinId)>(&key[1..])?.1 == snapshot_pin;
+            Ok(hold_charge.is_snapshot_only)
+        })?;
+        let charges = &mut self.state.usage.snapshot_charges;
+        if charges.get(&number).is_none_or(|row| row.charge.hold_charge != hold_charge) {
+            let charge = ImageCharge { image, index: self.index, hold_charge };
+            charges.insert(self.store, number, SnapshotCharge { charge, is_confirmed: false });
+        }
+        Ok(())
+    }
+
+    pub(in crate::state) fn confirm_snapshot_charge(&mut self, number: u64, index: u64) {
+        let charges = &mut self.state.usage.snapshot_charges;
+        let Some(row) = charges.get(&number).filter(|row| row.charge.index == index).cloned()
+        else {
+            return;
+        };
+        match self.state.snapshots.contains_key(&number) {
+            true => {
+                charges.insert(self.store, number, SnapshotCharge { is_confirmed: true, ..row })
+            }
+            false => drop(charges.remove(self.store, number)),
+        }
+    }
+}

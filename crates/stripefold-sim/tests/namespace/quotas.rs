@@ -228,32 +228,50 @@ fn full_quota_refuses_only_the_writes_into_holes() {
     });
 }
 
-#[test]
-fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
-    check_creates_during_ancestor_outage(true, Duration::from_secs(2));
-}
-
-#[test]
-fn outage_of_an_uncached_ancestor_delays_only_the_first_create() {
-    check_creates_during_ancestor_outage(false, Duration::from_secs(6));
-}
-
-fn check_creates_during_ancestor_outage(is_ancestor_cached: bool, max_delay: Duration) {
+/// Each shard has one replica, and the test's directory is on another node than the root.
+fn run_ancestor_outage_scenario(test: impl AsyncFnOnce(&Scenario, InodeId)) {
     let configure = |settings: &mut Settings| settings.metadata_replica_count = Some(1);
     run_scenario(1, configure, async move |scenario| {
-        let Scenario { cluster, a, b } = scenario;
-        let map = cluster.get_admin().get_map();
+        let map = scenario.cluster.get_admin().get_map();
         let get_node = |inode: InodeId| map.get_replicas(inode.get_shard().into())[0];
-        let mut directory = ROOT;
         for index in 0.. {
-            directory = b.make_directory(ROOT, format!("tree-{index}")).await.unwrap();
+            let directory = scenario.b.make_directory(ROOT, format!("tree-{index}")).await.unwrap();
             if get_node(directory) != get_node(ROOT) {
-                break;
+                return test(scenario, directory).await;
             }
         }
+    });
+}
+
+#[test]
+fn outage_of_an_uncached_ancestor_does_not_lift_its_quota() {
+    run_ancestor_outage_scenario(async |scenario @ Scenario { cluster, a, b }, directory| {
+        let inode = b.write_file(&create_location(directory, "file"), &BLOCK).await.unwrap();
+        b.client.set_quota(ROOT, Usage::ZERO).await.unwrap();
+        let machine = cluster.find_leader(ROOT.get_shard()).unwrap().machine;
+        machine.pause();
+        scenario.sleep(LEASE_TERM).await;
+        let file = a.open_for_writing(inode).await.unwrap();
+        let list_errors = async || {
+            let (create, append) = futures::join!(
+                a.make_directory(directory, "new"),
+                a.client.append(file.handle, &BLOCK)
+            );
+            [create.err(), append.err()].map(|error| error.map(|error| error.to_errno()))
+        };
+        assert_eq!(list_errors().await, [Some(Errno::Io); 2]);
+        machine.resume();
+        scenario.sleep(LEASE_TERM).await;
+        assert_eq!(list_errors().await, [Some(Errno::QuotaExceeded); 2]);
+    });
+}
+
+#[test]
+fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
+    run_ancestor_outage_scenario(async |scenario @ Scenario { cluster, a, b }, directory| {
         let limit = Usage { inode_count: 21, ..Usage::UNLIMITED };
         b.client.set_quota(directory, limit).await.unwrap();
-        create_files(if is_ancestor_cached { a } else { b }, directory, "before", 1).await;
+        create_files(a, directory, "before", 1).await;
         scenario.get_shard_statistics().await;
         cluster.find_leader(ROOT.get_shard()).unwrap().machine.pause();
         scenario.sleep(LEASE_TERM).await;
@@ -264,7 +282,7 @@ fn check_creates_during_ancestor_outage(is_ancestor_cached: bool, max_delay: Dur
         for index in 0..10 {
             create(index).await.unwrap();
         }
-        assert!(scenario.now() - start < max_delay);
+        assert!(scenario.now() - start < Duration::from_secs(2));
         for index in 10..19 {
             scenario.sleep(2 * LEASE_TERM).await;
             create(index).await.unwrap();

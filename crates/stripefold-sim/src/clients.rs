@@ -107,7 +107,7 @@ impl ClientMachine {
 
     fn check_error(&self, load: &Load, step: &str, error: &Error, start: Duration) {
         tracing::info!(step, %error, ?start, "step failed");
-        // An open file becomes stale if its client cannot pin it in time.
+        // An open file becomes stale if its session expires.
         assert!(
             is_unavailability(error) || error.to_errno() == Errno::Stale,
             "[wrong error] a step of {step} from {start:?} failed: {error}"

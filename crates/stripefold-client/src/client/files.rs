@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use scopeguard::ScopeGuard;
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Permission, Result};
 
@@ -86,7 +88,9 @@ impl Client {
     pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
         // The shard asks only sessions for their pins.
         let _session = self.0.metadata.get_session(inode.get_shard()).await?;
+        let link_time = self.0.metadata.get_link_time();
         let inode = self.0.metadata.get_inode_for_open(inode).await?;
+        let link_time = (inode.link_count > 0).then_some(link_time);
         match inode.kind {
             FileKind::Regular => {}
             FileKind::Directory => return Err(Errno::IsDirectory.into()),
@@ -101,7 +105,21 @@ impl Client {
         if options.should_truncate {
             file.set_attributes(Some(0), AttributeChanges::default()).await?;
         }
-        Ok(self.add_handle(file, options))
+        self.verify_open(self.add_handle(file, options), link_time).await
+    }
+
+    /// See [`Pin::verify_open`]. Frees the handle if that fails or is cancelled.
+    pub(super) async fn verify_open(
+        &self,
+        reply: OpenReply,
+        link_time: Option<Instant>,
+    ) -> Result<OpenReply> {
+        let handles = &self.0.file_handles;
+        let free_handle = |_| _ = handles.remove(reply.handle.0).map(|open| self.free_handle(&open));
+        let inode = scopeguard::guard(handles.get(reply.handle.0)?.inode.clone(), free_handle);
+        inode.pin.verify_open(inode.id, link_time).await?;
+        ScopeGuard::into_inner(inode);
+        Ok(reply)
     }
 
     pub(super) fn add_handle(&self, file: OpenFile, options: OpenOptions) -> OpenReply {

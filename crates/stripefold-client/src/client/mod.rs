@@ -29,7 +29,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Network, Runtime};
 use stripefold_protocol::clients::MAX_IDENTITY_TEXT_LENGTH;
-use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result};
+use stripefold_protocol::metadata::SessionHandle;
+use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
 use self::directories::OpenDirectory;
@@ -119,6 +120,10 @@ impl Client {
         });
         let identity = &mut *self.0.metadata.identity.lock();
         (identity.host, identity.process_id, identity.mountpoint) = (host, process_id, mountpoint);
+    }
+
+    pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {
+        Some(self.0.metadata.find_shard_session(shard)?.get_handle())
     }
 
     pub fn get_cluster(&self) -> &ClusterClient {

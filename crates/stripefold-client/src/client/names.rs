@@ -199,13 +199,15 @@ impl Client {
             Some(shards) => shards[self.get_runtime().generate_index(shards.len())],
             None => directory.get_shard(),
         };
+        let start_time = self.get_runtime().now();
         let mut effects =
             self.0.metadata.mutate(shard, Operation::CreateUnlinked { directory, inode }).await?;
         let inode = effects.inodes.pop().map(Arc::new).ok_or_else(|| {
             Error::Corrupt(format!("the result of creating a file in {directory} lacks its inode"))
         })?;
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        Ok((inode.clone(), self.add_handle(self.0.files.open(inode), options)))
+        let reply = self.add_handle(self.0.files.open(inode.clone()), options);
+        Ok((inode, self.verify_open(reply, Some(start_time)).await?))
     }
 
     async fn create_and_open(
@@ -220,6 +222,7 @@ impl Client {
         }
         let metadata = &self.0.metadata;
         let inode = self.apply_inheritance(directory, inode).await?;
+        let start_time = self.get_runtime().now();
         let (inode, deferred_create) =
             self.create_inode(directory, name, inode, is_excluding).await?;
         let entry =
@@ -227,7 +230,7 @@ impl Client {
         let file = self.0.files.open(inode);
         deferred_create.into_iter().for_each(|create| file.set_deferred_create(create));
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        Ok((entry, self.add_handle(file, options)))
+        Ok((entry, self.verify_open(self.add_handle(file, options), Some(start_time)).await?))
     }
 
     /// Returns `inode` with what it inherits from `directory`.

@@ -1,41 +1,76 @@
-//! Pins keep an open inode after its last unlink. An unlinked inode lasts for `garbage_retention`
-//! anyway, so only one that stays open for half that time needs a log write, unless its shard is
-//! short of space and asks for all pins.
+//! Pins keep an open inode after its last unlink. A shard purges an inode only after each session
+//! has fulfilled a *pin request*, by closing or pinning what it had open. So only an inode that stays
+//! open for half of `garbage_retention` needs a log write, unless the request is urgent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation};
+use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
 use stripefold_protocol::{InodeId, Result, ShardId};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 
 use super::files::OpenInodes;
-use crate::metadata::{Metadata, Session};
+use crate::metadata::{Metadata, PinRequests, Session};
 
 const CHECKS_PER_RETENTION: u32 = 8;
 /// Combines the closes of a burst into one log entry.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// Repeats the wakeup of a round, which skips a shard that is still busy.
+const PIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The pin of an open inode.
 pub(super) struct Pin {
     metadata: Arc<Metadata>,
     /// Keeps the session from being closed as idle.
-    _session: Option<Arc<Session>>,
+    session: Option<Arc<Session>>,
     open_time: Instant,
     pub is_required: AtomicBool,
+    /// Set once the shard has logged the pin.
+    logged: Arc<SetOnce<()>>,
+    /// Set once no pin request can have missed the inode.
+    is_verified: AtomicBool,
 }
 
 impl Pin {
     pub fn new(metadata: &Arc<Metadata>, inode: InodeId) -> Self {
         Self {
             metadata: metadata.clone(),
-            _session: metadata.find_shard_session(inode.get_shard()),
+            session: metadata.find_shard_session(inode.get_shard()),
             open_time: metadata.get_runtime().now(),
             is_required: AtomicBool::new(false),
+            logged: Arc::default(),
+            is_verified: AtomicBool::new(false),
         }
+    }
+
+    /// Completes an open. No unlink of the inode precedes `link_time`, which is `None` if the inode is
+    /// unlinked. If a pin request may have missed it, this pins it at once, or fails with `Stale`.
+    pub async fn verify_open(&self, inode: InodeId, link_time: Option<Instant>) -> Result<()> {
+        let is_covered = |session: &Arc<Session>| {
+            link_time > session.pin_requests.lock().listed_arrival_time
+        };
+        if !self.is_verified.load(Ordering::Relaxed) && !self.session.iter().any(is_covered) {
+            Box::pin(self.pin_immediately(inode)).await?;
+        }
+        self.is_verified.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn pin_immediately(&self, inode: InodeId) -> Result<()> {
+        let (metadata, runtime) = (&self.metadata, self.metadata.get_runtime());
+        self.is_required.store(true, Ordering::SeqCst);
+        let wait_until_logged = async {
+            while !self.logged.initialized() {
+                metadata.pins_outdated.notify_one();
+                drop(runtime.run_with_timeout(PIN_RETRY_INTERVAL, self.logged.wait()).await);
+            }
+        };
+        runtime.run_until(metadata.create_deadline(), wait_until_logged).await?;
+        // The shard ignores the pin of a purged inode.
+        metadata.fetch_inode(inode).await.map(drop)
     }
 }
 
@@ -47,6 +82,41 @@ impl Drop for Pin {
         }
     }
 }
+
+impl Metadata {
+    pub fn record_pin_request(&self, session: &Session, request: u64) {
+        let mut requests = session.pin_requests.lock();
+        if request > requests.latest_request {
+            (requests.latest_request, requests.arrival_time) = (request, self.get_runtime().now());
+        }
+        if request > requests.fulfilled_request
+            && is_pin_request_urgent(&self.get_cluster().get_map(), request)
+        {
+            self.pins_outdated.notify_one();
+        }
+    }
+
+    /// Keep the result until the cache shows the removal of a name. The shard revokes no lease of
+    /// this client for it.
+    pub fn begin_removal(&self) -> impl Drop {
+        let mut times = self.removal_times.lock();
+        let start_time = self.get_runtime().now();
+        times.push(start_time);
+        scopeguard::guard((), move |()| {
+            let mut times = self.removal_times.lock();
+            let index = times.partition_point(|time| *time < start_time);
+            times.remove(index);
+        })
+    }
+
+    /// The `link_time` of an inode that a later read finds linked. See [`Pin::verify_open`].
+    pub fn get_link_time(&self) -> Instant {
+        self.removal_times.lock().first().copied().unwrap_or_else(|| self.get_runtime().now())
+    }
+}
+
+/// Each inode with its [`Pin::logged`].
+type RequiredPins = BTreeMap<InodeId, Arc<SetOnce<()>>>;
 
 #[derive(Default)]
 struct ShardPins {
@@ -73,14 +143,21 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
         }
         // Read first, so that the list has every inode that was open at a request.
         let mut requests = list_pin_requests(&metadata);
-        let mut required: BTreeMap<_, BTreeSet<_>> =
-            shards.keys().chain(requests.keys()).map(|shard| (*shard, BTreeSet::new())).collect();
+        let mut required: BTreeMap<_, RequiredPins> =
+            shards.keys().chain(requests.keys()).map(|shard| (*shard, BTreeMap::new())).collect();
+        let map = metadata.get_cluster().get_map();
         for inode in open_inodes.list_all() {
-            let shard = inode.id.get_shard();
-            let is_due = requests.contains_key(&shard)
-                || runtime.now() - inode.pin.open_time >= retention / 2;
-            if inode.pin.is_required.fetch_or(is_due, Ordering::Relaxed) || is_due {
-                required.entry(shard).or_default().insert(inode.id);
+            let (shard, pin) = (inode.id.get_shard(), &inode.pin);
+            let request = requests.get(&shard).map(|(_, request)| request);
+            let request = request.filter(|request| pin.open_time <= request.arrival_time);
+            let is_due = runtime.now() - pin.open_time >= retention / 2
+                || request.is_some_and(|request| is_pin_request_urgent(&map, request.latest_request))
+                // No shard waits for an expired session.
+                || pin.session.iter().all(|session| session.is_expired());
+            if pin.is_required.fetch_or(is_due, Ordering::Relaxed) || is_due {
+                required.entry(shard).or_default().insert(inode.id, pin.logged.clone());
+            } else if request.is_some() {
+                requests.remove(&shard);
             }
         }
         for (shard, inodes) in required {
@@ -91,8 +168,8 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             let (task_metadata, request) = (metadata.clone(), requests.remove(&shard));
             metadata.spawn_background(async move {
                 match pins.reconcile_pins(&task_metadata, shard, inodes).await {
-                    Ok(()) => request.into_iter().for_each(|(session, index)| {
-                        session.fulfilled_pin_request.fetch_max(index, Ordering::AcqRel);
+                    Ok(()) => request.into_iter().for_each(|(session, request)| {
+                        session.pin_requests.lock().fulfilled_request = request.latest_request;
                     }),
                     Err(error) => {
                         tracing::debug!(%shard, %error, "cannot update the pins of open files");
@@ -104,11 +181,13 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
 }
 
 /// The requests that are not fulfilled yet.
-fn list_pin_requests(metadata: &Metadata) -> BTreeMap<ShardId, (Arc<Session>, u64)> {
+fn list_pin_requests(metadata: &Metadata) -> BTreeMap<ShardId, (Arc<Session>, PinRequests)> {
     let requests = metadata.iterate_sessions().filter_map(|session| {
-        let index = session.pin_request.load(Ordering::Acquire);
-        let is_open = index > session.fulfilled_pin_request.load(Ordering::Acquire);
-        is_open.then(|| (session.get_handle().shard, (session, index)))
+        let mut requests = session.pin_requests.lock();
+        (requests.latest_request > requests.fulfilled_request).then(|| {
+            requests.listed_arrival_time = Some(requests.arrival_time);
+            (session.get_handle().shard, (session.clone(), *requests))
+        })
     });
     requests.collect()
 }
@@ -118,15 +197,15 @@ impl ShardPins {
         &mut self,
         metadata: &Arc<Metadata>,
         shard: ShardId,
-        required: BTreeSet<InodeId>,
+        required: RequiredPins,
     ) -> Result<()> {
         self.session.take_if(|session| session.is_expired());
         let pins = self.session.as_ref().map(|session| session.pinned_inodes.lock().clone());
         let pins = pins.unwrap_or_default();
         let is_pinned = |inode: &InodeId| pins.get(inode) == Some(&true);
-        let missing: Vec<_> = required.iter().copied().filter(|inode| !is_pinned(inode)).collect();
+        let missing: Vec<_> = required.keys().copied().filter(|inode| !is_pinned(inode)).collect();
         let surplus: Vec<_> =
-            pins.keys().copied().filter(|inode| !required.contains(inode)).collect();
+            pins.keys().copied().filter(|inode| !required.contains_key(inode)).collect();
         for (inodes, is_pinned) in [(missing, true), (surplus, false)] {
             for batch in inodes.chunks(MAX_BATCH_LENGTH) {
                 let session = match &self.session {
@@ -144,6 +223,7 @@ impl ShardPins {
                 }
             }
         }
+        required.values().for_each(|logged| _ = logged.set(()));
         Ok(())
     }
 }

@@ -36,7 +36,7 @@ use tokio::sync::Notify;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
-pub(crate) use self::session::{SavedMetadata, Session, StripeReservation};
+pub(crate) use self::session::{PinRequests, SavedMetadata, Session, StripeReservation};
 use self::walks::Walks;
 pub(crate) use self::walks::list_subdirectories;
 use crate::KernelCache;
@@ -68,6 +68,8 @@ pub(crate) struct Metadata {
     /// Set once a shard has lost changes that this client has seen, or has evicted it.
     fatal_error: OnceLock<Error>,
     pub pins_outdated: Notify,
+    /// The start times of the running mutations that remove a name, in ascending order.
+    pub removal_times: Mutex<Vec<Instant>>,
     /// Held while restored sessions have pins whose files are not open yet.
     pub restoration: Mutex<()>,
     /// Held for writing during a restart. Other clients would wait for the leases of an unsaved session.
@@ -131,6 +133,7 @@ impl Metadata {
             quotas: Default::default(),
             fatal_error: OnceLock::new(),
             pins_outdated: Notify::new(),
+            removal_times: Mutex::default(),
             restoration: Mutex::new(()),
             stop_sender: Mutex::new(Some(stop_sender)),
             stopped: stopped.shared(),

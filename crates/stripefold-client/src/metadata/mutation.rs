@@ -90,6 +90,7 @@ impl Metadata {
                 self.access_cache(shard, |cache| cache.record_mutation(id, name, is_in_flight));
             }
         };
+        let _removal = names[0].map(|_| self.begin_removal());
         // No change of these names and inodes is logged from here on.
         record_mutation(true);
         let mut result = self.drain_other_logs(shard, operation).await.map(|()| Effects::default());

@@ -238,10 +238,7 @@ impl Metadata {
         self.apply_revocations(handle, &renewal.revocations);
         if let Some(session) = self.find_session(handle) {
             session.access_index.fetch_max(renewal.access_index, Ordering::Relaxed);
-            if renewal.pin_request > session.fulfilled_pin_request.load(Ordering::Acquire) {
-                session.pin_request.fetch_max(renewal.pin_request, Ordering::AcqRel);
-                self.pins_outdated.notify_one();
-            }
+            self.record_pin_request(&session, renewal.pin_request);
             let term_end = session.record_renewal(request_time);
             self.access_cache(handle.shard, |cache| {
                 cache.extend_term(handle.id, self.limit_term(term_end, request_time))

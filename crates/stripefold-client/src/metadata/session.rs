@@ -47,9 +47,7 @@ pub(crate) struct Session {
     terms: SessionTerms,
     pub grant: Grant,
     pub staging_credit: StagingCredit,
-    /// The shard's latest `pin_request`, and the latest one that is fulfilled.
-    pub pin_request: AtomicU64,
-    pub fulfilled_pin_request: AtomicU64,
+    pub pin_requests: Mutex<PinRequests>,
     /// The shard's latest `access_index`, and the index up to which the cache has the access times.
     pub access_index: AtomicU64,
     pub fetched_access_index: AtomicU64,
@@ -57,6 +55,16 @@ pub(crate) struct Session {
     pub pinned_inodes: Mutex<BTreeMap<InodeId, bool>>,
     is_expired: AtomicBool,
     state: Mutex<SessionState>,
+}
+
+/// The progress of [`stripefold_protocol::metadata::Renewal::pin_request`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PinRequests {
+    pub latest_request: u64,
+    pub arrival_time: Instant,
+    pub fulfilled_request: u64,
+    /// The arrival time of the last request for which the open inodes have been listed.
+    pub listed_arrival_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -123,8 +131,7 @@ impl Session {
             terms,
             grant: Grant::new(terms.granted_bytes),
             staging_credit: StagingCredit::new(terms.staging_credit_bytes),
-            pin_request: 0.into(),
-            fulfilled_pin_request: 0.into(),
+            pin_requests: Mutex::default(),
             access_index: 0.into(),
             fetched_access_index: 0.into(),
             pinned_inodes: Mutex::default(),
@@ -139,7 +146,7 @@ impl Session {
 
     /// The session's entry in a `KeepAlive`.
     pub(super) fn describe_renewal(&self) -> (SessionHandle, u64) {
-        (self.get_handle(), self.fulfilled_pin_request.load(Ordering::Acquire))
+        (self.get_handle(), self.pin_requests.lock().fulfilled_request)
     }
 
     pub fn get_terms(&self) -> &SessionTerms {

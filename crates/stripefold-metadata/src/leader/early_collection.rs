@@ -1,13 +1,9 @@
-//! Requests to collect garbage ahead of `garbage_retention`, and the pins that make that safe.
-//!
-//! A client pins an open inode only after half of the retention. Before an early purge, every
-//! session therefore has to confirm that it has pinned all its open inodes.
+//! Requests to collect garbage ahead of `garbage_retention`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_protocol::{Result, SessionId};
+use stripefold_protocol::Result;
 use tokio::sync::Notify;
 
 use super::Leader;
@@ -27,12 +23,6 @@ pub(super) struct EarlyCollection {
 struct State {
     requested_index: u64,
     collected_index: u64,
-    pin_request: u64,
-    /// The sessions up to this one have to fulfil `pin_request`. Later ones cannot postpone it.
-    last_session: SessionId,
-    /// The last `pin_request` that all sessions have fulfilled.
-    pinned_index: u64,
-    fulfilled_requests: BTreeMap<SessionId, u64>,
 }
 
 impl EarlyCollection {
@@ -51,25 +41,6 @@ impl EarlyCollection {
     pub fn complete_request(&self, index: u64) {
         self.state.lock().collected_index = index;
         self.completed.notify_waiters();
-    }
-
-    /// Has no effect while an earlier request is open, which a new one would postpone.
-    pub fn request_pins(&self, index: u64, applied_index: u64) {
-        let mut state = self.state.lock();
-        if state.pinned_index == state.pin_request && index > state.pin_request {
-            (state.pin_request, state.last_session) = (index, SessionId(applied_index));
-            state.fulfilled_requests.clear();
-        }
-    }
-
-    /// Returns the open request, or 0.
-    pub fn record_pins(&self, session: SessionId, fulfilled_request: u64) -> u64 {
-        let mut state = self.state.lock();
-        if state.pinned_index == state.pin_request {
-            return 0;
-        }
-        state.fulfilled_requests.insert(session, fulfilled_request);
-        state.pin_request
     }
 }
 
@@ -103,19 +74,5 @@ impl Leader {
                 return Ok(false);
             }
         }
-    }
-
-    /// Every inode that was unlinked up to the result, and is still open, has a pin.
-    pub(super) fn update_pinned_index(&self) -> u64 {
-        let mut state = self.early_collection.state.lock();
-        if state.pinned_index < state.pin_request
-            && self.read(|reader| {
-                let mut sessions = reader.state.sessions.range(..=state.last_session);
-                sessions.all(|(id, _)| state.fulfilled_requests.get(id) >= Some(&state.pin_request))
-            })
-        {
-            state.pinned_index = state.pin_request;
-        }
-        state.pinned_index
     }
 }

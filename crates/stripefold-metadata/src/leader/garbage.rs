@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
 use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, StripeId};
@@ -18,6 +19,8 @@ use crate::stripe_states::{ReadImageStates, confirm_unused};
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after an unlink in which an `open` that has already looked the name up completes.
 const MIN_UNLINKED_AGE: Duration = Duration::from_millis(500);
+/// Each request makes a mount of release 0.2.0 pin all its open files.
+const PIN_REQUESTS_PER_RETENTION: u32 = 4;
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small, because client requests wait while one batch is applied.
 const ENTRY_ITEM_COUNT: usize = 256;
@@ -35,6 +38,9 @@ struct Collector {
     retention_clock: IndexClock,
     unlink_clock: IndexClock,
     unlinked_inodes: Cursor,
+    /// The first unlinked inode that no fulfilled pin request covers.
+    unconfirmed_inodes: Cursor,
+    next_pin_request_time: Instant,
     hidden_extents: Cursor,
     retained_stripes: Cursor,
     deletable_stripes: Cursor,
@@ -50,6 +56,8 @@ impl Leader {
             retention_clock: IndexClock::new(self.get_garbage_retention()),
             unlink_clock: IndexClock::new(MIN_UNLINKED_AGE),
             unlinked_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
+            unconfirmed_inodes: Cursor { queue: GarbageQueue::UnlinkedInodes, index: 0 },
+            next_pin_request_time: Instant::default(),
             hidden_extents: Cursor { queue: GarbageQueue::HiddenExtents, index: 0 },
             retained_stripes: Cursor { queue: GarbageQueue::RetainedStripes, index: 0 },
             deletable_stripes: Cursor { queue: GarbageQueue::DeletableStripes, index: 0 },
@@ -140,9 +148,13 @@ impl Collector {
         let replied_index = leader.find_delayed_reply_index().unwrap_or(applied_index);
         let old_index = self.retention_clock.advance(leader.runtime.now(), replied_index);
         let settled_index = self.unlink_clock.advance(leader.runtime.now(), applied_index);
-        let inode_index = old_index.max(leader.update_pinned_index());
+        let pinned_index = leader.update_pinned_index();
+        if has_garbage {
+            self.request_pins_in_advance(pinned_index, settled_index).await?;
+        }
         // A reader that misses an overwritten stripe fetches the extents again.
         let stripe_index = old_index.max(request.unwrap_or(0));
+        let inode_index = stripe_index.min(pinned_index);
         if has_garbage
             && self.collect_images(settled_index, applied_index).await?
                 | self.collect_batch(inode_index, stripe_index, applied_index).await?
@@ -154,12 +166,26 @@ impl Collector {
                 None if leader.is_compacting(&mut self.sparse_packs, applied_index).await? => {}
                 None => collection.complete_request(index),
                 Some(item) if item.index <= settled_index => {
-                    collection.request_pins(settled_index, applied_index)
+                    leader.request_pins(settled_index, true)
                 }
                 Some(_) => {}
             }
         }
         Ok(false)
+    }
+
+    /// The sessions then confirm the unlinks during their retention, at no cost.
+    async fn request_pins_in_advance(&mut self, pinned_index: u64, index: u64) -> Result<()> {
+        let (leader, cursor) = (&self.leader, &mut self.unconfirmed_inodes);
+        cursor.index = cursor.index.max(pinned_index + 1);
+        if leader.runtime.now() >= self.next_pin_request_time
+            && !leader.read_queue::<InodeId>(cursor, index).await?.is_empty()
+        {
+            leader.request_pins(index, false);
+            self.next_pin_request_time =
+                leader.runtime.now() + leader.get_garbage_retention() / PIN_REQUESTS_PER_RETENTION;
+        }
+        Ok(())
     }
 
     /// The age of `unused_index` spaces the retries of what the followers have denied.

@@ -19,6 +19,7 @@ mod maintenance;
 mod materialization;
 mod pack_compaction;
 mod packing;
+mod pin_requests;
 mod previews;
 mod quotas;
 mod recovery;
@@ -97,6 +98,7 @@ pub struct Leader {
     usage_propagation: usage::Propagation,
     schedule_failures: snapshot_schedules::ScheduleFailures,
     early_collection: EarlyCollection,
+    pin_requests: pin_requests::PinRequests,
     /// The log index of each reply that waits for a revocation.
     delayed_replies: Mutex<Vec<Weak<u64>>>,
     early_replies: EarlyReplies,
@@ -146,6 +148,7 @@ impl Leader {
             usage_round_due: Notify::new(),
             schedule_failures: Default::default(),
             early_collection: EarlyCollection::default(),
+            pin_requests: Default::default(),
             delayed_replies: Mutex::default(),
             early_replies: EarlyReplies::default(),
             recalls: Mutex::default(),

@@ -217,6 +217,9 @@ impl Leader {
         traffic: Traffic,
     ) -> Result<Renewal> {
         self.confirm_leadership().await?;
+        self.authorize(id, certificate_id).await?;
+        // Read first, so that the reply has the revocations of all unlinks that the request covers.
+        let pin_request = self.record_pins(id, fulfilled_pin_request);
         let (revocations, access_index, lapse) = self.update_timer(id, |timer, state| {
             state.authorize_session(id, certificate_id)?;
             if timer.is_expired {
@@ -239,7 +242,6 @@ impl Leader {
                 Ok(())
             })?;
         }
-        let pin_request = self.early_collection.record_pins(id, fulfilled_pin_request);
         Ok(Renewal { revocations, pin_request, access_index })
     }
 

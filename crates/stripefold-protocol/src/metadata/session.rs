@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clients::{ClientIdentity, Traffic};
 use crate::{
-    CacheId, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, Timestamp, define_request,
+    CacheId, ClusterMap, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, Timestamp,
+    define_request,
 };
 
 /// Grants beyond this count are refused until the session releases leases.
@@ -75,11 +76,21 @@ define_request!(102, KeepAlive => Vec<Result<Renewal>>, Role::ANY);
 pub struct Renewal {
     /// Every revocation that is not acknowledged.
     pub revocations: Vec<Revocation>,
-    /// The shard wants to purge the inodes that were unlinked up to this log index. When it grows,
-    /// the client pins all inodes of the shard that it has open.
+    /// Grows before the shard purges unlinked inodes. The client fulfils it once each inode of the
+    /// shard that was open at its arrival is closed or pinned. See [`encode_pin_request`].
     pub pin_request: u64,
     /// Grows when [`super::ListAccessTimes`] can have a new result.
     pub access_index: u64,
+}
+
+/// The request for the inodes that were unlinked up to the log index `index`. If `is_urgent` is set,
+/// and always before version 3, the client pins at once instead of waiting for closes.
+pub fn encode_pin_request(map: &ClusterMap, index: u64, is_urgent: bool) -> u64 {
+    if map.is_version_active(3) { index << 1 | u64::from(is_urgent) } else { index }
+}
+
+pub fn is_pin_request_urgent(map: &ClusterMap, pin_request: u64) -> bool {
+    !map.is_version_active(3) || pin_request & 1 != 0
 }
 
 /// Long poll. Returns when one of the sessions has an error or a revocation with a larger index

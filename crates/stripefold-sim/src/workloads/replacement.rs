@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use stripefold_client::OpenOptions;
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{AcknowledgeRevocations, RenameMode, SessionHandle};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::{ObjectPool, PooledWorkload, generate_content, generate_length};
@@ -105,9 +105,15 @@ pub(super) async fn verify_target(
         }
         result => result?,
     };
+    let session = mount.client.find_session(inode.get_shard());
     // An open file stays readable after it is replaced.
     if mount.world.generate_bool(delay_probability) {
         mount.world.sleep(mount.world.generate_duration(retention / 2..=retention * 2)).await;
+        let result = mount.client.get_attributes(inode).await;
+        if let (Err(Error::Posix(Errno::Stale)), Some(session)) = (&result, session) {
+            let is_alive = is_session_alive(mount, session).await;
+            assert!(!is_alive, "[open file] inode {inode} was purged while open in {session:?}");
+        }
     }
     let content = mount.read_to_end(&file).await?;
     assert!(
@@ -116,4 +122,11 @@ pub(super) async fn verify_target(
         content.len()
     );
     Ok(())
+}
+
+async fn is_session_alive(mount: &SimulatedMount, session: SessionHandle) -> bool {
+    let cluster = mount.client.get_cluster();
+    let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+    let request = AcknowledgeRevocations { session, revocations: Vec::new() };
+    cluster.call_leader(session.shard, &request, deadline).await.is_ok()
 }

@@ -15,6 +15,7 @@ mod locks;
 mod outages;
 mod overload;
 mod owned_trees;
+mod pins;
 mod previews;
 mod quotas;
 mod races;

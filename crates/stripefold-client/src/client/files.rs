@@ -115,7 +115,8 @@ impl Client {
         link_time: Option<Instant>,
     ) -> Result<OpenReply> {
         let handles = &self.0.file_handles;
-        let free_handle = |_| _ = handles.remove(reply.handle.0).map(|open| self.free_handle(&open));
+        let free_handle =
+            |_| _ = handles.remove(reply.handle.0).map(|open| self.free_handle(&open));
         let inode = scopeguard::guard(handles.get(reply.handle.0)?.inode.clone(), free_handle);
         inode.pin.verify_open(inode.id, link_time).await?;
         ScopeGuard::into_inner(inode);

@@ -49,9 +49,8 @@ impl Pin {
     /// Completes an open. No unlink of the inode precedes `link_time`, which is `None` if the inode is
     /// unlinked. If a pin request may have missed it, this pins it at once, or fails with `Stale`.
     pub async fn verify_open(&self, inode: InodeId, link_time: Option<Instant>) -> Result<()> {
-        let is_covered = |session: &Arc<Session>| {
-            link_time > session.pin_requests.lock().listed_arrival_time
-        };
+        let is_covered =
+            |session: &Arc<Session>| link_time > session.pin_requests.lock().listed_arrival_time;
         if !self.is_verified.load(Ordering::Relaxed) && !self.session.iter().any(is_covered) {
             Box::pin(self.pin_immediately(inode)).await?;
         }

@@ -327,9 +327,9 @@ impl Leader {
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.clock.choose_time_after(observed_time);
         let is_congested = !self.cluster.get_rpc().get_congestion().get_own_delay().is_zero();
-        let proposal = self
-            .is_current()
-            .then(|| self.executor.execute(TimedCommand { time, command, is_congested }, ticket));
+        let is_version_3_active = self.cluster.get_map().is_version_active(3);
+        let command = TimedCommand { time, command, is_congested, is_version_3_active };
+        let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
         let leader = self.clone();
         async move {
             let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;

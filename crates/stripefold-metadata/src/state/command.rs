@@ -21,6 +21,9 @@ pub struct TimedCommand {
     /// The leader's machine cannot keep up with its clients.
     #[serde(default)]
     pub is_congested: bool,
+    /// The command may write the records of format 3.
+    #[serde(default)]
+    pub is_version_3_active: bool,
 }
 
 /// `owner` is the certificate id of the client that sent the request. Deserialized only from format 1.

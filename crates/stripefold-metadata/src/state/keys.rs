@@ -37,6 +37,7 @@ pub enum Prefix {
     Packers = 71,
     PackMembers = 72,
     SparsePacks = 73,
+    OverflowWindows = 214,
     OwnedTrees = 90,
     OwnedLeases = 91,
     CapabilityKey = 160,

@@ -121,6 +121,7 @@ impl Applier<'_> {
         for file in pack.files {
             self.switch_file(file, &mut changes)?;
         }
+        self.load_overflow_windows()?;
         for (stripe, members) in changes.members {
             self.store.put_new(build_members_key(stripe), encode(&members));
         }

@@ -6,22 +6,29 @@ use std::collections::BTreeMap;
 
 use stripefold_protocol::metadata::FileChange;
 use stripefold_protocol::{
-    Error, Extent, Inode, InodeId, MAX_EMBEDDED_INLINE_BYTES, MAX_INLINE_LENGTH, Result,
+    Error, Extent, Inode, InodeId, MAX_EMBEDDED_INLINE_BYTES, MAX_INLINE_LENGTH, Result, encode,
 };
 
 use super::extents::is_inline;
 use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_key, build_prefix_end, parse_key};
 use super::{Applier, FileRanges, Reader, ShardState};
 
 const WINDOW_LENGTH: u64 = 1 << 20;
 /// The other extents of a window wait for the next pack.
 const MAX_WINDOW_EXTENT_COUNT: usize = 1024;
 /// Short appends need no credit, so a storage outage could add any number of rows (I9). Beyond this
-/// count their extents stay inline.
-const MAX_WINDOW_COUNT: usize = 1 << 18;
+/// count they are only in the store, until packs make room.
+pub(super) const MAX_WINDOW_COUNT: usize = if cfg!(test) { 1 << 10 } else { 1 << 18 };
+/// More than one pack releases.
+const MAX_LOADED_WINDOW_COUNT: usize = 1024;
 /// Keeps the write set of a commit within its limit.
 const MAX_SPLIT_BYTES: u64 = 8 << 20;
 const FORMAT_1_EMBEDDED_INLINE_BYTES: u64 = 8192;
+
+fn build_overflow_key(inode: InodeId, window: u64) -> Vec<u8> {
+    build_key(Prefix::OverflowWindows, &[inode.0, window], &[])
+}
 
 impl ShardState {
     /// False while the replicas execute the commands of format 1, which must stage nothing.
@@ -60,6 +67,9 @@ impl Reader<'_> {
         let id = record.inode.id;
         if (2 * changes.len() * MAX_INLINE_LENGTH) as u64 <= MAX_SPLIT_BYTES
             || self.state.staged_windows.range((id, 0)..(id, u64::MAX)).next().is_none()
+                && !self
+                    .store
+                    .has_keys(&build_overflow_key(id, 0), &build_overflow_key(id, u64::MAX))?
         {
             return Ok(());
         }
@@ -104,14 +114,40 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     pub(super) fn stage_extent(&mut self, inode: &Inode, extent: &Extent) {
-        if !self.state.has_packer() || self.state.staged_windows.len() >= MAX_WINDOW_COUNT {
+        if !self.state.has_packer() {
             return;
         }
         for window in extent.offset / WINDOW_LENGTH..extent.get_end().div_ceil(WINDOW_LENGTH) {
-            if !self.state.staged_windows.contains_key(&(inode.id, window)) {
-                self.state.staged_windows.insert(self.store, (inode.id, window), inode.parent);
+            let windows = &mut self.state.staged_windows;
+            match windows.contains_key(&(inode.id, window)) {
+                true => {}
+                false if windows.len() < MAX_WINDOW_COUNT => {
+                    windows.insert(self.store, (inode.id, window), inode.parent)
+                }
+                false => {
+                    self.store.put(build_overflow_key(inode.id, window), encode(&inode.parent))
+                }
             }
         }
+    }
+
+    /// Call it after the release of windows.
+    pub(super) fn load_overflow_windows(&mut self) -> Result<()> {
+        let free_count = MAX_WINDOW_COUNT.saturating_sub(self.state.staged_windows.len());
+        let (prefix, mut rows) = (Prefix::OverflowWindows, Vec::new());
+        if free_count > 0 {
+            let store = self.get_reader().store;
+            store.scan_records(&[prefix as u8], &build_prefix_end(prefix), |key, directory| {
+                let ([inode, window], _) = parse_key(key)?;
+                rows.push((InodeId(inode), window, directory));
+                Ok(rows.len() < free_count.min(MAX_LOADED_WINDOW_COUNT))
+            })?;
+        }
+        for (inode, window, directory) in rows {
+            self.store.delete(build_overflow_key(inode, window));
+            self.state.staged_windows.insert(self.store, (inode, window), directory);
+        }
+        Ok(())
     }
 
     /// Removes the window's row unless it still has a staged extent. `record` is `None` for an

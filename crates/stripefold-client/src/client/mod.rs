@@ -38,6 +38,7 @@ use self::files::{OpenHandle, OpenInodes};
 pub use self::handover::SavedClient;
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
+pub use self::removal::wait_for_removals;
 use self::statistics::RecentStatistics;
 pub use self::usage::UsageReport;
 use crate::KernelCache;

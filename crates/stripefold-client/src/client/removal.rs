@@ -1,16 +1,24 @@
 //! Removal of a whole tree.
 
-use stripefold_protocol::metadata::Operation;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_protocol::metadata::{GetShardStatistics, Operation};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, FileKind, InodeId, Name, Result, UserCredentials,
+    EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
 };
+use stripefold_rpc::ClusterClient;
 
 use super::Client;
 use crate::LookupReply;
 
+const DELETION_TIMEOUT: Duration = Duration::from_secs(600);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 impl Client {
     /// Removes `name` and all below it, or nothing if `rm -r` would refuse `user` any part. Durable
-    /// on return. Fails with `Stale` if the name is replaced meanwhile.
+    /// on return. Fails with `Stale` if the name is replaced meanwhile. Waits for the deletion only
+    /// if that can change the link count of a file outside the tree.
     pub async fn remove_tree(
         &self,
         directory: InodeId,
@@ -31,6 +39,36 @@ impl Client {
             (_, name) => Operation::Unlink { directory, name },
         };
         self.0.metadata.record_usage_release();
-        self.mutate_name(directory, name, create_operation).await.map(drop)
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        if inode.kind == FileKind::Directory
+            && effects.inodes.iter().any(|changed| changed.id == inode.id)
+            && let Err(error) = wait_for_removals(self.get_cluster()).await
+        {
+            tracing::warn!(?name, %error, "link counts can still include a removed tree");
+        }
+        Ok(())
     }
+}
+
+/// Returns once the shards have deleted the names of all trees that were removed before the call.
+pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
+    let runtime = cluster.get_runtime();
+    let deadline = runtime.now() + DELETION_TIMEOUT;
+    let wait_for_shard = |shard| async move {
+        while runtime.now() < deadline {
+            let request_deadline = runtime.now() + cluster.get_settings().request_timeout;
+            let request = GetShardStatistics { shard };
+            match cluster
+                .call_leader(shard, &request, request_deadline)
+                .await?
+                .pending_removal_count
+            {
+                0 => return Ok(()),
+                _ => runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL)).await,
+            }
+        }
+        Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
+    };
+    let shards = (0..cluster.get_map().shard_count).map(ShardId);
+    join_all(shards.map(wait_for_shard)).await.into_iter().collect()
 }

@@ -44,7 +44,10 @@ impl Leader {
                 walk.local_items.extend(page.local_items);
                 walk.leased_items.extend(page.leased_items);
                 walk.unfenced_checks.extend(page.unfenced_checks);
+                walk.has_hard_links |= page.has_hard_links;
             } else if walk.leased_items.is_empty() {
+                let finding = (self.shard, RemovalCheck::HardLinks);
+                walk.unfenced_checks.extend(walk.has_hard_links.then_some(finding));
                 return Ok(walk.unfenced_checks);
             } else {
                 self.end_write_leases(&walk.leased_items).await?;

@@ -223,6 +223,15 @@ impl Applier<'_> {
         if entry != previous.entry {
             previous.entry.map(|entry| self.count_entry(&key, entry.inode, -1)).transpose()?;
             entry.map(|entry| self.count_entry(&key, entry.inode, 1)).transpose()?;
+            // Another shard cannot mark this directory unless it is split, and learns late of a link.
+            let is_remote_file = |entry: Entry| {
+                entry.kind != FileKind::Directory && entry.inode.get_shard() != self.state.id
+            };
+            if entry.is_some_and(is_remote_file)
+                && (partition.shards.is_empty() || previous.is_locked)
+            {
+                self.mark_hard_links(directory)?;
+            }
         }
         let is_stored = |record: EntryRecord| record.entry.is_some() || record.is_locked;
         match (is_stored(previous), is_stored(record)) {
@@ -321,6 +330,7 @@ impl Applier<'_> {
     pub(super) fn remove_partition(&mut self, directory: InodeId) -> Result<()> {
         self.store.delete(build_partition_key(directory));
         self.state.dirty_partitions.remove(self.store, directory);
+        self.unmark_hard_links(directory)?;
         self.remove_tree(directory);
         self.revoke_lease(LeaseKey::Contents(directory));
         if directory.get_shard() == self.state.id {

@@ -227,6 +227,12 @@ impl Applier<'_> {
             // That item would shorten the retention after a later unlink.
             self.dequeue_unlinked_inode(target.inode, index)?;
         }
+        // The count of a name that is added later marks its directory.
+        if record.inode.link_count == 1 {
+            for (directory, _) in self.get_reader().read_name_counts(target.inode)? {
+                self.mark_hard_links(directory)?;
+            }
+        }
         record.inode.link_count += 1;
         record.inode.is_relinked = !self.is_format_1;
         self.update_inode(record);

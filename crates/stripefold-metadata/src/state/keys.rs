@@ -42,6 +42,7 @@ pub enum Prefix {
     OwnedLeases = 91,
     CapabilityKey = 160,
     Fences = 120,
+    LinkedDirectories = 215,
     Images = 100,
     OpenImages = 101,
     ImagePins = 102,

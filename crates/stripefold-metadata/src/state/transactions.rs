@@ -105,7 +105,10 @@ impl Execution<'_, '_> {
         if self.next_round == self.transaction.rounds.len() {
             let mut results = Vec::new();
             for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
-                if shard == self.get_local_shard() && !matches!(step, Step::FreezeTrees { .. }) {
+                // The leader walks a frozen tree, and waits for the revocations of a dropped link.
+                let needs_leader =
+                    matches!(step, Step::FreezeTrees { .. }) || self.transaction.is_link_drop();
+                if shard == self.get_local_shard() && !needs_leader {
                     results.push(self.applier.execute_step(step).map_err(Stop::Fatal)?);
                 } else {
                     self.transaction.outbox.push((shard, step));

@@ -134,3 +134,25 @@ fn creates_wait_for_a_slow_split_without_further_log_entries() {
         assert!((CREATE_COUNT..2 * CREATE_COUNT).contains(&entry_count), "{entry_count}");
     });
 }
+
+#[test]
+fn link_counts_are_exact_when_the_removal_of_a_tree_returns() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let cache = a.make_directory(ROOT, "cache").await.unwrap();
+        // The tree has the first or the second name, in the shard of the other one or not.
+        for index in 0..24 {
+            let tree = create_location(ROOT, format!("job-{index}"));
+            let root = a.make_node(&tree, FileKind::Directory).await.unwrap();
+            let directory = a.make_directory(root, "objects").await.unwrap();
+            let names = [cache, directory].map(|id| create_location(id, index.to_string()));
+            let inode = a.write_file(&names[index % 2], b"").await.unwrap();
+            a.link(inode, &names[1 - index % 2]).await.unwrap();
+            scenario.warm_name(&b.client, &names[0]).await;
+            a.remove_tree(&tree, &stripefold_protocol::UserCredentials::ROOT).await.unwrap();
+            for mount in [a, b] {
+                assert_eq!(mount.client.get_attributes(inode).await.unwrap().inode.link_count, 1);
+            }
+        }
+    });
+}

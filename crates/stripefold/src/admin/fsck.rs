@@ -5,13 +5,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use stripefold_client::{ReferenceAudit, audit_references};
+use stripefold_client::{ReferenceAudit, audit_references, wait_for_removals};
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
@@ -26,8 +25,6 @@ use super::usage_check::{UsageCheck, is_usage_counted};
 use super::{call_leader, create_progress_bar};
 
 const PASS_COUNT: usize = 3;
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(600);
-const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONCURRENT_DIRECTORY_COUNT: usize = 16;
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 
@@ -69,7 +66,8 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
     let (mut errors, totals) = run_pass(reader, true).await?;
     for _ in 1..PASS_COUNT {
         if !errors.is_empty() {
-            wait_for_removals(reader).await?;
+            // The inodes of a removed tree have links and no reachable name until they are deleted.
+            wait_for_removals(reader.cluster).await?;
             tokio::time::sleep(MAX_USAGE_DELAY / (PASS_COUNT as u32 - 1)).await;
             errors = &errors & &run_pass(reader, false).await?.0;
         }
@@ -91,20 +89,6 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
         errors.is_empty() && unreadable_count == 0 && !totals.has_unreadable_image,
         "the file system is damaged"
     );
-    Ok(())
-}
-
-/// The inodes of a removed tree have links and no reachable name until they are deleted.
-async fn wait_for_removals(reader: &ClusterReader<'_>) -> Result<()> {
-    let (cluster, runtime) = (reader.cluster, reader.cluster.get_runtime());
-    let deadline = runtime.now() + REMOVAL_TIMEOUT;
-    for shard in (0..cluster.get_map().shard_count).map(ShardId) {
-        let request = GetShardStatistics { shard };
-        while call_leader(cluster, shard, &request).await?.pending_removal_count > 0 {
-            ensure!(runtime.now() < deadline, "shard {shard} is still deleting removed trees");
-            runtime.sleep(REMOVAL_POLL_INTERVAL).await;
-        }
-    }
     Ok(())
 }
 

@@ -22,13 +22,15 @@ pub enum RemovalCheck {
     Entries { directory: InodeId, rules: AccessRules, start_hash: u64 },
     /// The inode has a name in another user's sticky directory.
     Owner(InodeId),
+    /// Tells the coordinator that a file of the tree can have further names.
+    HardLinks,
 }
 
 impl RemovalCheck {
     pub fn get_directory(&self) -> Option<InodeId> {
         match self {
             Self::Directory(directory) | Self::Entries { directory, .. } => Some(*directory),
-            Self::Owner(_) => None,
+            Self::Owner(_) | Self::HardLinks => None,
         }
     }
 }
@@ -59,6 +61,7 @@ pub struct WalkPage {
     pub leased_items: Vec<WalkItem>,
     /// These need another step.
     pub unfenced_checks: Vec<(ShardId, RemovalCheck)>,
+    pub has_hard_links: bool,
 }
 
 /// For a directory with entries. Returns true if `user` also has to own those.
@@ -99,6 +102,7 @@ impl Reader<'_> {
                 }
                 (id, inode.get_access_rules(), 0)
             }
+            RemovalCheck::HardLinks => return Ok(()),
             RemovalCheck::Owner(id) => {
                 let is_owner = self.read_inode(id)?.is_none_or(|inode| user.is_owner(inode.uid));
                 return is_owner.then_some(()).ok_or(Errno::NotPermitted.into());
@@ -112,6 +116,9 @@ impl Reader<'_> {
         if partition.locked_entry_count > 0 || partition.status != PartitionStatus::Open {
             return Err(Error::Conflict);
         }
+        let source = self.find_lazy_directory(directory)?;
+        page.has_hard_links |= self.can_have_hard_links(directory)?
+            || source.as_ref().is_some_and(|source| source.directory.has_external_links);
         let build_check =
             |start_hash| RemovalCheck::Entries { directory, rules: rules.clone(), start_hash };
         if matches!(item.check, RemovalCheck::Directory(_)) && !item.is_repetition {
@@ -129,9 +136,8 @@ impl Reader<'_> {
         if subdirectory_count == 0 && !should_check_owners {
             return Ok(());
         }
-        if let Some(source) = partition.is_lazy.then(|| self.find_image_source(directory)) {
-            let summary = source?.filter(|_| !should_check_owners).map(|source| source.directory);
-            let is_removable = summary.is_some_and(|summary| is_removable_by(&summary, user));
+        if let Some(source) = source {
+            let is_removable = !should_check_owners && is_removable_by(&source.directory, user);
             return is_removable.then_some(()).ok_or(Error::LazyDirectory(directory));
         }
         let start_key = build_key(Prefix::Entry, &[directory.0, start_hash], &[]);

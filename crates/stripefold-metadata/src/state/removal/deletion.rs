@@ -28,7 +28,7 @@ impl ShardState {
         )
     }
 
-    /// The transactions that drop links of deleted names in other shards.
+    /// The transactions that drop the links of files that are in other shards or have further names.
     pub fn count_link_drops(&self) -> usize {
         self.transactions.values().filter(|transaction| transaction.is_link_drop()).count()
     }
@@ -37,7 +37,7 @@ impl ShardState {
 impl Applier<'_> {
     /// Keeps its progress when it fails with `LazyDirectory`: hard links have to be counted first.
     pub(in crate::state) fn delete_detached_names(&mut self, end: Bound<InodeId>) -> Result<()> {
-        let (mut remaining_count, mut remote_files) = (ENTRY_NAME_COUNT, Vec::new());
+        let (mut remaining_count, mut linked_files) = (ENTRY_NAME_COUNT, Vec::new());
         let mut result = Ok(());
         while remaining_count > 0 && result.is_ok() {
             let Some(position) = self.state.list_detached_directories(end).next() else { break };
@@ -45,14 +45,14 @@ impl Applier<'_> {
             let count = match partition.is_lazy {
                 true => self.discard_lazy_entries(position.0, remaining_count),
                 false => {
-                    Ok(self.delete_names(position, remaining_count, &mut remote_files)?.max(1))
+                    Ok(self.delete_names(position, remaining_count, &mut linked_files)?.max(1))
                 }
             };
             result = separate_fatal_error(count)?.map(|count| remaining_count -= count);
         }
         self.lease_keys.clear();
-        if !remote_files.is_empty() {
-            self.start_transaction(None, Workflow::DropLinks(remote_files))?;
+        if !linked_files.is_empty() {
+            self.start_transaction(None, Workflow::DropLinks(linked_files))?;
         }
         result
     }
@@ -62,7 +62,7 @@ impl Applier<'_> {
         &mut self,
         (directory, start_hash): (InodeId, u64),
         max_count: usize,
-        remote_files: &mut Vec<InodeId>,
+        linked_files: &mut Vec<InodeId>,
     ) -> Result<usize> {
         let (start_key, mut names) =
             (build_key(Prefix::Entry, &[directory.0, start_hash], &[]), Vec::new());
@@ -76,8 +76,10 @@ impl Applier<'_> {
                 (FileKind::Directory, true) => self.detach_trees([entry.inode]),
                 // It has had a fence in its own shard since the freeze.
                 (FileKind::Directory, false) => {}
-                (_, true) => self.drop_link(entry.inode)?,
-                (_, false) => remote_files.push(entry.inode),
+                (_, true) if self.get_reader().get_inode(entry.inode)?.inode.link_count <= 1 => {
+                    self.drop_link(entry.inode)?
+                }
+                _ => linked_files.push(entry.inode),
             }
         }
         if let Some((name, _)) = names.get(max_count - 1) {

@@ -5,6 +5,7 @@
 
 mod checks;
 mod deletion;
+mod hard_links;
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,7 @@ pub enum Fence {
 
 impl Execution<'_, '_> {
     /// Freezes and checks the tree of `root`, whose entry is locked. Returns the steps that detach it.
+    /// They change the inode of `root` if the tree can have hard links, which tells the client.
     pub(super) fn freeze_tree(
         &mut self,
         root: InodeId,
@@ -40,7 +42,7 @@ impl Execution<'_, '_> {
     ) -> WorkflowResult<Vec<(ShardId, Step)>> {
         let mut checks = vec![(root.get_shard(), RemovalCheck::Directory(root))];
         let (mut fences, mut fence_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        let lock_step_count = self.undo_steps.len();
+        let (lock_step_count, mut has_hard_links) = (self.undo_steps.len(), false);
         let build_steps = |fences: &BTreeMap<ShardId, Vec<_>>, build_step: fn(_) -> Step| {
             Vec::from_iter(fences.iter().map(|(shard, ids)| (*shard, build_step(ids.clone()))))
         };
@@ -62,8 +64,13 @@ impl Execution<'_, '_> {
                     checks.extend(remaining);
                 }
             }
+            let is_finding = |(_, check): &mut (_, _)| matches!(check, RemovalCheck::HardLinks);
+            has_hard_links |= checks.extract_if(.., is_finding).count() > 0;
         }
-        Ok(build_steps(&fences, Step::DetachTrees))
+        let mut steps = build_steps(&fences, Step::DetachTrees);
+        let touch_step = Step::TouchInode { inode: root, new_parent: None };
+        steps.extend(has_hard_links.then_some((root.get_shard(), touch_step)));
+        Ok(steps)
     }
 }
 

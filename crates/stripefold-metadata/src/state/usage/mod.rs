@@ -226,6 +226,9 @@ impl Applier<'_> {
             account.name_count += change;
             return Ok(());
         }
+        if inode.link_count > 1 && change > 0 {
+            self.mark_hard_links(directory)?;
+        }
         let build_key = || build_name_count_key(inode.id, directory);
         let stored_count = match account.other_directory_count {
             0 => None,

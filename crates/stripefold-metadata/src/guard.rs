@@ -20,8 +20,8 @@ use crate::requests::{NamedInode, ReadCommittedInode};
 use crate::scope_routes::read_named_inode;
 use crate::state::MAX_DIRECTORY_DEPTH;
 
-/// For this long a directory stays accessible after it has left a scope.
-const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(1);
+/// A move of a cached directory waits for this long if a node does not confirm the invalidation.
+pub const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(1);
 const MAX_DIRECTORY_COUNT: usize = 65_536;
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,11 +30,17 @@ pub struct Guard {
     cluster: ClusterClient,
     /// Each with the time before it was read.
     directories: Mutex<FxHashMap<InodeId, (Arc<Inode>, Instant)>>,
+    invalidation_time: Mutex<Instant>,
 }
 
 impl Guard {
     pub fn new(shards: Weak<Shards>, cluster: ClusterClient) -> Self {
-        Self { shards, cluster, directories: Mutex::default() }
+        Self { shards, cluster, directories: Mutex::default(), invalidation_time: Mutex::default() }
+    }
+
+    pub fn invalidate_directories(&self) {
+        let mut time = self.invalidation_time.lock();
+        *time = self.cluster.get_runtime().now();
     }
 
     /// Fails only if the answer is unknown.
@@ -175,7 +181,9 @@ impl Guard {
     async fn find_inode(&self, id: InodeId, max_age: Duration) -> Result<Option<Arc<Inode>>> {
         let cached = self.directories.lock().get(&id).cloned();
         let now = self.cluster.get_runtime().now();
-        if let Some((directory, _)) = cached.filter(|(_, time)| now - *time < max_age) {
+        let is_valid =
+            |time: Instant| now - time < max_age && time > *self.invalidation_time.lock();
+        if let Some((directory, _)) = cached.filter(|(_, time)| is_valid(*time)) {
             return Ok(Some(directory));
         }
         let inode = self.read_inode(id).await?.map(|(inode, _)| Arc::new(inode));

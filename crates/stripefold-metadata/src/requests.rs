@@ -36,6 +36,11 @@ pub struct ReadCommittedInode {
 }
 define_request!(623, ReadCommittedInode => Option<NamedInode>, Role::NODE);
 
+/// Makes a metadata node forget the directories that it has read for the checks of scopes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InvalidateScopes;
+define_request!(1060, InvalidateScopes => (), Role::NODE);
+
 /// An inode with the result of [`stripefold_protocol::usage::GetNameCounts`].
 pub type NamedInode = (stripefold_protocol::Inode, Vec<(InodeId, i64)>);
 

@@ -11,7 +11,7 @@ use stripefold_rpc::{Authorizer, Router};
 
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::requests::{NamedInode, ReadCommittedInode};
+use crate::requests::{InvalidateScopes, NamedInode, ReadCommittedInode};
 use crate::state::Command;
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 16;
@@ -31,6 +31,11 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
             read_named_inode(&leader, inode).await
         }
     });
+    let guard = shards.guard.clone();
+    router.route(move |_, _: InvalidateScopes| {
+        guard.invalidate_directories();
+        async { Ok(()) }
+    });
     let permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODING_COUNT);
     let decoder = Arc::new((shards.pack_store.clone(), permits));
     router.route(move |_, DecodeStripeRange { stripe, range }| {
@@ -45,6 +50,7 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
 }
 
 pub async fn read_named_inode(leader: &Arc<Leader>, id: InodeId) -> Result<Option<NamedInode>> {
+    leader.record_scope_read(id);
     let query = leader.query(move |reader| {
         reader.read_inode(id)?.map(|inode| Ok((inode, reader.read_name_counts(id)?))).transpose()
     });

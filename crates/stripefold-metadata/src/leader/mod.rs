@@ -24,6 +24,7 @@ mod previews;
 mod quotas;
 mod recovery;
 mod removal;
+mod scope_reads;
 mod sessions;
 mod snapshot_charges;
 mod snapshot_schedules;
@@ -86,6 +87,7 @@ pub struct Leader {
     clock: Arc<NodeClock>,
     cold_read_permits: Arc<Semaphore>,
     pub guard: Arc<crate::guard::Guard>,
+    scope_reads: Mutex<scope_reads::ScopeReads>,
     pub disks: Arc<DiskSpaces>,
     timers: Mutex<SessionTimers>,
     /// The group that takes new accesses.
@@ -131,6 +133,7 @@ impl Leader {
             runtime: cluster.get_runtime().clone(),
             packing: Packing::new(node.pack_store.clone(), cluster.get_runtime().now()),
             usage_propagation: usage::Propagation::new(cluster.get_runtime().now()),
+            scope_reads: scope_reads::ScopeReads::new(cluster.get_runtime().now()).into(),
             image_reader: node.image_reader.clone(),
             materializations: Mutex::default(),
             staging_budget: node.staging_budget.clone(),

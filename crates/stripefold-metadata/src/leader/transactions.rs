@@ -11,6 +11,7 @@ use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
 use super::early_replies::preview_mutation;
+use super::scope_reads::list_moved_directories;
 use super::split_conflicts::find_routing_name;
 use super::{Leader, SHARD_CALL_TIMEOUT};
 use crate::requests::ExecuteStep;
@@ -72,6 +73,11 @@ impl Leader {
             reply = progress.map_or(Reply::Done, Reply::Progress);
         }
         let result = self.finish_reply(reply, cache).await?;
+        if let Ok(output) = &result {
+            for directory in list_moved_directories(&output.effects) {
+                Box::pin(self.invalidate_scopes(directory)).await;
+            }
+        }
         let has_space = self.disks.get_available_bytes() > 0;
         Ok(result.map(|output| Effects { has_space, ..output.effects }))
     }
@@ -81,12 +87,19 @@ impl Leader {
         request: ExecuteStep,
     ) -> Result<Result<StepOutput>> {
         let cache = request.cache;
+        let moved_directory = match request.step {
+            Step::TouchInode { inode, new_parent: Some(_) } => Some(inode),
+            _ => None,
+        };
         let walk = match &request.step {
             Step::FreezeTrees { checks, user } => Some((checks.clone(), user.clone().into())),
             _ => None,
         };
         let output =
             self.propose_after(request.observed_time, Command::ExecuteStep(request)).await?;
+        if let Some(directory) = moved_directory {
+            Box::pin(self.invalidate_scopes(directory)).await;
+        }
         let Some((checks, user)) = walk else {
             return self.finish_reply(output.reply, cache).await;
         };

@@ -63,3 +63,27 @@ fn a_subtree_scope_holds_across_restarts_relays_and_degraded_reads() {
         });
     }
 }
+
+#[test]
+fn directory_is_refused_as_soon_as_its_move_out_of_the_subtree_returns() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let owner = cluster.add_mount("owner").await;
+        let root = owner.make_directory(InodeId::ROOT, "tenant").await.unwrap();
+        let scope = Scope { root, ..Scope::UNRESTRICTED };
+        let machine = cluster.add_machine("tenant");
+        let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+        for index in 0..12 {
+            world.sleep(Duration::from_secs(3)).await;
+            let [source, target] =
+                [root, InodeId::ROOT].map(|id| create_location(id, index.to_string()));
+            let moved = tenant.make_directory(root, index.to_string()).await.unwrap();
+            let directory = owner.make_directory(moved, "nested").await.unwrap();
+            assert_eq!(tenant.lookup(&create_location(directory, "absent")).await, Ok(None));
+            owner.rename(&source, &target, RenameMode::Replace).await.unwrap();
+            let secret = create_location(directory, "secret");
+            owner.write_file(&secret, b"secret").await.unwrap();
+            assert_eq!(tenant.lookup(&secret).await, Err(Errno::AccessDenied.into()));
+        }
+    });
+}

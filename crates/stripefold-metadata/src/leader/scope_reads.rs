@@ -1,0 +1,78 @@
+//! A directory leaves a client's subtree when its move returns, although the guards of all nodes
+//! cache the parents of directories.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustc_hash::FxHashSet;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::Effects;
+use stripefold_protocol::{FileKind, InodeId, NodeKind};
+
+use super::Leader;
+use crate::guard::MAX_DIRECTORY_AGE;
+use crate::requests::InvalidateScopes;
+
+/// The inodes that guards have read, for at least `MAX_DIRECTORY_AGE`.
+#[derive(Default)]
+pub(super) struct ScopeReads {
+    generations: [FxHashSet<InodeId>; 2],
+    generation_end: Instant,
+    /// Until then a guard can have any directory from the previous leader.
+    inheritance_end: Instant,
+}
+
+impl ScopeReads {
+    pub fn new(now: Instant) -> Self {
+        Self { inheritance_end: now + MAX_DIRECTORY_AGE, ..Self::default() }
+    }
+
+    fn expire_reads(&mut self, now: Instant) {
+        if now >= self.generation_end {
+            self.generations = [Default::default(), std::mem::take(&mut self.generations[0])];
+            self.generation_end = now + MAX_DIRECTORY_AGE;
+        }
+    }
+
+    /// How long a guard can still use `directory`.
+    fn get_remaining_time(&mut self, directory: InodeId, now: Instant) -> Duration {
+        self.expire_reads(now);
+        let is_read = self.generations.iter().any(|ids| ids.contains(&directory));
+        if is_read { MAX_DIRECTORY_AGE } else { self.inheritance_end - now }
+    }
+}
+
+/// The directories to which a mutation has given another parent.
+pub(super) fn list_moved_directories(effects: &Effects) -> Vec<InodeId> {
+    let changes = &effects.entries;
+    let is_move = changes.iter().any(|change| change.directory != changes[0].directory);
+    let entries = changes.iter().filter_map(|change| change.entry);
+    let directories = entries.filter(|entry| is_move && entry.kind == FileKind::Directory);
+    directories.map(|entry| entry.inode).collect()
+}
+
+impl Leader {
+    /// Call it before a guard reads `inode`.
+    pub fn record_scope_read(&self, inode: InodeId) {
+        let mut reads = self.scope_reads.lock();
+        reads.expire_reads(self.runtime.now());
+        reads.generations[0].insert(inode);
+    }
+
+    /// Returns once no guard uses the previous parent of `directory`, if that is in this shard.
+    pub(super) async fn invalidate_scopes(&self, directory: InodeId) {
+        let now = self.runtime.now();
+        let timeout = self.scope_reads.lock().get_remaining_time(directory, now);
+        if timeout.is_zero() || directory.get_shard() != self.shard {
+            return;
+        }
+        let map = self.cluster.get_map();
+        let mut calls = Vec::new();
+        for (id, _) in map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Metadata) {
+            calls.push(self.cluster.call_node(*id, &InvalidateScopes, timeout));
+        }
+        if join_all(calls).await.iter().any(Result::is_err) {
+            self.runtime.sleep_until(now + timeout).await;
+        }
+    }
+}

@@ -8,6 +8,7 @@ use fuser::Request;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefold_client::RootAccess;
 use stripefold_coherence::{Change, ChangeOutcome, KernelId};
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
@@ -92,6 +93,8 @@ pub struct Call {
     /// The name that the reply resolves, if any.
     pub name: Option<Name>,
     pub change: Option<Change>,
+    /// For a call of root with a certificate that squashes it, its group and what it needs.
+    pub root_accesses: Option<(u32, Vec<(InodeId, RootAccess)>)>,
     /// `None` if the next process can repeat the request, so that a restart need not wait for it.
     pub gate: Option<Gate>,
     /// Set by a handler that has passed `gate` itself.
@@ -109,8 +112,10 @@ impl Call {
         let inode = adapter.coherence.get_inode_id(kernel_id);
         let (tracking, name, change) = Default::default();
         let (gate, permit) = (Some(Gate::Calls), None);
+        let is_squashed = request.uid() == Some(0) && adapter.client.get_scope().is_root_squashed;
         Self {
             adapter: adapter.clone(),
+            root_accesses: request.gid().filter(|_| is_squashed).map(|gid| (gid, Vec::new())),
             caller,
             opcode,
             inode,
@@ -127,14 +132,44 @@ impl Call {
         Self { gate, ..self }
     }
 
+    /// `list_accesses` gets the inode of the call, and is called only for a squashed root.
+    pub fn with_accesses<I: IntoIterator<Item = (InodeId, RootAccess)>>(
+        mut self,
+        list_accesses: impl FnOnce(InodeId) -> I,
+    ) -> Self {
+        if let Some((_, accesses)) = &mut self.root_accesses {
+            accesses.extend(list_accesses(self.inode));
+        }
+        self
+    }
+
+    pub fn with_access(self, access: RootAccess) -> Self {
+        self.with_accesses(|inode| [(inode, access)])
+    }
+
+    async fn check_root_accesses(&self) -> Result<()> {
+        let Some((gid, accesses)) = &self.root_accesses else { return Ok(()) };
+        for (inode, access) in accesses {
+            Box::pin(self.adapter.client.check_squashed_root(*gid, *inode, access)).await?;
+        }
+        Ok(())
+    }
+
     /// Keep the permit until the reply is sent.
-    async fn run_admitted<T>(&self, operation: impl Future<Output = T>) -> (T, Option<Permit>) {
+    async fn run_admitted<T>(
+        &self,
+        operation: impl Future<Output = Result<T>>,
+    ) -> (Result<T>, Option<Permit>) {
         let admission = self.adapter.invalidator.get_admission();
         let mut permit = match self.gate.filter(|_| self.permit.is_none()) {
             Some(gate) => Some(admission.acquire_permit(gate).await),
             None => None,
         };
-        let result = operation.await;
+        let result = async {
+            self.check_root_accesses().await?;
+            operation.await
+        }
+        .await;
         if self.gate.is_none() {
             permit = Some(admission.acquire_permit(Gate::Transfers).await);
         }

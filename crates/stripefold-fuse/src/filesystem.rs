@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::*;
-use stripefold_client::{self as client, DirectoryHandle, SeekTarget};
+use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget};
 use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, NewInode, XattrCondition};
-use stripefold_protocol::{InodeId, Name, SecurityXattr};
+use stripefold_protocol::{
+    EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SecurityXattr, WRITE_ACCESS,
+};
 
 use crate::adapter::Adapter;
 use crate::admission::Gate;
@@ -90,6 +92,21 @@ fn is_xattr_supported(name: &OsStr) -> bool {
     !name.as_bytes().starts_with(b"system.") || SecurityXattr::from_name(name.as_bytes()).is_some()
 }
 
+fn is_user_xattr(name: &OsStr) -> bool {
+    name.as_bytes().starts_with(b"user.")
+}
+
+fn to_open_access(flags: OpenFlags) -> RootAccess {
+    /// The kernel's `__FMODE_EXEC`.
+    const EXECUTION_FLAG: i32 = 0x20;
+    RootAccess::Mode(match flags.0 & libc::O_ACCMODE {
+        _ if flags.0 & EXECUTION_FLAG != 0 => EXECUTE_ACCESS,
+        libc::O_RDONLY => READ_ACCESS,
+        libc::O_WRONLY => WRITE_ACCESS,
+        _ => READ_ACCESS | WRITE_ACCESS,
+    })
+}
+
 impl RequestHandler {
     /// For a kernel model, whose session has one thread. The mounted directory is node 1.
     pub fn connect_kernel(
@@ -131,7 +148,7 @@ impl RequestHandler {
             Call { change, name: Some(name.clone()), ..self.begin(opcode, request, directory) };
         call.track_request();
         let directory = call.inode;
-        (call, directory)
+        (call.with_access(RootAccess::Entry(name.clone())), directory)
     }
 
     fn get_inode_id(&self, inode: INodeNo) -> InodeId {
@@ -189,6 +206,10 @@ impl RequestHandler {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (inode, name) = (call.inode, name.to_owned());
+        let call = call.with_access(match is_user_xattr(&name) {
+            true => RootAccess::Mode(WRITE_ACCESS),
+            false => RootAccess::Owner,
+        });
         respond!(call, reply, |adapter| {
             if should_clear_setgid {
                 adapter.clear_setgid_bit(inode).await?;
@@ -264,19 +285,21 @@ impl Filesystem for RequestHandler {
     }
 
     fn setattr(
-        &self, request: &Request, inode: INodeNo, fields: SetAttr, _: Option<FileHandle>,
+        &self, request: &Request, inode: INodeNo, fields: SetAttr, handle: Option<FileHandle>,
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
         let (changes, caller) = (to_attribute_changes(&fields), get_caller_ids(request));
         let id = self.get_inode_id(inode);
-        respond!(self.begin(Opcode::Setattr, request, inode), reply, |adapter| {
+        let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
+        let call = self.begin(Opcode::Setattr, request, inode).with_access(RootAccess::Attributes(changes));
+        respond!(call.with_accesses(|_| size_access), reply, |adapter| {
             let update = adapter.set_attributes(caller, id, fields.size, changes, should_clear_setid);
             update.await.map(ChangedAttributes)
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        respond!(self.begin(Opcode::Readlink, request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Readlink, request, inode).with_access(RootAccess::Mode(READ_ACCESS)), reply, |adapter| {
             adapter.client.read_link(to_id(inode)).await
         });
     }
@@ -312,6 +335,7 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Link, request, parent, &name);
+        let call = call.with_accesses(|_| [(to_id(inode), RootAccess::Mode(READ_ACCESS))]);
         respond!(call, reply, |adapter| adapter.client.link(to_id(inode), parent, &name).await);
     }
 
@@ -338,6 +362,7 @@ impl Filesystem for RequestHandler {
         let rename_target = Some(((self.0.invalidator.to_kernel_id(new_parent), new_name.clone()), mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
+        let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
         respond!(call, reply, |adapter| {
             adapter.rename([(parent, &name), (new_parent, &new_name)], mode).await
         });
@@ -360,7 +385,7 @@ impl Filesystem for RequestHandler {
     ) {
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
         let directory = self.get_inode_id(parent);
-        respond!(self.begin(Opcode::Tmpfile, request, parent), reply, |adapter| {
+        respond!(self.begin(Opcode::Tmpfile, request, parent).with_access(RootAccess::Mode(WRITE_ACCESS | EXECUTE_ACCESS)), reply, |adapter| {
             let (inode, file) = adapter.client.create_unlinked(directory, inode).await?;
             Ok((inode, adapter.describe_open_file(file, flags)?))
         });
@@ -369,7 +394,8 @@ impl Filesystem for RequestHandler {
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
         self.0.repeated_checks.end_check(request.pid());
-        respond!(self.begin(Opcode::Open, request, inode), reply, |adapter| adapter.open(to_id(inode), flags).await);
+        let call = self.begin(Opcode::Open, request, inode).with_access(to_open_access(flags));
+        respond!(call, reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
     fn read(
@@ -469,7 +495,7 @@ impl Filesystem for RequestHandler {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIR_ENTRY_BYTES);
         let id = self.get_inode_id(inode);
-        respond!(self.begin(Opcode::Readdir, request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Readdir, request, inode).with_access(RootAccess::Mode(READ_ACCESS)), reply, |adapter| {
             adapter.list_entries(id, handle, cookie, max_count).await
         });
     }
@@ -480,7 +506,7 @@ impl Filesystem for RequestHandler {
     ) {
         let handle = DirectoryHandle(handle.0);
         let max_count = reply.remaining_capacity().div_ceil(MIN_READDIRPLUS_ENTRY_BYTES);
-        let (mut call, id) = (self.begin(Opcode::Readdirplus, request, inode), self.get_inode_id(inode));
+        let (mut call, id) = (self.begin(Opcode::Readdirplus, request, inode).with_access(RootAccess::Mode(READ_ACCESS)), self.get_inode_id(inode));
         call.track_request();
         respond!(call, reply, |adapter| {
             adapter.list_entries_with_attributes(id, handle, cookie, max_count).await
@@ -547,7 +573,8 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
         let (thread_id, id, name) = (request.pid(), self.0.invalidator.to_kernel_id(inode), name.to_owned());
-        respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
+        let list_accesses = |inode| is_user_xattr(&name).then_some((inode, RootAccess::Mode(READ_ACCESS)));
+        respond!(self.begin(Opcode::Getxattr, request, inode).with_accesses(list_accesses), reply, |adapter| {
             let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });

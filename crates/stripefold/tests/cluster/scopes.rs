@@ -457,6 +457,34 @@ fn a_squashed_certificate_lacks_the_rights_of_root() {
         fs::set_permissions(get_path("inline"), Permissions::from_mode(0o666)),
         libc::EPERM,
     );
+    // The same tree now belongs to another user, whose rights the certificate has.
+    for (inode, mode) in
+        [(private, 0o600), (public, 0o644), (hidden, 0o666), (secret, 0o700), (tenant, 0o755)]
+    {
+        wait_until("no write lease conflicts", || {
+            unrestricted.send_operation(inode, build_chown(inode, 2001, mode)).is_ok()
+        });
+    }
+    assert!(fs::read(get_path("tenant/packed")).unwrap() == generate_bytes(1, PACKED_LENGTH));
+    for result in [
+        fs::read(get_path("tenant/striped")).map(drop),
+        fs::read(get_path("secret/packed")).map(drop),
+        fs::read_dir(get_path("secret"))
+            .and_then(|mut entries| entries.try_for_each(|entry| entry.map(drop))),
+        fs::write(get_path("tenant/packed"), ""),
+        fs::write(get_path("tenant/new"), ""),
+        fs::remove_file(get_path("tenant/packed")),
+        fs::rename(get_path("tenant/packed"), get_path("moved")),
+        fs::hard_link(get_path("secret/packed"), get_path("link")),
+    ] {
+        assert_errno(result, libc::EACCES);
+    }
+    assert_errno(
+        fs::set_permissions(get_path("secret"), Permissions::from_mode(0o777)),
+        libc::EPERM,
+    );
+    assert_errno(fs::rename(get_path("secret"), get_path("moved")), libc::EPERM);
+
     fs::create_dir(get_path("own")).unwrap();
     fs::write(get_path("own/file"), "text").unwrap();
     assert_errno(chown(get_path("own/file"), Some(0), None), libc::EPERM);

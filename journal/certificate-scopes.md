@@ -49,3 +49,8 @@ of 0. A renewal with a new id would end every session, and so the locks of runni
 ## Reasons for smaller rules
 
 - A request for an absent inode is refused, because the inode can be created before the handler runs.
+- Checks cached parents for 1 s, in which a client read files that were created after their directory had left its
+  subtree. Without the cache each request would ask the shards of all ancestors, and a delay of each move would cost
+  tenants 1 s per `mv`. So a move invalidates the caches, but only if a check has just read that directory.
+- A squashed root's lookups are not refused. The kernel answers cached ones itself, and an error makes it drop the
+  dentry, which can be another user's working directory. The ancestors are checked at the open or change instead.

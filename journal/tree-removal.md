@@ -23,3 +23,16 @@ Wall time of the command, with 7 to 30 ms for its process start, on 32 cores wit
 
 `rmdir` refuses only a mount point of the caller's namespace, and detaches the others. Here the next lookup of the name detaches them. Making that
 lookup in the command took 70 to 340 ms, because the kernel frees all cached dentries of the tree in it.
+
+## Link counts
+
+A file outside the tree kept its old `st_nlink` until the background deletion reached its other name.
+
+| Option, of which only the last was built | Verdict |
+|---|---|
+| Always wait for the deletion | 58 s instead of 218 ms for the largest tree above |
+| Read every file's inode in the walk | The freeze would grow with the files instead of the directories |
+| Mark directories when a link is made, and wait only for trees with a mark | Chosen |
+
+The mark is never cleared, and a file that is moved in from another shard sets it too. One case escapes: a file with
+several links that is moved from another shard into a split directory within the delay of the name counts.

@@ -21,7 +21,40 @@ Comparing with the delayed usage alone overshoots by rate times delay, which is 
 
 - Unspent credit was kept across renewals. Four waiting writers each kept a part of the last block, and the simulator filled 999 of 1,000 blocks.
 - The client reported the credit that it returned. But the mount drops and repeats a write that has to wait, so replies are lost routinely, and their credit stayed outstanding. Writing 99 MiB into a quota of 100 MiB that was just emptied took 5.1 s. Reporting what was spent made it 0.6 to 0.7 s.
-- The first write of an open file needed the shards of all its ancestors, and failed in a partition that it had survived before. It now proceeds after 1 s.
+- The first write of an open file needed the shards of all its ancestors, and failed in a partition that it had survived before. Proceeding after 1 s, or 5 s for a create, skipped the quota. Now only an ancestor that the mount has read before may be unavailable.
+
+### False refusals
+
+A mount waited for the usage to fall only after its own removals, so a clone failed right after another mount had made room.
+
+| Option | Result |
+|---|---|
+| Always wait 3 s before a refusal | Not built: copying 1,000 files into a full quota would take 50 minutes |
+| Wait only before the first refusal | Not built: wrong in the usual case of a refusal, a cleanup elsewhere and a retry |
+| **Ask all shards whether a decrease is on its way** | The wait remains only while some shard has one. The leader shares a poll among callers and sends at most 2,000 requests per second |
+
+A shard that has just delivered a decrease must not count as idle, since the receiver can have answered before the delivery.
+
+An overwrite was charged as if all holes of the file were in its range. That bound is still tried first, because the exact number can cost a commit and a request.
+
+## Snapshots
+
+Snapshots counted in full under `/.snapshots` and nowhere else. A user with 40 MiB filled a cluster, and seven snapshots of an unchanged 30 MiB exceeded a root quota of 200 MiB.
+
+| Option | Result |
+|---|---|
+| Count each in full at its source | Not built: 24 hourly snapshots of an idle tree would need 25 times its size |
+| Compare each with the next one | Not built: misses the newest one, and so a loop that removes each source |
+| Scan all holds periodically | Not built: the cost grows with the data, even without a change |
+| **Sum the snapshots' holds per stripe, and compare with its reference count** | One more read when the count of a shared stripe changes. Charges start in the background, so the same code counts the snapshots of 0.2.0 and recounts after a repair |
+
+Three things keep a count above the holds of existing snapshots, or fail to:
+
+- A removed file keeps its references for `garbage_retention`, so a loop of write, snapshot and remove would be free for 60 s. Hence the second total, of all held stripes, which only refuses snapshots. It leaves out packs, or 1,000 small files could count as 4 GiB.
+- A clone refers to the stripes of other shards without counting them. So an image with a second pin retains nothing.
+- A snapshot's own materialized files count in their shard. The first version missed that, and its test passed on the default seed and failed on 13 of the next 22.
+
+A clone or import still keeps its whole image while one of its files remains, and only that file is charged.
 
 ## Shared extents
 

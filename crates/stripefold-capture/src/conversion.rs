@@ -40,8 +40,14 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
         let ancestor_keys = &path_keys[..path_keys.len() - 1];
         let root =
             self.read_permitted_inodes(&path_keys[..1], ancestor_keys, user).await?.remove(0);
-        let mut encoder = ImageEncoder::new(names, path_keys[0], |key| self.is_directory(key))?;
-        let (keys, mut parts) = (encoder.list_keys(), Vec::new());
+        let (root_key, directory_keys) = (path_keys[0], self.list_directory_keys());
+        let create_encoder = move || {
+            let encoder =
+                ImageEncoder::new(names, root_key, |key| Ok(directory_keys.contains(&key)));
+            encoder.map(|encoder| (encoder.list_keys(), encoder))
+        };
+        let ((keys, mut encoder), mut parts) =
+            (runtime.run_blocking(create_encoder).await?, Vec::new());
         // Each hard link repeats its inode.
         check_record_bytes(keys.iter().map(|key| self.get_encoded_length(*key)).sum())?;
         let mut remaining_keys = &keys[..];

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_protocol::image::{
     ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
 };
@@ -281,7 +281,15 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         Ok(())
     }
 
-    pub fn is_directory(&self, key: u64) -> Result<bool> {
+    pub fn list_directory_keys(&self) -> FxHashSet<u64> {
+        self.inodes
+            .iter()
+            .filter(|(_, location)| location.is_directory)
+            .map(|(key, _)| *key)
+            .collect()
+    }
+
+    fn is_directory(&self, key: u64) -> Result<bool> {
         Ok(self.inodes.get(&key).ok_or(Errno::NotFound)?.is_directory)
     }
 

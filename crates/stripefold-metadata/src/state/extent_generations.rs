@@ -178,6 +178,7 @@ impl Applier<'_> {
                 extents.len() < budget
             })?;
             budget -= extents.len();
+            self.remove_snapshot_extents(range.inode, &extents)?;
             let (mut references, mut start, mut byte_count) = (ReferenceChanges::default(), 0, 0);
             for extent in &extents {
                 (start, byte_count) = (extent.get_end(), byte_count + extent.data.get_length());

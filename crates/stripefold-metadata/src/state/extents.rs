@@ -71,6 +71,10 @@ impl Applier<'_> {
             rows.push(row);
             true
         })?;
+        // A repair can turn a snapshot into a clone.
+        if record.inode.is_from_image {
+            self.remove_snapshot_extents(record.inode.id, rows.iter().map(|row| &row.extent))?;
+        }
         self.remove_rows(record, rows, start..end, references);
         Ok(())
     }

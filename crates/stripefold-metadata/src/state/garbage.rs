@@ -196,6 +196,9 @@ impl Applier<'_> {
         if record.inode.has_xattrs {
             self.store.delete(build_xattrs_key(id));
         }
+        if record.inode.is_from_image {
+            self.remove_snapshot_extents(id, record.inode.extents.iter().flatten())?;
+        }
         match &record.inode.extents {
             Some(extents) => extents.iter().for_each(|extent| references.add_extent(extent, -1)),
             None => self.enqueue_extents(record.list_extent_ranges(0, u64::MAX)),

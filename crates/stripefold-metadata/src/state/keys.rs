@@ -62,6 +62,8 @@ pub enum Prefix {
     ChargedImages = 208,
     ChargedStripes = 209,
     SnapshotTotals = 210,
+    SnapshotExtents = 211,
+    SnapshotExtentBytes = 212,
     AccessBatches = 170,
     Copies = 135,
     SessionClients = 190,

@@ -164,6 +164,7 @@ pub(super) struct Materializer<'a, 'b> {
     unused_ids: Range<u64>,
     inode_count: u64,
     references: ReferenceChanges,
+    snapshot_extents: Vec<(InodeId, Extent)>,
 }
 
 impl<'a, 'b> Materializer<'a, 'b> {
@@ -176,13 +177,25 @@ impl<'a, 'b> Materializer<'a, 'b> {
     ) -> Self {
         let batch = InodeBatch { attachment: pin, index: applier.index };
         let references = ReferenceChanges::default();
-        Self { applier, batch, attachment, private_tree, unused_ids, inode_count: 0, references }
+        Self {
+            applier,
+            batch,
+            attachment,
+            private_tree,
+            unused_ids,
+            inode_count: 0,
+            references,
+            snapshot_extents: Vec::new(),
+        }
     }
 
     pub fn finish(self) -> Result<()> {
         if self.inode_count > 0 {
             self.applier.state.header.inode_count += self.inode_count;
             self.applier.insert_inode_batch(self.batch, self.inode_count);
+        }
+        for (inode, extent) in &self.snapshot_extents {
+            self.applier.add_snapshot_extent(*inode, extent)?;
         }
         self.applier.apply_references(self.references, GarbageQueue::RetainedStripes)
     }
@@ -331,6 +344,8 @@ impl<'a, 'b> Materializer<'a, 'b> {
 
     fn insert_extents(&mut self, record: &mut InodeRecord, extents: Vec<Extent>) {
         for extent in extents {
+            self.snapshot_extents
+                .extend(record.inode.is_read_only.then(|| (record.inode.id, extent.clone())));
             let row = VersionedExtent { extent, version: self.batch.index };
             self.applier.insert_extent(record, row, &mut self.references);
         }

@@ -34,7 +34,7 @@ pub struct ImageEncoder<N> {
     names: N,
     /// A record contains the summary of its subdirectory, so the last directory is encoded first.
     order: Vec<OrderedDirectory>,
-    /// The number of a file's names, and the first and last index of their directories.
+    /// For a file with several names, their number, and the first and last index of their directories.
     links: FxHashMap<u64, (u32, (u32, u32))>,
     /// The rest of the last directory of `order`, and its summary so far.
     remaining_entries: std::vec::IntoIter<(u64, Name)>,
@@ -56,7 +56,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         if !is_directory(root_key)? {
             return Err(Errno::NotDirectory.into());
         }
-        let (mut order, mut links) = (Vec::new(), FxHashMap::default());
+        let (mut order, mut file_names) = (Vec::new(), Vec::new());
         let mut visited_keys = FxHashSet::default();
         let mut stack = vec![(root_key, 0)];
         while let Some((key, parent_index)) = stack.pop() {
@@ -67,15 +67,17 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             let link_indexes = (index, index);
             order.push(OrderedDirectory { key, parent_index, last_index: index, link_indexes });
             for (key, _) in names.borrow().iterate_entries(key) {
-                if is_directory(key)? {
-                    stack.push((key, index));
-                    continue;
-                }
-                let (link_count, (_, last_index)) = links.entry(key).or_insert((0, link_indexes));
-                (*link_count, *last_index) = (*link_count + 1, index);
-                if *link_count > MAX_LINK_COUNT {
-                    return Err(Errno::TooManyLinks.into());
-                }
+                if is_directory(key)? { &mut stack } else { &mut file_names }.push((key, index));
+            }
+        }
+        file_names.sort_unstable();
+        let mut links = FxHashMap::default();
+        for group in file_names.chunk_by(|left, right| left.0 == right.0) {
+            if group.len() > MAX_LINK_COUNT as usize {
+                return Err(Errno::TooManyLinks.into());
+            }
+            if let [(key, first_index), .., (_, last_index)] = *group {
+                links.insert(key, (group.len() as u32, (first_index, last_index)));
             }
         }
         let (remaining_entries, directory, summaries, taken_length, content, stripes) =
@@ -107,8 +109,10 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         self.finish_complete_directories();
         let (key, name) = self.remaining_entries.next().expect("each inode has a listed key");
         let target = match self.links.get(&key) {
-            None => ImageTarget::Directory(self.summaries.remove(&key).unwrap_or_default()),
-            Some((1, _)) => ImageTarget::File,
+            None if inode.kind == FileKind::Directory => {
+                ImageTarget::Directory(self.summaries.remove(&key).unwrap_or_default())
+            }
+            None => ImageTarget::File,
             Some(&(link_count, indexes)) => {
                 let ordered = self.order.last_mut().expect("an entry has a directory");
                 ordered.link_indexes = merge_bounds(ordered.link_indexes, indexes);

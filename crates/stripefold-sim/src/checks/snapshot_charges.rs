@@ -7,7 +7,7 @@ use stripefold_protocol::InodeId;
 use stripefold_protocol::image::{ReferenceRow, ScanReferences};
 use stripefold_protocol::usage::{QuotaUsage, Usage};
 
-use super::list_shards;
+use super::{list_shards, scan_inodes};
 use crate::{SimulatedCluster, SimulatedMount, create_location};
 
 async fn scan_references(cluster: &SimulatedCluster) -> anyhow::Result<Vec<ReferenceRow>> {
@@ -28,7 +28,7 @@ async fn scan_references(cluster: &SimulatedCluster) -> anyhow::Result<Vec<Refer
     Ok(rows)
 }
 
-/// Recomputes the root directory's [`QuotaUsage`] from the holds, pins and reference counts.
+/// Recomputes the root directory's [`QuotaUsage`] from the holds, pins and extents.
 pub async fn check_snapshot_charges(
     cluster: &SimulatedCluster,
     mount: &SimulatedMount,
@@ -39,8 +39,11 @@ pub async fn check_snapshot_charges(
         let tree = mount.client.find_image_tree(root.context("a snapshot has no entry")?).await?;
         snapshot_images.insert(tree.context("a snapshot has no image")?.image);
     }
-    let (mut pin_counts, mut holders, mut reference_counts) =
-        (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let inodes = scan_inodes(cluster).await?.into_iter();
+    let snapshot_inodes =
+        BTreeSet::from_iter(inodes.filter(|inode| inode.is_read_only).map(|inode| inode.id));
+    let (mut pin_counts, mut holders, mut live_stripes) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
     for row in scan_references(cluster).await? {
         match row {
             ReferenceRow::Pin(image, _) => *pin_counts.entry(image).or_insert(0) += 1,
@@ -48,7 +51,10 @@ pub async fn check_snapshot_charges(
                 .entry((stripe.id, u64::from(stripe.length)))
                 .or_insert(Vec::new())
                 .push(image),
-            ReferenceRow::StripeCount(id, Some(count)) => _ = reference_counts.insert(id, count),
+            ReferenceRow::Hold(_, stripe) => _ = live_stripes.insert(stripe.id),
+            ReferenceRow::Extent { inode, stripe, .. } if !snapshot_inodes.contains(&inode) => {
+                _ = live_stripes.insert(stripe)
+            }
             _ => {}
         }
     }
@@ -59,7 +65,7 @@ pub async fn check_snapshot_charges(
     }
     for ((id, length), images) in holders {
         let is_retained = images.iter().all(|image| pin_counts.get(image) == Some(&1))
-            && reference_counts.get(&id) == Some(&(images.len() as u64 * length));
+            && !live_stripes.contains(&id);
         expected.retained_bytes += if is_retained { length } else { 0 };
         expected.held_bytes += if id.is_pack() { 0 } else { length };
     }

@@ -91,8 +91,9 @@ fn each_stripe_that_only_snapshots_use_counts_once_for_each_ancestor() {
         };
         write_output(a, job).await.unwrap();
         let mut snapshots = Vec::new();
-        for name in ["0", "1", "2", "3", "4"] {
-            snapshots.push(create_snapshot(a, name).await.unwrap());
+        // `check_namespace` materializes them, and some are in the shard of the stripe.
+        for index in 0..16 {
+            snapshots.push(create_snapshot(a, &index.to_string()).await.unwrap());
         }
         assert_retained_files(0).await;
 

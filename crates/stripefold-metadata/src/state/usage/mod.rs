@@ -8,6 +8,7 @@ mod propagation;
 mod queries;
 mod retention;
 mod snapshot_charges;
+mod snapshot_extents;
 #[cfg(test)]
 mod tests;
 

@@ -1,7 +1,7 @@
 //! Counts this shard's stripes that snapshots hold, for the directories of the snapshots' sources.
 //!
 //! A hold counts as a reference to every byte, so a stripe is *retained* by snapshots alone if its
-//! reference count is its length times the number of their holds.
+//! reference count, without their own files, is its length times the number of their holds.
 
 use std::collections::BTreeMap;
 
@@ -59,11 +59,6 @@ impl ChargedStripe {
         }
         self.directory_hold_counts.retain(|_, count| *count != 0);
         self.snapshot_only_hold_count += sign * i64::from(charge.is_snapshot_only);
-    }
-
-    fn update_retention(&mut self, stripe: Stripe, reference_count: u64) {
-        self.is_retained =
-            reference_count as i64 == self.snapshot_only_hold_count * i64::from(stripe.length);
     }
 }
 
@@ -129,10 +124,9 @@ impl Applier<'_> {
         })?;
         for stripe in stripes {
             let reference_count = self.get_reader().read_reference_count(stripe.id)?;
-            self.change_charged_stripe(stripe, |record| {
+            self.change_charged_stripe(stripe, Some(reference_count), |record| {
                 record.add_charge(&previous_charge, -1);
                 record.add_charge(&row.hold_charge, 1);
-                record.update_retention(stripe, reference_count);
             })?;
         }
         self.store.put(build_encoded_key(Prefix::ChargedImages, charge.image), encode(&row));
@@ -153,7 +147,7 @@ impl Applier<'_> {
         for (key, stripe) in holds {
             let remainder = row.remainder.as_ref().filter(|(start, _)| key >= start);
             let charge = remainder.map_or(&row.hold_charge, |(_, previous_charge)| previous_charge);
-            self.change_charged_stripe(*stripe, |record| record.add_charge(charge, -1))?;
+            self.change_charged_stripe(*stripe, None, |record| record.add_charge(charge, -1))?;
         }
         if is_last_batch {
             self.store.delete(build_encoded_key(Prefix::ChargedImages, image));
@@ -172,18 +166,24 @@ impl Applier<'_> {
         if previous_count.min(count) < stripe.length.into() {
             return Ok(());
         }
-        self.change_charged_stripe(stripe, |record| record.update_retention(stripe, count))
+        self.change_charged_stripe(stripe, Some(count), |_| {})
     }
 
     fn change_charged_stripe(
         &mut self,
         stripe: Stripe,
+        reference_count: Option<u64>,
         change: impl FnOnce(&mut ChargedStripe),
     ) -> Result<()> {
         let key = build_encoded_key(Prefix::ChargedStripes, stripe.id);
         let previous: ChargedStripe = self.get_reader().store.get_record(&key)?.unwrap_or_default();
         let mut record = previous.clone();
         change(&mut record);
+        if let Some(count) = reference_count.filter(|_| record != ChargedStripe::default()) {
+            let extent_bytes = self.get_reader().read_snapshot_extent_bytes(stripe.id)?;
+            record.is_retained = count as i64
+                == extent_bytes + record.snapshot_only_hold_count * i64::from(stripe.length);
+        }
         if record == previous {
             return Ok(());
         }

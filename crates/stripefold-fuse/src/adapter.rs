@@ -11,7 +11,7 @@ use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply,
 };
 use stripefold_coherence::{Coherence, Location, Notifications, Request};
-use stripefold_protocol::metadata::{AttributeChanges, NewInode, RenameMode};
+use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
     Capability, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
 };
@@ -27,7 +27,7 @@ use crate::invalidation::Invalidator;
 use crate::kernel::Host;
 use crate::locks::MountFiles;
 use crate::permissions::RepeatedChecks;
-use crate::procfs::{CHOWN_CALLS, ProcessTable};
+use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
@@ -54,9 +54,6 @@ pub struct Adapter {
     pub request_count: Counter,
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
-    /// A Bloom filter of the inodes that were reported with a setuid or setgid bit. Every write of
-    /// an unprivileged process asks to clear them, and must not cost a fetch of the mode.
-    pub setid_filter: InodeFilter,
     pub acls: ReportedAcls,
     pub repeated_checks: RepeatedChecks,
     pub overlay_directories: InodeFilter,
@@ -65,10 +62,6 @@ pub struct Adapter {
 
 /// A request's thread id, with its user and group id unless the mount is id-mapped.
 pub type CallerIds = (u32, Option<(u32, u32)>);
-
-fn has_setid_bits(inode: &Inode) -> bool {
-    inode.mode & 0o6000 != 0 && inode.kind != FileKind::Directory
-}
 
 fn get_required_access(flags: OpenFlags) -> u16 {
     match flags.acc_mode() {
@@ -106,7 +99,6 @@ impl Adapter {
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
-            setid_filter: InodeFilter::default(),
             acls: ReportedAcls::default(),
             repeated_checks: RepeatedChecks::default(),
             overlay_directories: InodeFilter::default(),
@@ -119,41 +111,7 @@ impl Adapter {
     /// All attributes that the kernel receives pass through here.
     pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
         self.acls.record_inode(inode, false);
-        if has_setid_bits(inode) {
-            self.setid_filter.insert(inode.id);
-        }
         to_attributes(inode)
-    }
-
-    /// The mode after a write, truncation or change of owner, if that differs.
-    async fn fetch_unprivileged_mode(
-        &self,
-        (thread_id, ids): CallerIds,
-        inode: InodeId,
-    ) -> Result<Option<u16>> {
-        if !self.setid_filter.may_contain(inode) {
-            return Ok(None);
-        }
-        let inode = self.client.get_attributes(inode).await?.inode;
-        if !has_setid_bits(&inode) {
-            return Ok(None);
-        }
-        let is_outside_group = |(uid, gid)| {
-            let user = self.processes.read_credentials(thread_id, uid, gid);
-            user.is_in_group(inode.gid) == Some(false) && !user.has_capability(Capability::Fsetid)
-        };
-        let clears_setgid = inode.mode & 0o010 != 0 || ids.is_some_and(is_outside_group);
-        let mode = inode.mode & !if clears_setgid { 0o6000 } else { 0o4000 };
-        Ok((mode != inode.mode).then_some(mode))
-    }
-
-    pub async fn clear_setid_bits(&self, caller: CallerIds, inode: InodeId) -> Result<()> {
-        if let mode @ Some(_) = self.fetch_unprivileged_mode(caller, inode).await? {
-            let changes = AttributeChanges { mode, ..Default::default() };
-            self.client.set_attributes(inode, None, changes).await?;
-            self.invalidator.drop_attributes(inode)?;
-        }
-        Ok(())
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
@@ -166,40 +124,6 @@ impl Adapter {
                 self.client.get_needed_attributes(inode, needs_times).await
             }
         }
-    }
-
-    pub async fn set_attributes(
-        &self,
-        (thread_id, ids): CallerIds,
-        inode: InodeId,
-        size: Option<u64>,
-        mut changes: AttributeChanges,
-        should_clear_setid: bool,
-    ) -> Result<AttributeReply> {
-        let is_empty = size.is_none() && changes == AttributeChanges::default();
-        if (should_clear_setid || is_empty) && changes.mode.is_none() {
-            changes.mode = self.fetch_unprivileged_mode((thread_id, ids), inode).await?;
-        }
-        // `chown(-1, -1)` sends no fields, and the kernel checks no permission for it. The same
-        // request precedes a change of data that removes setid bits or only a file capability.
-        if let Some((uid, gid)) = ids.filter(|_| is_empty && changes.mode.is_some()) {
-            let user = self.processes.read_credentials(thread_id, uid, gid);
-            if !self
-                .processes
-                .is_in_system_call(self.client.get_runtime(), thread_id, CHOWN_CALLS)
-                .await
-            {
-                changes.mode.take_if(|_| user.has_capability(Capability::Fsetid));
-            } else if !user.is_owner(self.client.get_attributes(inode).await?.inode.uid) {
-                return Err(Errno::NotPermitted.into());
-            }
-        }
-        if size.is_none() && changes.mtime.is_some() {
-            // A later write-back would replace the mtime.
-            self.write_back_mappings(inode).await?;
-        }
-        let reply = self.client.set_attributes(inode, size, changes).await;
-        reply.inspect(|reply| self.client.record_kernel_permissions(&reply.inode))
     }
 
     pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {

@@ -10,13 +10,14 @@ use stripefold_client::{
 };
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
-use crate::adapter::Adapter;
+use crate::adapter::{Adapter, CallerIds};
+use crate::privileges::is_root;
 use crate::response::OpenedFile;
 
 /// A WRITE request without its bytes.
 #[derive(Clone, Copy)]
 pub struct WriteRequest {
-    pub caller: crate::adapter::CallerIds,
+    pub caller: CallerIds,
     pub inode: InodeId,
     pub handle: FileHandle,
     pub offset: u64,
@@ -31,6 +32,10 @@ impl WriteRequest {
 
     fn is_append(&self) -> bool {
         self.open_flags.0 & libc::O_APPEND != 0
+    }
+
+    fn is_privileged(&self) -> bool {
+        !self.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
     }
 
     /// O_SYNC includes this bit.
@@ -104,8 +109,7 @@ impl Adapter {
         data: &[u8],
     ) -> Option<Result<Option<DirectChange>>> {
         // A cancelled change of the mode takes effect without invalidating the kernel's attributes.
-        let can_change_mode = request.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-            && self.setid_filter.may_contain(request.inode);
+        let can_change_mode = !request.is_privileged() && self.has_known_setid_bits(request.inode);
         if can_change_mode { None } else { self.write(request, data).now_or_never() }
     }
 
@@ -117,17 +121,14 @@ impl Adapter {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         self.wait_for_repeated_checks(inode).await;
-        let mut _unprivileged_write = None;
-        if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            self.clear_setid_bits(request.caller, inode).await?;
-            _unprivileged_write = Some(self.client.begin_unprivileged_write(handle)?);
-        }
         let write = async {
             match request.is_append() {
                 true => self.client.append(handle, data).await,
                 false => self.client.write(handle, offset, data).await,
             }
         };
+        let write =
+            self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
         // Only a direct write has an owner.
         if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) {
             self.client
@@ -178,12 +179,13 @@ impl Adapter {
         target: WriteRequest,
         mut length: u64,
     ) -> Result<u64> {
-        let (WriteRequest { handle, offset, .. }, range) =
+        let (WriteRequest { caller, inode, handle, offset, .. }, range) =
             (target, target.get_range(length as usize));
         let copy = async {
             length = self.client.copy_range(source, (handle, offset), length).await?;
             Ok(())
         };
+        let copy = self.change_data_as(caller, is_root(caller), (inode, handle), copy);
         let change = self.client.change_directly(handle, range, copy).await?;
         if length > 0 {
             self.finish_write(target, length as usize, Some(change)).await?;
@@ -193,6 +195,7 @@ impl Adapter {
 
     pub async fn allocate(
         &self,
+        caller: CallerIds,
         inode: InodeId,
         handle: FileHandle,
         range: Range<u64>,
@@ -201,6 +204,7 @@ impl Adapter {
         // The kernel zeroes its cached bytes between its old size and the new one.
         self.announce_growth(inode).await;
         let allocation = self.client.allocate(handle, range.start, range.end - range.start, mode);
+        let allocation = self.change_data_as(caller, is_root(caller), (inode, handle), allocation);
         if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
             return allocation.await;
         }

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use fuser::*;
 use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget};
 use stripefold_coherence::Change;
-use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, NewInode, XattrCondition};
+use stripefold_protocol::metadata::{
+    AttributeChanges, FileLock, LockClass, LockMode, NewInode, XattrCondition,
+};
 use stripefold_protocol::{
     EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SecurityXattr, WRITE_ACCESS,
 };
@@ -52,6 +54,9 @@ pub const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     .union(InitFlags::FUSE_HAS_SYNCFS);
+
+/// A connection that release 0.2.0 has initialized lacks these, which must not prevent its restart.
+const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_EXPORT_SUPPORT;
 
 /// Kernels with this protocol version drop the cached pages after a direct write. Earlier ones drop
 /// them only before it, when a concurrent reader can load the old bytes again.
@@ -228,7 +233,7 @@ impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let offered = config.capabilities();
         self.0.protocol.get_or_init(|| KernelProtocol::new(config));
-        let _ = config.add_capabilities(CAPABILITIES & offered);
+        let _ = config.add_capabilities((CAPABILITIES | OPTIONAL_CAPABILITIES) & offered);
         // Concurrent parts of one direct write could reorder an append.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let _ = config.set_max_write(MAX_REQUEST_BYTES);
@@ -252,6 +257,13 @@ impl Filesystem for RequestHandler {
         if parent == INodeNo::ROOT && self.0.invalidator.is_root_bound() {
             let attributes = FileAttr { nlink: 2, ..build_empty_attributes(BOUND_ROOT_NODE) };
             return self.0.readers.run_handler(|| reply.entry(&Duration::ZERO, &attributes, Generation(0)));
+        }
+        if name == "." || name == ".." {
+            let (call, is_parent) = (self.begin(Opcode::Lookup, request, parent), name == "..");
+            let Call { inode, kernel_id, .. } = call;
+            return respond!(call, reply, |adapter| {
+                if is_parent { adapter.lookup_parent(inode).await } else { adapter.lookup_node(kernel_id).await }
+            });
         }
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(Opcode::Lookup, request, parent) };
@@ -293,7 +305,8 @@ impl Filesystem for RequestHandler {
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
         let call = self.begin(Opcode::Setattr, request, inode).with_access(RootAccess::Attributes(changes));
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
-            let update = adapter.set_attributes(caller, id, fields.size, changes, should_clear_setid);
+            let changes = AttributeChanges { should_clear_setid, ..changes };
+            let update = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some());
             update.await.map(ChangedAttributes)
         });
     }
@@ -464,10 +477,10 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u64,
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let mode = validate!(reply, to_allocate_mode(flags));
+        let (mode, caller) = (validate!(reply, to_allocate_mode(flags)), get_caller_ids(request));
         respond!(self.begin(Opcode::Fallocate, request, inode), reply, |adapter| {
             let range = offset..offset.saturating_add(length);
-            adapter.allocate(to_id(inode), to_handle(handle), range, mode).await
+            adapter.allocate(caller, to_id(inode), to_handle(handle), range, mode).await
         });
     }
 

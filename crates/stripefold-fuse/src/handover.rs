@@ -81,6 +81,7 @@ pub struct SavedMount {
     coherence: SavedCoherence,
     channels: Vec<SavedChannel>,
     opening_files: FxHashMap<InodeId, u32>,
+    /// Only release 0.2.0 uses it.
     setid_filter: Vec<(u16, u64)>,
     acl_filter: Vec<(u16, u64)>,
     overlay_filter: Vec<(u16, u64)>,
@@ -173,7 +174,7 @@ impl Handover {
             coherence: adapter.coherence.save_state(),
             channels: adapter.commands.save_state(),
             opening_files: adapter.opening_files.lock().clone(),
-            setid_filter: adapter.setid_filter.save_state(),
+            setid_filter: Vec::new(),
             acl_filter: adapter.acls.filter.save_state(),
             overlay_filter: adapter.overlay_directories.save_state(),
         }
@@ -227,7 +228,6 @@ impl Resumption {
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
-        adapter.setid_filter.restore_state(saved.setid_filter);
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);
         // Before the first read, or a request of this process would arrive twice.

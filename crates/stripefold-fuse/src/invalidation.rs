@@ -57,7 +57,7 @@ impl Invalidator {
         self.0.root_node == BOUND_ROOT_NODE
     }
 
-    fn to_node(&self, id: KernelId) -> INodeNo {
+    pub fn to_node(&self, id: KernelId) -> INodeNo {
         if id == self.0.root.into() { self.0.root_node } else { INodeNo(id.0) }
     }
 

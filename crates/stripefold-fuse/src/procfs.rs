@@ -35,14 +35,6 @@ const CHANGING_CALLS: &[c_long] = &[
 const CREATING_CALLS: &[c_long] =
     &[libc::SYS_mkdirat, libc::SYS_mknodat, libc::SYS_linkat, libc::SYS_symlinkat];
 
-pub const CHOWN_CALLS: &[c_long] = &[
-    libc::SYS_fchown,
-    libc::SYS_fchownat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_chown,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lchown,
-];
 /// Has this number on all architectures, and no constant in `libc`.
 const SYS_GETXATTRAT: c_long = 464;
 pub const GETXATTR_CALLS: &[c_long] =

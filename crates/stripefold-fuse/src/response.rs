@@ -22,6 +22,7 @@ use stripefold_protocol::{Errno, Inode, InodeId, MAX_NAME_LENGTH, Name};
 use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
+use crate::file_handles::UnnamedEntry;
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -148,6 +149,13 @@ impl Response<ReplyEntry> for EntryReply {
         let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
             call.grant_own_entry(self);
         reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
+    }
+}
+
+impl Response<ReplyEntry> for UnnamedEntry {
+    fn send(&self, reply: ReplyEntry, call: &Call) {
+        let attributes = FileAttr { ino: self.node, ..call.adapter.export_attributes(&self.inode) };
+        reply.entry(&Duration::ZERO, &attributes, GENERATION);
     }
 }
 

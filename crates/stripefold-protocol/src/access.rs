@@ -226,6 +226,7 @@ fn is_own_data(change: &FileChange) -> bool {
         FileChange::Write { .. }
         | FileChange::Append { .. }
         | FileChange::SetSize { .. }
+        | FileChange::RemoveCapability
         | FileChange::Extend { .. }
         | FileChange::PunchHole { .. } => true,
     }

@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{AttributeChanges, Effects, FileChange, Opera
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result};
 
 use super::Client;
-use crate::{AttributeReply, Validity};
+use crate::{AttributeReply, Permissions, Validity, get_permissions};
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
@@ -34,6 +34,17 @@ impl Client {
     /// The kind of `inode`, if it is cached.
     pub fn find_kind(&self, inode: InodeId) -> Option<FileKind> {
         self.0.metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode))
+    }
+
+    /// The last known permissions of the regular file `inode`. Sends no message.
+    pub fn find_file_permissions(&self, inode: InodeId) -> Option<Permissions> {
+        self.0.files.reopen(inode).map(|file| file.get_permissions()).or_else(|| {
+            let cached = self
+                .0
+                .metadata
+                .access_cache(inode.get_shard(), |cache| cache.find_stale_inode(inode))?;
+            (cached.kind == FileKind::Regular).then(|| get_permissions(&cached))
+        })
     }
 
     /// The attributes of an open file without a message. They can lack the changes that other

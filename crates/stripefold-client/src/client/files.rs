@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ pub(super) struct OpenInode {
     pub pin: Pin,
     pub padding: Padding,
     pub mappings: Mappings,
+    pub writable_handle_count: AtomicUsize,
+    pub capability_removal_version: AtomicU64,
 }
 
 /// Each open inode with its number of handles.
@@ -68,7 +70,18 @@ impl OpenInodes {
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
             let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
             let pin = Pin::new(metadata, inode.id);
-            (0, Arc::new(OpenInode { id: inode.id, parent: inode.parent, pin, padding, mappings }))
+            (
+                0,
+                Arc::new(OpenInode {
+                    id: inode.id,
+                    parent: inode.parent,
+                    pin,
+                    padding,
+                    mappings,
+                    writable_handle_count: 0.into(),
+                    capability_removal_version: u64::MAX.into(),
+                }),
+            )
         });
         *handle_count += 1;
         open.clone()
@@ -141,6 +154,7 @@ impl Client {
         if options.should_truncate {
             open_inode.padding.record_truncation(0);
         }
+        open_inode.writable_handle_count.fetch_add(options.is_writable.into(), Ordering::SeqCst);
         if !options.is_writable {
             open_inode.padding.record_reader();
         }
@@ -168,6 +182,11 @@ impl Client {
     fn get_writable_handle(&self, handle: FileHandle) -> Result<Arc<OpenHandle>> {
         let handle = self.get_handle(handle)?;
         if handle.is_writable { Ok(handle) } else { Err(Errno::BadFileHandle.into()) }
+    }
+
+    pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
+        let open = self.0.open_inodes.find(inode);
+        open.is_some_and(|open| open.writable_handle_count.load(Ordering::SeqCst) > 0)
     }
 
     /// Updates the file's atime in the background, by the rules of `relatime`.
@@ -283,6 +302,7 @@ impl Client {
         } else if self.0.metadata.get_kernel_cache().is_some() {
             page_cache.record_min_size(inode.id, inode.padding.get_start());
         }
+        inode.writable_handle_count.fetch_sub(handle.is_writable.into(), Ordering::SeqCst);
         if handle.is_mappable.load(Ordering::SeqCst) {
             inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst);
         }

@@ -123,6 +123,7 @@ impl Client {
         let inode =
             self.0.open_inodes.add_handle(&attributes, saved.padding_start, &self.0.metadata);
         inode.pin.is_required.store(true, SeqCst);
+        inode.writable_handle_count.fetch_add(saved.is_writable.into(), SeqCst);
         inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
         *inode.mappings.permissions.lock() = saved.permissions;
         if saved.has_readers {

@@ -1,6 +1,7 @@
 //! Extended attributes, including ACLs and file capabilities.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::{AttributeChanges, Operation, XattrCondition};
@@ -9,6 +10,7 @@ use stripefold_protocol::{
 };
 
 use super::Client;
+use super::attributes::take_changed_inode;
 use crate::{AttributeReply, Validity};
 
 impl Client {
@@ -77,9 +79,22 @@ impl Client {
             (Some(_), _) => self.0.files.commit(inode).await?,
             (None, _) => {}
         }
+        let is_capability_removal =
+            value.is_none() && SecurityXattr::from_name(name) == Some(SecurityXattr::Capability);
         let (name, value) = (Bytes::copy_from_slice(name), value.map(Bytes::copy_from_slice));
         let operation = Operation::SetXattr { inode, name, value, condition };
-        self.0.metadata.mutate(inode.get_shard(), operation).await.map(drop)
+        let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
+        let inode = self.overlay_inode(take_changed_inode(effects, inode)?);
+        if let Some(open) = self.0.open_inodes.find(inode.id).filter(|_| is_capability_removal) {
+            open.capability_removal_version.store(inode.version, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// True if `inode` is open, and is the result of this client's removal of its capabilities.
+    pub fn is_last_change_capability_removal(&self, inode: &Inode) -> bool {
+        let open = self.0.open_inodes.find(inode.id);
+        open.is_some_and(|open| open.capability_removal_version.load(SeqCst) == inode.version)
     }
 
     async fn get_overlaid_inode(&self, id: InodeId) -> Result<Arc<Inode>> {

@@ -35,6 +35,7 @@ pub(super) enum Change {
     SetSize(u64),
     Extend(u64),
     PunchHole(Range<u64>),
+    RemoveCapability,
 }
 
 impl Change {
@@ -44,7 +45,7 @@ impl Change {
             Self::Append { bytes, expected_end: None } => size.saturating_add(bytes.len() as u64),
             Self::Append { expected_end: Some(end), .. } | Self::Extend(end) => size.max(*end),
             Self::SetSize(new_size) => *new_size,
-            Self::PunchHole(_) => size,
+            Self::PunchHole(_) | Self::RemoveCapability => size,
         }
     }
 
@@ -54,7 +55,7 @@ impl Change {
             Self::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
             Self::Append { .. } => 0..u64::MAX,
             Self::SetSize(size) => *size..u64::MAX,
-            Self::Extend(_) => 0..0,
+            Self::Extend(_) | Self::RemoveCapability => 0..0,
             Self::PunchHole(range) => range.clone(),
         }
     }
@@ -201,6 +202,7 @@ pub(super) fn convert_changes(
             }
             Change::SetSize(size) => output.push(FileChange::SetSize { size: *size }),
             Change::Extend(size) => output.push(FileChange::Extend { size: *size }),
+            Change::RemoveCapability => output.push(FileChange::RemoveCapability),
             Change::PunchHole(Range { start, end }) => {
                 output.push(FileChange::PunchHole { offset: *start, length: end - start });
             }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{AttributeChanges, MAX_PAGE_LENGTH, Operation, SharedExtents};
+use stripefold_protocol::metadata::{MAX_PAGE_LENGTH, Operation, SharedExtents};
 use stripefold_protocol::{Errno, Error, Extent, Result};
 
 use super::file::File;
@@ -60,11 +60,14 @@ impl OpenFile {
 
     async fn share_extents(&self, range: Range<u64>, extents: Vec<Extent>) -> Result<()> {
         let (file, metadata) = (&self.file, &self.file.context.metadata);
+        if extents.is_empty() {
+            self.remove_capability(file.open_batch(&mut file.state.lock()));
+        }
         file.commit().await?;
         self.check_failure(&file.state.lock())?;
         let length = extents.iter().map(|extent| extent.data.get_length()).sum();
         let _quota_charge = file.charge_quotas(Some(range.start), length).await?;
-        let attributes = metadata.clock.date_changes(AttributeChanges::default(), true);
+        let attributes = metadata.clock.date_changes(file.get_write_attributes(), true);
         let request = SharedExtents { inode: file.id, range, extents, attributes };
         let operation = Operation::ShareExtents(Box::new(request));
         let fence = file.state.lock().fence.clone();

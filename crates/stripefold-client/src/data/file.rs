@@ -97,12 +97,13 @@ impl File {
 
     /// Returns the batch that takes a change of data, which it dates.
     pub fn open_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
+        self.add_attributes(state, self.get_write_attributes(), true)
+    }
+
+    /// The changes of attributes that accompany a change of data.
+    pub fn get_write_attributes(&self) -> AttributeChanges {
         let should_clear_setid = Arc::strong_count(&self.unprivileged_writes) > 1;
-        self.add_attributes(
-            state,
-            AttributeChanges { should_clear_setid, ..Default::default() },
-            true,
-        )
+        AttributeChanges { should_clear_setid, ..Default::default() }
     }
 
     /// Dates `attributes`, adds them to the open batch and returns it.

@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result};
+use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use crate::cache::DeferredCreate;
 use crate::metadata::Session;
 use crate::space::Demand;
-use crate::{AllocateMode, SeekTarget};
+use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
 
 /// One handle of a regular file.
 ///
@@ -63,6 +63,15 @@ impl OpenFile {
         self.file.get_overlaid_inode()
     }
 
+    /// Like those of [`Self::get_overlaid_inode`], but the mode keeps bits that a change is clearing.
+    pub fn get_permissions(&self) -> Permissions {
+        let state = self.file.state.lock();
+        state.batches.iter().fold(get_permissions(&state.inode), |(mode, uid, gid), batch| {
+            let changes = &batch.attributes;
+            (changes.mode.unwrap_or(mode), changes.uid.unwrap_or(uid), changes.gid.unwrap_or(gid))
+        })
+    }
+
     /// Short only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         self.file.read(offset..offset.saturating_add(length as u64)).await
@@ -100,7 +109,15 @@ impl OpenFile {
             if size.is_some_and(|size| size < state.inode.size) {
                 self.file.context.metadata.record_usage_release();
             }
+            // The kernel has decided about the capabilities that this client knows: a copy-up of
+            // overlayfs keeps them. Another client can have set others.
+            let should_remove_capability = (size.is_some()
+                || attributes.uid.or(attributes.gid).is_some())
+                && !state.inode.security.has_value(SecurityXattr::Capability);
             let batch = self.file.add_attributes(&mut state, attributes, size.is_some());
+            if should_remove_capability {
+                self.remove_capability(batch);
+            }
             batch.is_acknowledged |= is_deferred;
             size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));
             (!is_deferred).then(|| self.file.start_commit(&mut state))
@@ -132,6 +149,7 @@ impl OpenFile {
                 let mut state = self.file.state.lock();
                 let batch = self.file.open_batch(&mut state);
                 if batch.changes.is_empty() {
+                    self.remove_capability(batch);
                     batch.add_change(Change::Extend(0));
                 }
                 return Ok(());
@@ -143,10 +161,17 @@ impl OpenFile {
         let commit = {
             let mut state = self.file.state.lock();
             let batch = self.file.open_batch(&mut state);
+            self.remove_capability(batch);
             changes.into_iter().for_each(|change| batch.add_change(change));
             self.file.start_commit(&mut state)
         };
         commit.await
+    }
+
+    pub(super) fn remove_capability(&self, batch: &mut Batch) {
+        if self.file.context.metadata.get_cluster().get_map().is_version_active(3) {
+            batch.add_change(Change::RemoveCapability);
+        }
     }
 
     /// The `close` of one descriptor. An error stays, because a duplicate can be closed first.

@@ -43,13 +43,13 @@ impl Applier<'_> {
             self.check_no_exclusive_lease(record.inode.id, Some(self.cache))?;
         }
         self.effects.previous_data_version = record.inode.data_version;
-        let has_data_changes = !changes.is_empty();
+        let is_removal = |change: &FileChange| *change == FileChange::RemoveCapability;
+        let has_data_changes = !changes.iter().all(is_removal);
+        if changes.iter().any(|change| is_removal(change) || get_change_data(change).is_some()) {
+            record.inode.security.remove_value(SecurityXattr::Capability);
+        }
         if has_data_changes {
             self.get_reader().check_split_bytes(&record, &changes)?;
-            // The kernel removes them at a truncation or `chown`, but not at a direct write.
-            if changes.iter().any(|change| get_change_data(change).is_some()) {
-                record.inode.security.remove_value(SecurityXattr::Capability);
-            }
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
             if record.inode.size == 0 {
@@ -208,6 +208,7 @@ impl Applier<'_> {
                 }
                 FileChange::SetSize { size } => (size, u64::MAX, None),
                 FileChange::Extend { .. } => (u64::MAX, u64::MAX, None),
+                FileChange::RemoveCapability => continue,
                 FileChange::PunchHole { offset, length } => {
                     (offset, offset.saturating_add(length), None)
                 }
@@ -241,6 +242,6 @@ fn compute_new_size(size: u64, change: &FileChange) -> u64 {
         FileChange::Append { data } => size.saturating_add(data.get_length()),
         FileChange::SetSize { size } => *size,
         FileChange::Extend { size: min_size } => size.max(*min_size),
-        FileChange::PunchHole { .. } => size,
+        FileChange::PunchHole { .. } | FileChange::RemoveCapability => size,
     }
 }

@@ -79,7 +79,9 @@ impl Reader<'_> {
                 FileChange::Write { offset, ref data } => [offset, offset + data.get_length()],
                 FileChange::PunchHole { offset, length } => [offset, offset.saturating_add(length)],
                 FileChange::SetSize { size } => [size, u64::MAX],
-                FileChange::Append { .. } | FileChange::Extend { .. } => continue,
+                FileChange::Append { .. }
+                | FileChange::Extend { .. }
+                | FileChange::RemoveCapability => continue,
             };
             for offset in boundaries {
                 self.scan_extents(record, offset, offset.saturating_add(1), |row| {

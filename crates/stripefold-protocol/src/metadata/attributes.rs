@@ -32,6 +32,10 @@ pub enum TimeChange {
     At(Timestamp),
 }
 
+fn clear_setid_bits(mode: u16) -> u16 {
+    mode & !(SETUID_BIT | if mode & 0o010 != 0 { SETGID_BIT } else { 0 })
+}
+
 impl AttributeChanges {
     /// These changes as made at `time`.
     pub fn with_time(self, time: Timestamp, has_data_changes: bool) -> Self {
@@ -48,6 +52,9 @@ impl AttributeChanges {
 
     /// Adds changes that were made after these.
     pub fn merge_later(&mut self, later: Self) {
+        if later.should_clear_setid {
+            self.mode = self.mode.map(clear_setid_bits);
+        }
         *self = Self {
             mode: later.mode.or(self.mode),
             uid: later.uid.or(self.uid),
@@ -71,7 +78,7 @@ impl AttributeChanges {
             TimeChange::At(time) => time,
         };
         if self.should_clear_setid {
-            inode.mode &= !(SETUID_BIT | if inode.mode & 0o010 != 0 { SETGID_BIT } else { 0 });
+            inode.mode = clear_setid_bits(inode.mode);
         }
         inode.mode = self.mode.map_or(inode.mode, |mode| mode & MODE_MASK);
         if let Some(bits) = self.minimal_acl {

@@ -313,6 +313,8 @@ pub enum FileChange {
         offset: u64,
         length: u64,
     },
+    /// Removes `security.capability`, as `Write` and `Append` do. Changes no data. Requires version 3.
+    RemoveCapability,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

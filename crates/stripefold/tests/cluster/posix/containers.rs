@@ -1,7 +1,7 @@
 //! `O_TMPFILE`, `RENAME_WHITEOUT` and overlayfs, compared with the local file system.
 
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::Duration;
@@ -103,4 +103,83 @@ fn overlayfs_upper_directory_moves_between_mounts_needs_root() {
     let observation = "find upper -printf '%p %M %U\\n' | sort
         find upper | sort | xargs getfattr -hd -m 'opaque|redirect|acl|capability'";
     compare_with_local_directory(&TestCluster::start(), &steps, observation);
+}
+
+#[test]
+fn overlayfs_index_keeps_lower_hard_links_together_needs_root() {
+    require_root();
+    // Each of the two mounts lacks the inodes that the other has stored as file handles.
+    let steps = ["echo new | dd of=a conv=notrunc,fsync status=none; rm a", "stat -c %h d/b; cat d/b"].map(|script| {
+        format!(
+            "unshare -m bash -euc 'mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work,index=on none merged
+             cd merged; {script}'"
+        )
+    });
+    let setup = "mkdir -p lower/d upper work merged; echo old > lower/a; ln lower/a lower/d/b";
+    let first_step = format!("{setup}; {}", steps[0]);
+    compare_with_local_directory(
+        &TestCluster::start(),
+        &[&first_step, &steps[1]],
+        "ls work/index | grep -c ^0",
+    );
+}
+
+/// `struct file_handle`: the length, the type and the bytes.
+type RawFileHandle = [u32; 2 + 32];
+
+fn encode_file_handle(file: &File) -> RawFileHandle {
+    let (mut handle, mut mount_id): (RawFileHandle, _) = ([128; _], 0);
+    let (descriptor, path) = (file.as_raw_fd(), c"".as_ptr());
+    // SAFETY: `handle` has the 128 bytes that its first field states.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            descriptor,
+            path,
+            &raw mut handle,
+            &raw mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    assert_eq!(result, 0);
+    handle
+}
+
+fn open_file_handle(mount: &Path, handle: &RawFileHandle) -> std::io::Result<File> {
+    let mount = File::open(mount)?;
+    // SAFETY: the call only reads `handle`, and returns a new descriptor.
+    unsafe {
+        match libc::syscall(
+            libc::SYS_open_by_handle_at,
+            mount.as_raw_fd(),
+            handle.as_ptr(),
+            libc::O_CLOEXEC,
+        ) {
+            -1 => Err(std::io::Error::last_os_error()),
+            descriptor => Ok(File::from_raw_fd(descriptor as i32)),
+        }
+    }
+}
+
+#[test]
+fn file_handles_open_inodes_that_the_kernel_does_not_have_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let script = "mkdir -p tree/d/e; echo data > tree/d/file; touch removed; stripefold tree clone tree clone";
+    run_cli_script(&a, script);
+    let encode_path = |path: &str| {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        encode_file_handle(&rustix::fs::open(a.join(path), flags, 0.into()).unwrap().into())
+    };
+    for tree in ["tree", "clone"] {
+        let file = open_file_handle(&b, &encode_path(&format!("{tree}/d/file"))).unwrap();
+        assert_eq!(std::io::read_to_string(file).unwrap(), "data\n");
+        let directory = open_file_handle(&b, &encode_path(&format!("{tree}/d/e"))).unwrap();
+        let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).unwrap();
+        assert_eq!(path, b.join(tree).join("d/e"));
+    }
+    let handle = encode_path("removed");
+    fs::remove_file(a.join("removed")).unwrap();
+    assert_errno(open_file_handle(&b, &handle), libc::ESTALE);
 }

@@ -1,10 +1,26 @@
 //! Changes of the mode of a file that is in use on another mount.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, fchown};
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, create_directory};
+
+/// Changes the second file, and can read the first.
+type FileChange = fn(&File, &File);
+
+fn run_as_user(uid: u32, action: impl FnOnce() + Send) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: the call takes no pointers. Unlike libc's wrapper, it changes only this thread.
+            assert_eq!(unsafe { libc::syscall(libc::SYS_setresuid, uid, uid, uid) }, 0);
+            action();
+        });
+    });
+}
 
 #[test]
 fn first_check_uses_the_new_mode_of_a_file_that_is_being_written_needs_root() {
@@ -36,4 +52,66 @@ fn write_clears_the_setid_bits_that_another_mount_has_set_since_the_open_needs_r
         );
         assert_eq!(capture_output(build_shell_command(&a, &script).env("B", &b)), expected);
     }
+}
+
+#[test]
+fn each_change_removes_the_privileges_that_another_mount_has_set_since_the_open_needs_root() {
+    require_root();
+    const LENGTH: usize = 1 << 20;
+    let changes: [(&str, FileChange); 6] = [
+        ("write", |_, target| target.write_all_at(b"data", 0).unwrap()),
+        ("copy_file_range", |source, target| {
+            assert_eq!(copy_file_range(source, None, target, None, LENGTH), Ok(LENGTH));
+        }),
+        ("hole", |_, target| {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            fallocate(target, flags, 0, 1).unwrap();
+        }),
+        ("fallocate", |_, target| fallocate(target, FallocateFlags::empty(), 0, 99).unwrap()),
+        ("ftruncate", |_, target| target.set_len(1).unwrap()),
+        ("fchown", |_, target| fchown(target, Some(1001), None).unwrap()),
+    ];
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let [a, b] = cluster.get_mounts();
+    for ((call, change), uid) in
+        changes.into_iter().flat_map(|change| [(change, 0), (change, 1001)])
+    {
+        let name = format!("{call}-{uid}");
+        let observe_change = |writer: &Path, administrator: &Path| {
+            save_file(writer.join("source"), generate_content(1, LENGTH)).unwrap();
+            let source = File::open(writer.join("source")).unwrap();
+            let target = File::create(writer.join(&name)).unwrap();
+            fchown(&target, Some(1001), None).unwrap();
+            // The kernel then remembers that the file has no privileges.
+            fallocate(&target, FallocateFlags::empty(), 0, 9).unwrap();
+            let script = format!("chmod 6755 {name}; setcap cap_net_raw+ep {name}");
+            run_script(administrator, &script);
+            run_as_user(uid, || change(&source, &target));
+            close_file(target).unwrap();
+            let script = format!("stat -c %a {name}; getcap {name}");
+            [administrator, writer].map(|directory| run_script(directory, &script))
+        };
+        assert_eq!(observe_change(&a, &b), observe_change(local.path(), local.path()), "{name}");
+    }
+}
+
+#[test]
+fn chown_by_another_user_keeps_the_setuid_bit_without_proc_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let mountpoint = create_directory();
+    let script = r#"
+        setpriv --bounding-set -sys_ptrace "$@" "$MOUNTPOINT" >&2 &
+        trap 'cd /; umount -l "$MOUNTPOINT"; wait' EXIT
+        until mountpoint -q "$MOUNTPOINT"; do kill -0 $!; sleep 0.05; done
+        cd "$MOUNTPOINT"
+        change_owner() { setpriv --reuid $1 chown : program 2> /dev/null && result=0 || result=1; stat -c "$result %a" program; }
+        change_owner 1001; change_owner 1001 3>> program; change_owner 0"#;
+    run_script(&cluster.get_mountpoint(0), "install -m 4755 /dev/null program");
+    let mount = cluster.create_command(&["mount"]);
+    let mut command = build_shell_command(mountpoint.path(), script);
+    command.arg("bash").arg(mount.get_program()).args(mount.get_args());
+    command.envs(mount.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let output = capture_output(command.env("MOUNTPOINT", mountpoint.path()));
+    assert_eq!(output, "1 4755\n0 4755\n0 755");
 }

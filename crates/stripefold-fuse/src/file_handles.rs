@@ -1,0 +1,34 @@
+//! The lookups with which the kernel resolves a handle of `open_by_handle_at` or overlayfs whose inode it
+//! does not have. Inode ids are never reused, so a handle is valid on every mount.
+
+use std::sync::Arc;
+
+use fuser::INodeNo;
+use stripefold_coherence::KernelId;
+use stripefold_protocol::{Errno, Inode, InodeId, Result};
+
+use crate::adapter::Adapter;
+
+/// An inode that the kernel receives without a name and without a timeout.
+pub struct UnnamedEntry {
+    pub node: INodeNo,
+    pub inode: Arc<Inode>,
+}
+
+impl Adapter {
+    /// The LOOKUP of `.`.
+    pub async fn lookup_node(&self, id: KernelId) -> Result<UnnamedEntry> {
+        let inode = self.client.get_attributes(self.coherence.get_inode_id(id)).await?.inode;
+        let node = self.invalidator.to_node(id);
+        // A mount of a subdirectory has no node for the root of the file system.
+        if inode.link_count == 0 || self.invalidator.to_kernel_id(node) != id {
+            return Err(Errno::Stale.into());
+        }
+        Ok(UnnamedEntry { node, inode })
+    }
+
+    /// The LOOKUP of `..`.
+    pub async fn lookup_parent(&self, directory: InodeId) -> Result<UnnamedEntry> {
+        self.lookup_node(self.client.get_attributes(directory).await?.inode.parent.into()).await
+    }
+}

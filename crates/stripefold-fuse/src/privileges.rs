@@ -1,0 +1,114 @@
+//! Which requests clear the setuid and setgid bits and the capabilities of a file.
+//!
+//! A request only marks its change. The shard clears them in the commit of that change, because another
+//! mount can have set them since the kernel last had the attributes.
+
+use stripefold_client::{AttributeReply, FileHandle};
+use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result, SETGID_BIT, SETUID_BIT};
+
+use crate::adapter::{Adapter, CallerIds};
+
+const SETID_BITS: u16 = SETUID_BIT | SETGID_BIT;
+const GROUP_EXECUTE_BIT: u16 = 0o010;
+const CAPABILITY_NAME: &[u8] = b"security.capability";
+
+/// For the requests that do not say whether the caller has `CAP_FSETID`.
+pub fn is_root((_, ids): CallerIds) -> bool {
+    matches!(ids, Some((0, _)))
+}
+
+impl Adapter {
+    /// True if the kernel can have a mode of `inode` with the setuid or setgid bit.
+    pub fn has_known_setid_bits(&self, inode: InodeId) -> bool {
+        self.client.find_file_permissions(inode).is_some_and(|(mode, ..)| mode & SETID_BITS != 0)
+    }
+
+    /// Runs `change`, which changes data through `handle` of `inode`.
+    pub async fn change_data_as<T>(
+        &self,
+        caller: CallerIds,
+        is_privileged: bool,
+        (inode, handle): (InodeId, FileHandle),
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let has_setid_bits = !is_privileged && self.has_known_setid_bits(inode);
+        if has_setid_bits {
+            Box::pin(self.clear_inactive_setgid_bit(caller, inode)).await?;
+        }
+        let _unprivileged_write =
+            (!is_privileged).then(|| self.client.begin_unprivileged_write(handle)).transpose()?;
+        let result = change.await;
+        if has_setid_bits {
+            self.invalidator.drop_attributes(inode)?;
+        }
+        result
+    }
+
+    /// Without group execute permission, the setgid bit grants nothing and the shard keeps it. Linux
+    /// clears it for a caller outside the group. A request has only the primary group.
+    async fn clear_inactive_setgid_bit(&self, caller: CallerIds, inode: InodeId) -> Result<()> {
+        let should_clear =
+            self.client.find_file_permissions(inode).is_some_and(|(mode, _, gid)| {
+                mode & (SETGID_BIT | GROUP_EXECUTE_BIT) == SETGID_BIT
+                    && caller
+                        .1
+                        .is_none_or(|(caller_uid, caller_gid)| caller_uid != 0 && caller_gid != gid)
+            });
+        if should_clear { self.clear_setgid_bit(inode).await } else { Ok(()) }
+    }
+
+    /// `has_handle` is true for `ftruncate`.
+    pub async fn set_attributes(
+        &self,
+        caller: CallerIds,
+        inode: InodeId,
+        size: Option<u64>,
+        mut changes: AttributeChanges,
+        has_handle: bool,
+    ) -> Result<AttributeReply> {
+        if size.is_none() && changes == AttributeChanges::default() {
+            changes.should_clear_setid = self.check_empty_change(caller, inode).await?;
+        }
+        if changes.should_clear_setid {
+            self.clear_inactive_setgid_bit(caller, inode).await?;
+        }
+        if size.is_some() && has_handle {
+            self.remove_known_capability(inode).await?;
+        }
+        if size.is_none() && changes.mtime.is_some() {
+            // A later write-back would replace the mtime.
+            self.write_back_mappings(inode).await?;
+        }
+        let reply = self.client.set_attributes(inode, size, changes).await;
+        reply.inspect(|reply| self.client.record_kernel_permissions(&reply.inode))
+    }
+
+    /// Returns whether a SETATTR without fields clears the setid bits. `chown(-1, -1)` sends one without
+    /// a permission check. So does a change of data, to remove setid bits or after it has removed
+    /// capabilities. That request must succeed, and the change then clears the bits itself.
+    async fn check_empty_change(&self, caller: CallerIds, id: InodeId) -> Result<bool> {
+        let inode = self.client.get_needed_attributes(id, || false).await?.inode;
+        if inode.kind == FileKind::Directory || inode.mode & SETID_BITS == 0 {
+            return Ok(false);
+        }
+        let is_owner = is_root(caller) || caller.1.is_some_and(|(uid, _)| uid == inode.uid);
+        match self.client.is_open_for_writing(id) {
+            true => Ok(is_owner && !self.client.is_last_change_capability_removal(&inode)),
+            false if is_owner => Ok(true),
+            false => Err(Errno::NotPermitted.into()),
+        }
+    }
+
+    /// Until its next refresh of the attributes, the kernel relies on an earlier absence (`S_NOSEC`).
+    async fn remove_known_capability(&self, inode: InodeId) -> Result<()> {
+        let removal = async {
+            self.client.get_xattr(inode, CAPABILITY_NAME).await?;
+            self.client.set_xattr(inode, CAPABILITY_NAME, None, XattrCondition::MustExist).await
+        };
+        match removal.await {
+            Err(Error::Posix(Errno::NoData)) => Ok(()),
+            result => result,
+        }
+    }
+}

@@ -9,7 +9,6 @@ cannot do better. Paths are in Linux's `fs/fuse`.
 | A mount made without root, by a user who does not own the mounted directory | The root inode exists before INIT enables ACLs, so its ACL is never cached (measured on Linux 7.3). |
 | Locks on directories | `fuse_dir_operations` in `dir.c` has no `lock` or `flock`. |
 | `sync` and `syncfs` before protocol 7.47, or on a mount without `CAP_SYS_ADMIN` | `fuse_sync_fs` in `inode.c` returns without a request. |
-| `splice`, `sendfile` or a mapping of an open file that another mount grows | `fuse_splice_read` and the fault handler in `file.c` use the cached size. |
 | The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset. |
 | Stores of two mounts to one page | `fuse_page_mkwrite` in `file.c` sends no request, and write-back sends whole pages. |
 | `inotify` | `fuse_notify` in `dev.c` has no code for events. |

@@ -18,8 +18,8 @@ mod types;
 
 pub use cache::create_loss_error;
 pub use client::{
-    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RootAccess,
-    SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,
+    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
+    RootAccess, SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,
 };
 pub use data::{ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore, StoredPack};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};

@@ -94,6 +94,11 @@ impl PageCacheVersions {
         })
     }
 
+    /// True if no page of the kernel is older than `data_version`.
+    pub fn has_current_pages(&self, id: InodeId, data_version: u64) -> bool {
+        self.update_file(id, |file| file.is_confirmed && file.data_version >= Some(data_version))
+    }
+
     /// The kernel has completed an open at `data_version`.
     pub fn confirm_open(&self, id: InodeId, data_version: u64) {
         self.update_file(id, |file| file.is_confirmed |= file.data_version == Some(data_version));

@@ -13,7 +13,7 @@ use stripefold_client::{
 use stripefold_coherence::{Coherence, Location, Notifications, Request};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
-    Capability, Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
+    Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
 };
 
 use crate::MountOptions;
@@ -105,6 +105,7 @@ impl Adapter {
             protocol: OnceLock::new(),
         });
         MountFiles::register(&adapter);
+        adapter.start_polling_files();
         adapter
     }
 

@@ -56,7 +56,7 @@ impl Adapter {
             if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
                 self.client.record_access(reply.handle)?;
             }
-            self.raise_size(inode).await;
+            drop(self.raise_size(inode).await);
             // A read from the page cache would return zeros up to the kernel's size.
             if self.client.has_shrunk(inode) && self.protocol.wait().can_map_direct_handles() {
                 file.flags |= FopenFlags::FOPEN_DIRECT_IO;
@@ -254,33 +254,5 @@ impl Adapter {
         self.wait_for_repeated_checks(inode).await;
         self.reload_file(inode).await?;
         Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
-    }
-
-    /// Gives every kind of read the client's present view of `inode`, as a lock requires.
-    pub async fn reload_file(&self, inode: InodeId) -> Result<()> {
-        self.raise_size(inode).await;
-        Ok(self.invalidator.drop_pages(inode).await?)
-    }
-
-    /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with
-    /// which the kernel has padded the former last page.
-    pub async fn announce_growth(&self, inode: InodeId) {
-        if self.client.has_grown(inode) {
-            // Boxed, since this is rare and the future of every lookup would contain a read.
-            Box::pin(self.raise_size(inode)).await;
-        }
-    }
-
-    /// Gives the kernel the size of the open file `inode`. A failure is left to the next read.
-    async fn raise_size(&self, inode: InodeId) {
-        if let Ok(Some(growth)) = self.client.fetch_growth(inode).await
-            && self
-                .invalidator
-                .extend_file(inode, growth.old_size, growth.new_size, growth.last_byte)
-                .await
-                .is_ok()
-        {
-            self.client.confirm_growth(inode, growth.new_size);
-        }
     }
 }

@@ -56,7 +56,8 @@ pub const CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_HAS_SYNCFS);
 
 /// A connection that release 0.2.0 has initialized lacks these, which must not prevent its restart.
-const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_EXPORT_SUPPORT;
+const OPTIONAL_CAPABILITIES: InitFlags =
+    InitFlags::FUSE_EXPORT_SUPPORT.union(InitFlags::FUSE_AUTO_INVAL_DATA);
 
 /// Kernels with this protocol version drop the cached pages after a direct write. Earlier ones drop
 /// them only before it, when a concurrent reader can load the old bytes again.
@@ -285,11 +286,9 @@ impl Filesystem for RequestHandler {
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
-            let attributes = adapter.get_attributes(caller, inode).await?;
-            // With a handle, the kernel needs only the size.
             let attributes = match handle {
-                Some(_) => Ok(attributes),
-                None => adapter.complete_getattr(caller.thread_id, attributes).await,
+                Some(handle) => adapter.prepare_read(inode, to_handle(handle)).await,
+                None => adapter.complete_getattr(caller.thread_id, adapter.get_attributes(caller, inode).await?).await,
             };
             adapter.announce_growth(inode).await;
             attributes
@@ -417,10 +416,11 @@ impl Filesystem for RequestHandler {
     ) {
         respond!(self.begin_copy(Opcode::Read, request, inode, length as usize).with_gate(Some(Gate::Transfers)), reply, |adapter| {
             // Only a direct read has an owner.
-            match owner {
-                Some(_) => adapter.client.read(to_handle(handle), offset, length as usize).await,
-                None => adapter.client.load_pages(to_handle(handle), offset, length as usize).await,
+            if owner.is_none() {
+                return adapter.client.load_pages(to_handle(handle), offset, length as usize).await;
             }
+            adapter.client.revalidate_data(to_id(inode), client::RevalidationCause::Read).await?;
+            adapter.client.read(to_handle(handle), offset, length as usize).await
         });
     }
 

@@ -223,7 +223,7 @@ impl Resumption {
         {
             return Err(io::Error::last_os_error());
         }
-        adapter.connect_notifier(session.notifier());
+        adapter.connect_notifier(&session)?;
         adapter.client.restore_state(saved.client);
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(saved.channels, failure);

@@ -114,23 +114,10 @@ impl Invalidator {
         self.send_notifications(Gate::PageInvalidations, vec![notification]).await
     }
 
-    /// Drops the pages from `old_size` on, and only then raises the kernel's size. Any notification
-    /// makes the kernel ignore the attributes in a pending reply, so the size is set by storing the
-    /// last byte, which is dropped again in case a local write has replaced it.
-    pub async fn extend_file(
-        &self,
-        inode: InodeId,
-        old_size: u64,
-        new_size: u64,
-        last_byte: u8,
-    ) -> io::Result<()> {
-        let node = INodeNo(inode.0);
-        let notifications = vec![
-            Notification::InvalidatePages { node, offset: old_size as i64, length: 0 },
-            Notification::Store { node, offset: new_size - 1, data: vec![last_byte] },
-            Notification::InvalidatePages { node, offset: new_size as i64 - 1, length: 1 },
-        ];
-        self.send_notifications(Gate::PageInvalidations, notifications).await
+    /// `size` must not be 0.
+    pub async fn raise_size(&self, inode: InodeId, size: u64) -> io::Result<()> {
+        let notification = Notification::RaiseSize { node: INodeNo(inode.0), size };
+        self.send_notifications(Gate::PageInvalidations, vec![notification]).await
     }
 }
 

@@ -18,10 +18,10 @@ pub enum Notification {
         offset: i64,
         length: i64,
     },
-    Store {
+    /// Raises the size of a file to `size` if it is less, and changes no byte in its pages.
+    RaiseSize {
         node: INodeNo,
-        offset: u64,
-        data: Vec<u8>,
+        size: u64,
     },
     InvalidateName {
         directory: INodeNo,

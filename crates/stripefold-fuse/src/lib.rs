@@ -25,6 +25,7 @@ mod privileges;
 mod procfs;
 mod reader_suspension;
 mod readers;
+mod remote_writes;
 mod request_barrier;
 mod response;
 mod root_binding;

@@ -2,12 +2,13 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{INodeNo, Notifier};
+use fuser::{INodeNo, Notifier, Session};
 use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
@@ -16,6 +17,7 @@ use stripefold_coherence::{NameInvalidation, ThreadId};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 
 use crate::adapter::Adapter;
+use crate::filesystem::RequestHandler;
 use crate::inline_notifications::schedule_notification;
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
@@ -23,26 +25,72 @@ use crate::request_barrier::RequestBarrier;
 use crate::suspend;
 
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const FUSE_NOTIFY_STORE: i32 = 4;
 
 struct LinuxDevice {
     runtime: Runtime,
     notifier: Notifier,
+    descriptor: Arc<OwnedFd>,
     readers: Arc<Readers>,
 }
 
 impl Adapter {
-    pub fn connect_notifier(&self, notifier: Notifier) {
+    pub fn connect_notifier(&self, session: &Session<RequestHandler>) -> io::Result<()> {
+        let (notifier, descriptor) =
+            (session.notifier(), session.as_fd().try_clone_to_owned()?.into());
         let (runtime, readers) = (self.client.get_runtime().clone(), self.readers.clone());
-        self.invalidator.connect(Arc::new(LinuxDevice { runtime, notifier, readers }));
+        self.invalidator.connect(Arc::new(LinuxDevice { runtime, notifier, descriptor, readers }));
+        Ok(())
     }
 }
 
-fn write_notification(notifier: &Notifier, notification: Notification) -> io::Result<()> {
+/// `fuse_out_header` and `fuse_notify_store_out`.
+#[repr(C)]
+struct StoreHeader {
+    message_length: u32,
+    code: i32,
+    request_id: u64,
+    node: u64,
+    offset: u64,
+    data_length: u32,
+    padding: u32,
+}
+
+/// Only a store sets the size, but its byte would overwrite a concurrent write to that page.
+/// `fuse_notify_store` sets the size before it copies the data, so this passes an unreadable address.
+fn raise_size(descriptor: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+    let mut header = StoreHeader {
+        message_length: size_of::<StoreHeader>() as u32 + 1,
+        code: FUSE_NOTIFY_STORE,
+        request_id: 0,
+        node: node.0,
+        offset: size - 1,
+        data_length: 1,
+        padding: 0,
+    };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of::<StoreHeader>() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the call only reads, and the kernel checks both addresses.
+    let result = unsafe { libc::writev(descriptor.as_raw_fd(), parts.as_ptr(), 2) };
+    let error = io::Error::last_os_error();
+    // `ENOENT` means that the kernel has evicted the inode.
+    let is_expected =
+        result >= 0 || matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT));
+    if is_expected { Ok(()) } else { Err(error) }
+}
+
+fn write_notification(
+    notifier: &Notifier,
+    descriptor: &OwnedFd,
+    notification: Notification,
+) -> io::Result<()> {
     match notification {
         Notification::InvalidatePages { node, offset, length } => {
             notifier.inval_inode(node, offset, length)
         }
-        Notification::Store { node, offset, data } => notifier.store(node, offset, &data),
+        Notification::RaiseSize { node, size } => raise_size(descriptor, node, size),
         Notification::InvalidateName { directory, name, invalidation } => {
             let name = OsStr::from_bytes(name.as_bytes());
             match invalidation {
@@ -62,9 +110,11 @@ impl Device for LinuxDevice {
         // These often wait for a directory lock.
         let has_names = matches!(notifications.first(), Some(Notification::InvalidateName { .. }));
         let (runtime, notifier) = (self.runtime.clone(), self.notifier.clone());
+        let descriptor = self.descriptor.clone();
         let job = Box::new(move || {
-            let result = (notifications.into_iter())
-                .try_for_each(|notification| write_notification(&notifier, notification));
+            let result = (notifications.into_iter()).try_for_each(|notification| {
+                write_notification(&notifier, &descriptor, notification)
+            });
             runtime.run_woken_tasks(|| callback(result));
         });
         match has_names {

@@ -34,7 +34,8 @@ impl Adapter {
         if lock.mode == LockMode::Unlocked {
             return Ok(());
         }
-        self.client.revalidate_kernel_file(handle, self.reload_file(inode)).await
+        self.client.confirm_open(handle)?;
+        self.refresh_file(inode).await
     }
 
     async fn wait_for_lock(

@@ -109,18 +109,6 @@ impl ProcessTable {
         UserCredentials { uid, gid, groups, capabilities: capabilities.unwrap_or(0) }
     }
 
-    /// False if the call is unknown. The thread must be waiting for a reply.
-    pub async fn is_in_system_call(
-        &self,
-        runtime: &Runtime,
-        thread_id: ThreadId,
-        numbers: &[c_long],
-    ) -> bool {
-        self.find_system_call(runtime, thread_id)
-            .await
-            .is_some_and(|call| numbers.contains(&call.number))
-    }
-
     /// The call in which the thread waits for a reply.
     pub async fn find_system_call(
         &self,

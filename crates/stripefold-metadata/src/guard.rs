@@ -80,7 +80,13 @@ impl Guard {
             LeaseKey::Exclusive(_) => Permission::Own,
             LeaseKey::Removal(..) => return Ok(false),
         };
-        self.is_directory_permitted(scope, key.get_directory(), permission).await
+        let mut directory = key.get_directory();
+        if key == LeaseKey::Contents(directory) && scope.needs_capabilities() {
+            let inode = self.find_inode(directory, MAX_DIRECTORY_AGE).await;
+            let file = inode.ok().flatten().filter(|inode| inode.kind == FileKind::Regular);
+            directory = file.map_or(directory, |file| file.parent);
+        }
+        self.is_directory_permitted(scope, directory, permission).await
     }
 
     /// A refusal never rests on cached directories.

@@ -72,6 +72,11 @@ impl ShardCache {
         self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some())
     }
 
+    /// The log index of the grant of `key`, if that lease is valid.
+    pub fn find_grant_index(&mut self, key: LeaseKey) -> Option<u64> {
+        Some(self.find_leased_scope(key)?.0.grant?.index)
+    }
+
     pub fn has_leases(&self) -> bool {
         self.has_grants() || self.is_sending_leases
     }

@@ -75,9 +75,12 @@ impl Client {
         }
         if let Some(file) = self.0.files.reopen(inode) {
             file.get_overlaid_inode().0.check_writable()?;
-            file.set_attributes(size, changes).await?;
-            if let Some((size, open)) = size.zip(self.0.open_inodes.find(inode)) {
-                open.padding.record_truncation(size);
+            let change = file.set_attributes(size, changes);
+            match size.zip(self.0.open_inodes.find(inode)) {
+                Some((size, open)) => {
+                    open.padding.run_truncation(self.get_runtime(), size, change).await?
+                }
+                None => change.await?,
             }
             let (inode, is_dirty) = file.get_overlaid_inode();
             return Ok(self.complete_attribute_reply(inode, is_dirty));
@@ -113,19 +116,28 @@ impl Client {
         self.complete_attribute_reply(inode, is_dirty)
     }
 
-    fn complete_attribute_reply(&self, inode: Arc<Inode>, mut is_dirty: bool) -> AttributeReply {
+    pub(super) fn complete_attribute_reply(
+        &self,
+        inode: Arc<Inode>,
+        mut is_dirty: bool,
+    ) -> AttributeReply {
         let metadata = &self.0.metadata;
         let mut validity = Validity::default();
         if metadata.get_kernel_cache().is_some() {
+            let mut has_outdated_pages = false;
             if inode.kind == FileKind::Regular {
                 metadata.page_cache.record_size(&inode);
                 if let Some(open) = self.0.open_inodes.find(inode.id) {
                     open.padding.record_max_size(inode.size);
                     is_dirty |= open.mappings.can_have_dirty_pages(inode.size);
+                    *open.revalidation.kernel_mtime.lock() = inode.mtime;
+                    has_outdated_pages = open.padding.has_readers()
+                        && !metadata.page_cache.has_current_pages(inode.id, inode.data_version);
                 }
             }
-            // A commit or a store to a mapping changes attributes without the kernel's knowledge.
-            if !is_dirty {
+            // A commit or a store to a mapping changes attributes without the kernel's knowledge. With
+            // a timeout, the next read would use the pages without a request.
+            if !is_dirty && !has_outdated_pages {
                 validity = metadata
                     .access_cache(inode.id.get_shard(), |cache| cache.allow_kernel_inode(&inode));
             }

@@ -16,6 +16,7 @@ use super::Client;
 use super::growth::Padding;
 use super::mappings::Mappings;
 use super::pins::Pin;
+use super::revalidation::Revalidation;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
 use crate::metadata::Metadata;
@@ -39,6 +40,7 @@ pub(super) struct OpenInode {
     pub pin: Pin,
     pub padding: Padding,
     pub mappings: Mappings,
+    pub revalidation: Revalidation,
     pub writable_handle_count: AtomicUsize,
     pub capability_removal_version: AtomicU64,
 }
@@ -78,6 +80,7 @@ impl OpenInodes {
                     pin,
                     padding,
                     mappings,
+                    revalidation: Revalidation::new(inode),
                     writable_handle_count: 0.into(),
                     capability_removal_version: u64::MAX.into(),
                 }),
@@ -87,13 +90,12 @@ impl OpenInodes {
         open.clone()
     }
 
-    fn remove_handle(&self, id: InodeId) {
-        if let Entry::Occupied(mut entry) = self.0.lock(id.0).entry(id) {
-            entry.get_mut().0 -= 1;
-            if entry.get().0 == 0 {
-                entry.remove();
-            }
-        }
+    /// Returns the inode if that was its last handle.
+    fn remove_handle(&self, id: InodeId) -> Option<Arc<OpenInode>> {
+        let mut inodes = self.0.lock(id.0);
+        let Entry::Occupied(mut entry) = inodes.entry(id) else { return None };
+        entry.get_mut().0 -= 1;
+        (entry.get().0 == 0).then(|| entry.remove().1)
     }
 }
 
@@ -306,6 +308,8 @@ impl Client {
         if handle.is_mappable.load(Ordering::SeqCst) {
             inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst);
         }
-        self.0.open_inodes.remove_handle(handle.inode.id);
+        if let Some(inode) = self.0.open_inodes.remove_handle(inode.id) {
+            self.release_data_lease(&inode);
+        }
     }
 }

@@ -4,11 +4,17 @@
 //! pads the last page with zeros. When a reply carries a larger size, it sets the size first and
 //! drops the pages afterwards, so a concurrent reader would take the padding for data.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
+use stripefold_platform::Runtime;
 use stripefold_protocol::{InodeId, Result};
 
 use super::Client;
+
+/// A notification that has raised the size can wait for a page whose write-back the truncation suspends.
+const SIZE_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where the kernel's cached pages of an open file can be padded.
 pub(super) struct Padding {
@@ -17,22 +23,26 @@ pub(super) struct Padding {
     /// The kernel's size is at most this.
     end: AtomicU64,
     has_readers: AtomicBool,
-}
-
-/// What the kernel must be told before it receives the attributes of a grown file.
-pub struct Growth {
-    pub old_size: u64,
-    pub new_size: u64,
-    pub last_byte: u8,
+    /// Keeps a notification from raising the size after a truncation has lowered it.
+    size_lock: tokio::sync::Mutex<()>,
 }
 
 impl Padding {
     pub fn new(size: u64) -> Self {
-        Self { start: size.into(), end: size.into(), has_readers: AtomicBool::new(false) }
+        Self {
+            start: size.into(),
+            end: size.into(),
+            has_readers: false.into(),
+            size_lock: Default::default(),
+        }
     }
 
     pub fn record_reader(&self) {
         self.has_readers.store(true, SeqCst);
+    }
+
+    pub fn has_readers(&self) -> bool {
+        self.has_readers.load(SeqCst)
     }
 
     pub fn get_start(&self) -> u64 {
@@ -55,24 +65,36 @@ impl Padding {
         self.start.store(size, SeqCst);
         self.end.store(size, SeqCst);
     }
+
+    /// Runs `truncation`, which sets `size`.
+    pub async fn run_truncation(
+        &self,
+        runtime: &Runtime,
+        size: u64,
+        truncation: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let _size_lock = runtime.run_with_timeout(SIZE_LOCK_TIMEOUT, self.size_lock.lock()).await;
+        truncation.await.map(|()| self.record_truncation(size))
+    }
 }
 
 impl Client {
     /// Where padding can start, if the kernel can have loaded pages of the open file `inode`.
     pub fn find_padding(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
-        open.padding.has_readers.load(SeqCst).then(|| open.padding.get_start())
+        open.padding.has_readers().then(|| open.padding.get_start())
     }
 
-    fn find_grown_range(&self, inode: InodeId) -> Option<(u64, u64)> {
+    /// The part of the open file `inode` that can lie beyond the kernel's size.
+    pub fn find_growth(&self, inode: InodeId) -> Option<Range<u64>> {
         let old_size = self.0.open_inodes.find(inode)?.padding.get_start();
         let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
-        (old_size < new_size).then_some((old_size, new_size))
+        (old_size < new_size).then_some(old_size..new_size)
     }
 
     /// True if a reply with the size of `inode` can expose padding.
     pub fn has_grown(&self, inode: InodeId) -> bool {
-        self.find_padding(inode).is_some() && self.find_grown_range(inode).is_some()
+        self.find_padding(inode).is_some() && self.find_growth(inode).is_some()
     }
 
     /// True if the kernel can still have the size that the open file `inode` had before another client
@@ -84,12 +106,19 @@ impl Client {
         })
     }
 
-    /// `None` if the kernel is known to have the whole size of the open file `inode`.
-    pub async fn fetch_growth(&self, inode: InodeId) -> Result<Option<Growth>> {
-        let Some((old_size, new_size)) = self.find_grown_range(inode) else { return Ok(None) };
-        let Some(file) = self.0.files.reopen(inode) else { return Ok(None) };
-        let data = file.read(new_size - 1, 1).await?;
-        Ok(data.first().map(|&last_byte| Growth { old_size, new_size, last_byte }))
+    /// Passes the size of the open file `inode` to `raise`, unless the kernel has it. The kernel must have
+    /// no padding below `max_size`, which limits that size.
+    pub async fn raise_kernel_size<F: Future<Output = Result<()>>>(
+        &self,
+        inode: InodeId,
+        max_size: u64,
+        raise: impl FnOnce(u64) -> F,
+    ) -> Result<()> {
+        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(()) };
+        let _size_lock = open.padding.size_lock.lock().await;
+        let Some(growth) = self.find_growth(inode) else { return Ok(()) };
+        let size = growth.end.min(max_size);
+        raise(size).await.map(|()| open.padding.record_min_size(size))
     }
 
     /// The kernel no longer has a page whose padding starts below `new_size`.

@@ -70,29 +70,6 @@ impl Client {
         self.0.locks.get_inode(self.get_handle(id)?.inode.id).test_lock(lock).await
     }
 
-    /// Call after taking a lock. Runs `refresh`, which drops the kernel's pages and attributes,
-    /// unless they are current.
-    pub async fn revalidate_kernel_file(
-        &self,
-        id: FileHandle,
-        refresh: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
-        let (handle, page_cache) = (self.get_handle(id)?, &self.0.metadata.page_cache);
-        let (inode, is_dirty) = handle.file.get_overlaid_inode();
-        if handle.file.has_lost_writes() {
-            page_cache.discard_version(inode.id);
-        }
-        let kernel = page_cache.record_open(&inode);
-        if !kernel.is_page_cache_current
-            || !kernel.is_size_current && !is_dirty
-            || self.has_grown(inode.id)
-        {
-            refresh.await?;
-            page_cache.confirm_open(inode.id, inode.data_version);
-        }
-        Ok(())
-    }
-
     /// Call before the write-back of `length` bytes of a shared mapping. Fails if another client
     /// has modified them through its own mapping, under a lock that did not exclude this one.
     pub async fn check_mapped_write(&self, inode: InodeId, offset: u64, length: u64) -> Result<()> {

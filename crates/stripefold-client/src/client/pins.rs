@@ -26,7 +26,7 @@ pub(super) struct Pin {
     metadata: Arc<Metadata>,
     /// Keeps the session from being closed as idle.
     session: Option<Arc<Session>>,
-    open_time: Instant,
+    pub open_time: Instant,
     pub is_required: AtomicBool,
     /// Set once the shard has logged the pin.
     logged: Arc<SetOnce<()>>,

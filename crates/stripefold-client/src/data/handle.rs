@@ -53,6 +53,10 @@ impl OpenFile {
         }
     }
 
+    pub fn get_data_version(&self) -> u64 {
+        self.file.state.lock().inode.data_version
+    }
+
     /// True if a page cache can hold bytes that were never stored.
     pub fn has_lost_writes(&self) -> bool {
         self.file.state.lock().failure_count > 0

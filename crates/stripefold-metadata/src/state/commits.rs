@@ -52,6 +52,7 @@ impl Applier<'_> {
             self.get_reader().check_split_bytes(&record, &changes)?;
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
+            self.revoke_data_lease(record.inode.id);
             if record.inode.size == 0 {
                 self.end_copies(&mut record);
             }
@@ -70,6 +71,14 @@ impl Applier<'_> {
         }
         self.write_inode(record);
         Ok(())
+    }
+
+    /// Its holder reads the inode after the grant, so a change without a holder needs no record.
+    fn revoke_data_lease(&mut self, file: InodeId) {
+        let (key, leases) = (LeaseKey::Contents(file), &self.state.leases);
+        if leases.list_holders(key).next().is_some() || leases.has_revocations(key) {
+            self.revoke_lease(key);
+        }
     }
 
     /// Returns each file to its directory's lease, unless it had a commit after the paired index.

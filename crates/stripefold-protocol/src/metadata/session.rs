@@ -151,6 +151,9 @@ pub enum LeaseKey {
     /// The directory's present and absent names in this shard, and everything about the shard's
     /// non-directory inodes whose `parent` it is, unless they are volatile. For a directory that
     /// is not split, also its times and link count.
+    ///
+    /// From version 3 on, the id can be that of a regular file. The lease then covers its data, and
+    /// validates only what is read after the grant.
     Contents(InodeId),
     /// The directory's own inode, in its home shard, except for changes of times and link count
     /// that are caused by its entries.

@@ -10,7 +10,7 @@ use stripefold_fuse::{Device, Notification, NotificationCallback};
 use stripefold_platform::BoxFuture;
 
 use super::inodes::ALL_ATTRIBUTES;
-use super::{Defect, Kernel, KernelInode, PAGE_SIZE, Path};
+use super::{Defect, Kernel, KernelInode, Path};
 
 const NOTIFICATION_DELAY: Duration = Duration::from_micros(20);
 
@@ -58,18 +58,14 @@ impl Kernel {
                 let end = if length > 0 { (offset + length) as usize } else { usize::MAX };
                 self.invalidate_pages(&inode, offset as usize..end).await;
             }
-            // `fuse_notify_store`.
-            Notification::Store { node, offset, data } => {
+            // `fuse_notify_store`, which fails to copy the data.
+            Notification::RaiseSize { node, size } => {
                 self.preempt_thread().await;
                 let Some(inode) = self.find_inode(node) else { return Ok(()) };
-                let (offset, old_size) = (offset as usize, inode.get_size());
-                if offset + data.len() > old_size {
-                    self.raise_size(&inode, offset + data.len());
+                if size as usize > inode.get_size() {
+                    self.raise_size(&inode, size as usize);
                 }
-                let (page, _lock) = inode.grab_page(offset).await;
-                page.write_bytes(offset, &data);
-                page.state.lock().is_uptodate |=
-                    offset.is_multiple_of(PAGE_SIZE) && offset + data.len() >= old_size;
+                drop(inode.grab_page(size as usize - 1).await);
             }
             Notification::InvalidateName { directory, name, invalidation } => {
                 let Some(directory) = self.find_inode(directory) else { return Ok(()) };

@@ -1,8 +1,8 @@
 //! What readers see while and after files are changed.
 
 use futures::future::{join, join_all};
-use stripefold_client::{AllocateMode, Client, SeekTarget};
-use stripefold_protocol::{Errno, MAX_FILE_SIZE, Settings};
+use stripefold_client::{AllocateMode, Client, RevalidationCause, SeekTarget};
+use stripefold_protocol::{Errno, InodeId, MAX_FILE_SIZE, Settings};
 
 use crate::fixture::*;
 
@@ -185,4 +185,43 @@ fn reader_refetches_the_extents_of_a_deleted_stripe() {
         fixture.sleep_milliseconds(900).await;
         assert!(fixture.reader.read(handle, 0, MIB).await.unwrap() == data);
     });
+}
+
+#[test]
+fn revalidated_read_sees_each_saved_overwrite_and_costs_few_queries() {
+    const READ_COUNT: u64 = 200;
+    run_test(
+        3,
+        |_| {},
+        async |fixture| {
+            let (reader, writer) = (&fixture.reader, &fixture.writer);
+            let (inode, handle) = fixture.create_file().await;
+            writer.fsync(handle).await.unwrap();
+            let read_handle = reader.open(inode, Default::default()).await.unwrap().handle;
+            // No lease of a directory covers an unlinked file.
+            let root = writer.open_directory(InodeId::ROOT);
+            let name = writer.read_directory(root, 0, 1).await.unwrap().remove(0).name;
+            writer.unlink(InodeId::ROOT, &name).await.unwrap();
+            for version in 1..=4 {
+                writer.write(handle, 0, &[version; 8]).await.unwrap();
+                writer.fsync(handle).await.unwrap();
+                // The shard refuses the lease for a while after it has revoked it.
+                for pause_milliseconds in [0, 10_000] {
+                    fixture.sleep_milliseconds(pause_milliseconds).await;
+                    fixture.take_count("GetInodes");
+                    for _ in 0..READ_COUNT {
+                        reader.revalidate_data(inode, RevalidationCause::Read).await.unwrap();
+                        let data = reader.read(read_handle, 0, 8).await.unwrap();
+                        assert_eq!(
+                            data[..],
+                            [version; 8],
+                            "[close-to-open] the read misses a saved write"
+                        );
+                        fixture.sleep_milliseconds(1).await;
+                    }
+                }
+                assert!(fixture.take_count("GetInodes") < READ_COUNT / 4);
+            }
+        },
+    );
 }

@@ -172,6 +172,9 @@ fn file_handles_open_inodes_that_the_kernel_does_not_have_needs_root() {
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         encode_file_handle(&rustix::fs::open(a.join(path), flags, 0.into()).unwrap().into())
     };
+    let handle = encode_path("removed");
+    fs::remove_file(a.join("removed")).unwrap();
+    assert_errno(open_file_handle(&b, &handle), libc::ESTALE);
     for tree in ["tree", "clone"] {
         let file = open_file_handle(&b, &encode_path(&format!("{tree}/d/file"))).unwrap();
         assert_eq!(std::io::read_to_string(file).unwrap(), "data\n");
@@ -179,7 +182,4 @@ fn file_handles_open_inodes_that_the_kernel_does_not_have_needs_root() {
         let path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).unwrap();
         assert_eq!(path, b.join(tree).join("d/e"));
     }
-    let handle = encode_path("removed");
-    fs::remove_file(a.join("removed")).unwrap();
-    assert_errno(open_file_handle(&b, &handle), libc::ESTALE);
 }

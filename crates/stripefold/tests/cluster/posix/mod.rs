@@ -1,5 +1,6 @@
 //! The behavior of mounts that docs/semantics.md states. `a` and `b` are two mounts.
 
+mod access_paths;
 mod access_times;
 mod acls;
 mod coherence;

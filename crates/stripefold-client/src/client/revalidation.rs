@@ -1,0 +1,154 @@
+//! Lets the next read of an open file see every commit that another client has completed.
+//!
+//! The lease of a file's directory proves that there is no such commit. A busy directory has no lease, so
+//! a file that keeps being found unchanged gets one of its own data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
+
+use super::Client;
+use super::files::OpenInode;
+use crate::{AttributeReply, FileHandle};
+
+/// About as many queries take as long as the two log entries that grant and release a lease.
+const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
+/// A query also requests the lease of the directory, under which the kernel reads without a request.
+const DIRECTORY_LEASE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RevalidationCause {
+    Read,
+    /// The periodic check for the reads of which the kernel tells nothing.
+    Timer,
+}
+
+#[derive(Default)]
+struct DataLease {
+    /// The index of the grant that was valid before the last query.
+    confirmed_grant: Option<u64>,
+    query_time: Instant,
+    unchanged_query_count: u32,
+    is_requested: bool,
+}
+
+pub(super) struct Revalidation {
+    lease: Mutex<DataLease>,
+    /// Held while the kernel's pages are being dropped.
+    reload_lock: tokio::sync::Mutex<()>,
+    /// The mtime in the last reply.
+    pub kernel_mtime: Mutex<Timestamp>,
+}
+
+impl Revalidation {
+    pub fn new(inode: &Inode) -> Self {
+        let (lease, reload_lock) = Default::default();
+        Self { lease, reload_lock, kernel_mtime: inode.mtime.into() }
+    }
+}
+
+impl Client {
+    /// Later reads of the open file `id` see the commits that were complete at the call.
+    pub async fn revalidate_data(&self, id: InodeId, cause: RevalidationCause) -> Result<()> {
+        let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
+            return Ok(());
+        };
+        let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
+        if let Some(inode) = metadata.find_inode(id) {
+            file.revalidate(inode);
+            return Ok(());
+        }
+        let grant = metadata.access_cache(id.get_shard(), |cache| cache.find_grant_index(key));
+        let now = self.get_runtime().now();
+        let is_covered = |lease: &DataLease| {
+            grant.is_some()
+                && grant == lease.confirmed_grant
+                && (cause == RevalidationCause::Timer
+                    || now - lease.query_time < DIRECTORY_LEASE_INTERVAL)
+        };
+        if is_covered(&open.revalidation.lease.lock()) {
+            return Ok(());
+        }
+        let previous_version = file.get_data_version();
+        file.revalidate(metadata.get_inode(id).await?);
+        let is_unchanged = file.get_data_version() == previous_version;
+        let mut lease = open.revalidation.lease.lock();
+        (lease.confirmed_grant, lease.query_time) = (grant, now);
+        lease.unchanged_query_count = match cause {
+            _ if !is_unchanged => 0,
+            RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
+            RevalidationCause::Timer => MIN_UNCHANGED_QUERY_COUNT,
+        };
+        if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT
+            && self.get_cluster().get_map().is_version_active(3)
+        {
+            lease.is_requested = true;
+            metadata.access_cache(id.get_shard(), |cache| cache.request_lease(key));
+        }
+        Ok(())
+    }
+
+    /// Call it when the last handle of `inode` is freed.
+    pub(super) fn release_data_lease(&self, inode: &OpenInode) {
+        if inode.revalidation.lease.lock().is_requested {
+            let key = LeaseKey::Contents(inode.id);
+            self.0.metadata.access_cache(inode.id.get_shard(), |cache| cache.evict_scope(key));
+        }
+    }
+
+    /// The files of which the kernel can have pages, and that have been open for `min_duration`.
+    pub fn list_files_with_readers(&self, min_duration: Duration) -> Vec<InodeId> {
+        let (inodes, now) = (self.0.open_inodes.list_all(), self.get_runtime().now());
+        let is_selected = |open: &&Arc<OpenInode>| {
+            open.padding.has_readers() && now - open.pin.open_time >= min_duration
+        };
+        inodes.iter().filter(is_selected).map(|open| open.id).collect()
+    }
+
+    /// A request through `handle` proves that the kernel has dropped the pages that its open outdated.
+    pub fn confirm_open(&self, handle: FileHandle) -> Result<()> {
+        self.get_handle(handle).map(drop)
+    }
+
+    /// Runs `reload`, which drops the kernel's pages of the open file `id`, unless they are current.
+    pub async fn revalidate_kernel_file(
+        &self,
+        id: InodeId,
+        reload: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
+            return Ok(());
+        };
+        let page_cache = &self.0.metadata.page_cache;
+        let _reload_lock = open.revalidation.reload_lock.lock().await;
+        if file.has_lost_writes() {
+            page_cache.discard_version(id);
+        }
+        if !page_cache.has_current_pages(id, file.get_data_version()) {
+            let (inode, _) = file.get_overlaid_inode();
+            page_cache.record_open(&inode);
+            reload.await?;
+            page_cache.confirm_open(id, inode.data_version);
+        }
+        Ok(())
+    }
+
+    /// The attributes for a read through `handle`. The kernel drops all pages at a new mtime, even one
+    /// of its own writes. It uses a reply without a timeout only for the size, so that keeps the old one.
+    pub fn get_read_attributes(&self, handle: FileHandle) -> Result<AttributeReply> {
+        let handle = self.get_handle(handle)?;
+        let kernel_mtime = &handle.inode.revalidation.kernel_mtime;
+        let mtime = *kernel_mtime.lock();
+        let (inode, is_dirty) = handle.file.get_overlaid_inode();
+        let mut reply = self.complete_attribute_reply(inode, is_dirty);
+        if reply.inode.mtime != mtime && reply.validity.list_leases().next().is_none() {
+            Arc::make_mut(&mut reply.inode).mtime = mtime;
+            *kernel_mtime.lock() = mtime;
+        }
+        Ok(reply)
+    }
+}

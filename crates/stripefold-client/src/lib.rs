@@ -13,6 +13,7 @@ mod page_cache;
 mod quota;
 mod reference_audit;
 mod space;
+mod stripe_checker;
 mod striped;
 mod types;
 
@@ -27,4 +28,5 @@ pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;
 pub use reference_audit::{ReferenceAudit, audit_references, visit_image_extents};
+pub use stripe_checker::{FragmentReport, FragmentState, StripeChecker, StripeReport};
 pub use types::*;

@@ -1,11 +1,13 @@
-//! Requests between metadata nodes.
+//! Requests between metadata nodes, and those of an operator's recovery.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::controller::{
     ClusterMapUpdate, HeartbeatVerdict, ProcessDescription, ProcessIdentity,
 };
+use stripefold_protocol::history::ReplicaSummary;
 use stripefold_protocol::{
     Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, SharedSettings,
     define_request,
@@ -132,3 +134,38 @@ pub struct AnnounceNode {
     pub map_version: u64,
 }
 define_request!(15, AnnounceNode => (), Role::NODE);
+
+/// Adds to `DescribeReplicas` what only an operator can act on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeDamage;
+define_request!(1000, DescribeDamage => DamageReport, Role::ANY);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DamageReport {
+    pub is_disk_unusable: bool,
+    /// The replicas on an unusable disk that is intact, but rolled back or of a retired identity.
+    pub outdated_replicas: BTreeMap<RaftGroupId, ReplicaSummary>,
+    /// The groups that the node leads and in which no majority agrees on the state.
+    pub disputed_groups: Vec<RaftGroupId>,
+    /// 0 without a map.
+    pub founding_id: u64,
+    /// That founding has placement groups.
+    pub accepts_writes: bool,
+    /// A node of an earlier founding has reported to that one.
+    pub has_predecessor: bool,
+}
+
+/// Ends the wait of a node whose disk is unusable. Any other node ignores it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveDamage {
+    pub node: NodeId,
+    pub resolution: DamageResolution,
+}
+define_request!(1001, ResolveDamage => (), Role::ADMIN);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DamageResolution {
+    /// Each group of the outdated replicas has started a new timeline.
+    KeepReplicas,
+    ReplaceIdentity,
+}

@@ -1,34 +1,36 @@
 //! An operator's side of a rollback: finding out why groups have no leader, and accepting the loss.
 
+mod advice;
+mod plan;
 mod restore;
+mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use futures::future::join_all;
-use stripefold_protocol::history::{
-    DescribeReplicas, RecreateGroup, ReplicaCondition, ReplicaReport, ReplicaSummary,
-    StartTimeline, get_timeline,
-};
-use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Result};
+use stripefold_protocol::history::{Progress, RecreateGroup, StartTimeline};
+use stripefold_protocol::{Address, ClusterMap, Error, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
 
-pub use self::restore::{recover_all_groups, restart_group};
+pub use self::advice::{RecoveryStep, advise_group_recovery};
+pub use self::restore::{install_backup_map, restart_group};
+pub use self::survey::Survey;
+use crate::messages::{DamageResolution, ResolveDamage};
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A group that elects a leader within this time needs no recovery.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The replica first applies its whole log.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// What the metadata nodes say about themselves.
-pub struct Survey {
-    reports: BTreeMap<Address, ReplicaReport>,
-    /// Nodes that the map lists as replicas and that did not answer.
-    unreachable_addresses: BTreeSet<Address>,
-    founded_group_count: u32,
+/// The losses that the operator accepts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryOptions {
+    /// Gives up what only nodes that do not answer have.
+    pub should_ignore_unreachable: bool,
+    /// Gives up a shard without any replica, or the files of a backup whose stripes are unreadable.
+    pub should_accept_data_loss: bool,
 }
 
 /// The replica from which a group continues.
@@ -39,148 +41,98 @@ pub struct Survivor {
     node_name: String,
     last_index: u64,
     witnessed_index: u64,
+    /// It is on a disk that is known to be outdated.
+    is_passive: bool,
+    /// No replica has survived, so this one starts empty.
+    is_recreated: bool,
 }
 
-impl Survey {
-    pub async fn collect(cluster: &ClusterClient) -> Self {
-        let map = cluster.get_map();
-        let replicas = map.raft_groups.iter().flatten().filter_map(|id| map.nodes.get(id));
-        let mut unreachable_addresses: BTreeSet<_> =
-            replicas.map(|node| node.address.clone()).collect();
-        let configured_addresses = &cluster.get_config().metadata_addresses;
-        let addresses =
-            BTreeSet::from_iter(unreachable_addresses.iter().chain(configured_addresses));
-        let calls = addresses.into_iter().map(|address| async move {
-            let report = cluster.get_rpc().call(address, &DescribeReplicas, REPORT_TIMEOUT).await;
-            Some((address.clone(), report.ok()?))
-        });
-        let reports: BTreeMap<_, _> = join_all(calls).await.into_iter().flatten().collect();
-        unreachable_addresses.retain(|address| !reports.contains_key(address));
-        let founded_group_count = map.replica_plan.founded_group_count;
-        Self { reports, unreachable_addresses, founded_group_count }
-    }
-
-    pub fn list_problems(&self) -> Vec<String> {
-        let list_node_problems = |report: &ReplicaReport| {
-            Vec::from_iter(report.problems.iter().map(|text| format!("{} {text}", report.name)))
-        };
-        BTreeSet::from_iter(self.reports.values().flat_map(list_node_problems))
-            .into_iter()
-            .collect()
-    }
-
-    pub(crate) fn iterate_replicas(
-        &self,
-        group: RaftGroupId,
-    ) -> impl Iterator<Item = (&Address, &ReplicaSummary)> + Clone {
-        let reports = self.reports.iter();
-        reports.filter_map(move |(address, report)| Some((address, report.replicas.get(&group)?)))
-    }
-
-    /// Includes the nodes that cannot use their disks.
-    pub(crate) fn count_answers(&self, ids: &[NodeId]) -> usize {
-        ids.iter().filter(|id| self.reports.values().any(|report| report.node == **id)).count()
-    }
-
-    fn list_failed_groups(&self) -> Vec<RaftGroupId> {
-        let reported_groups = self.reports.values().flat_map(|report| report.replicas.keys());
-        let groups = (0..self.founded_group_count).map(RaftGroupId).chain(reported_groups.copied());
-        let has_failed = |group: &RaftGroupId| {
-            let mut replicas = self.iterate_replicas(*group).map(|(_, replica)| replica);
-            !replicas.clone().any(|replica| replica.is_leader)
-                || replicas.any(|replica| replica.condition == ReplicaCondition::Diverged)
-        };
-        BTreeSet::from_iter(groups).into_iter().filter(has_failed).collect()
-    }
-
-    fn choose_survivor(&self, group: RaftGroupId) -> Result<Survivor> {
-        let replicas = self.iterate_replicas(group);
-        let best = (replicas.clone())
-            .max_by_key(|(_, replica)| (replica.is_leader, replica.condition, replica.last));
-        let (address, replica) = best.ok_or_else(|| {
-            Error::Unavailable(format!("no running metadata node has a replica of group {group}"))
-        })?;
-        let indexes = replicas.map(|(_, other)| other.witnessed_index.max(other.last.index));
-        let highest_index = indexes.max().unwrap_or_default();
-        let report = &self.reports[address];
-        let timeline = get_timeline(highest_index) + 1;
-        Ok(Survivor {
-            address: address.clone(),
-            request: StartTimeline { node: report.node, group, timeline },
-            node_name: report.name.clone(),
-            last_index: replica.last.index,
-            witnessed_index: highest_index,
-        })
-    }
-
-    fn check_reachability(&self) -> Result<()> {
-        let missing_nodes = if !self.unreachable_addresses.is_empty() {
-            format!("metadata nodes {:?} do not answer", self.unreachable_addresses)
-        } else if self.reports.values().any(|report| report.is_waiting_for_witnesses) {
-            "the storage nodes do not answer".into()
-        } else {
-            return Ok(());
-        };
-        Err(Error::Unavailable(format!(
-            "{missing_nodes}; start them, or pass --ignore-unreachable if they are lost for good"
-        )))
-    }
-}
-
-/// Waits until all groups have a leader or have had the time to elect one.
 async fn survey_failures(
     cluster: &ClusterClient,
-    should_ignore_unreachable: bool,
+    options: RecoveryOptions,
+    election_timeout: Duration,
 ) -> Result<Survey> {
-    let runtime = cluster.get_runtime();
-    let deadline = runtime.now() + ELECTION_TIMEOUT;
-    let survey = loop {
-        runtime.sleep(POLL_INTERVAL).await;
-        let survey = Survey::collect(cluster).await;
-        if !survey.reports.is_empty() && survey.list_failed_groups().is_empty() {
-            return Ok(survey);
-        } else if runtime.now() >= deadline {
-            break survey;
-        }
-    };
+    let survey = Survey::collect_failures(cluster, election_timeout).await;
     if survey.reports.is_empty() {
         return Err(Error::Unavailable("no metadata node answers".into()));
     }
-    if !should_ignore_unreachable {
+    if let Some(name) = survey.list_second_founders().first() {
+        return Err(Error::Invalid(format!(
+            "node {name:?} has founded the cluster again on an empty data directory; `stripefold \
+             status` names the next step"
+        )));
+    }
+    if !options.should_ignore_unreachable && !survey.list_failed_groups().is_empty() {
         survey.check_reachability()?;
     }
     Ok(survey)
 }
 
-/// Continues each group that cannot elect a leader from its best reachable replica. It changes
-/// nothing unless every such group has one, and can be repeated after a failure.
-pub async fn accept_rollback(
+/// Continues each group that cannot elect a leader from its best reachable replica. A group without
+/// one is recreated. If that is a shard and `options` accept no data loss, nothing changes.
+/// It can be repeated after a failure.
+pub async fn recover_groups(
     cluster: &ClusterClient,
-    should_ignore_unreachable: bool,
+    options: RecoveryOptions,
 ) -> Result<Vec<Survivor>> {
-    let survey = survey_failures(cluster, should_ignore_unreachable).await?;
-    let groups = survey.list_failed_groups().into_iter();
-    let survivors: Vec<_> = groups.map(|id| survey.choose_survivor(id)).collect::<Result<_>>()?;
-    for survivor in &survivors {
-        if survivor.request.group == RaftGroupId::CONTROLLER
-            && let Err(error) = restore::install_witnessed_map(cluster).await
-        {
+    if survey_failures(cluster, options, ELECTION_TIMEOUT).await?.list_failed_groups().is_empty() {
+        return Ok(Vec::new());
+    }
+    if cluster.get_map().version == 0 {
+        let default_error = || Error::Unavailable("no metadata node has a cluster map".into());
+        return Err(cluster.get_last_map_error().unwrap_or_else(default_error));
+    }
+    let progress = match restore::install_witnessed_map(cluster).await {
+        Err(error) if options.should_ignore_unreachable => {
             tracing::warn!(%error, "continuing without the map of the storage nodes");
+            Progress::default()
         }
-        survivor.start_timeline(cluster).await?;
+        result => result?,
+    };
+    // The newer map can list further nodes, and a node can have returned meanwhile.
+    let mut survey = survey_failures(cluster, options, Duration::ZERO).await?;
+    if let Some(shard) = survey.find_lost_shard().filter(|_| !options.should_accept_data_loss) {
+        return Err(Error::Unavailable(format!(
+            "no running metadata node can read a replica of shard {shard}; mount its disks, restore \
+             a backup, or pass --accept-data-loss to give up its files"
+        )));
+    }
+    if survey.reports.keys().all(|address| survey.is_damaged(address)) {
+        for address in survey.reports.keys() {
+            resolve_damage(cluster, &survey, address, DamageResolution::ReplaceIdentity).await?;
+        }
+        survey = survey_failures(cluster, options, ELECTION_TIMEOUT).await?;
+    }
+
+    let (survivors, map) = plan::plan_recovery(&survey, &cluster.get_map(), &progress)?;
+    for survivor in &survivors {
+        survivor.start_timeline(cluster, &map).await?;
+    }
+    let passive_survivors = survivors.iter().filter(|survivor| survivor.is_passive);
+    for address in BTreeSet::from_iter(passive_survivors.map(|survivor| &survivor.address)) {
+        resolve_damage(cluster, &survey, address, DamageResolution::KeepReplicas).await?;
     }
     Ok(survivors)
 }
 
+async fn resolve_damage(
+    cluster: &ClusterClient,
+    survey: &Survey,
+    address: &Address,
+    resolution: DamageResolution,
+) -> Result<()> {
+    let request = ResolveDamage { node: survey.reports[address].node, resolution };
+    cluster.get_rpc().call(address, &request, START_TIMEOUT).await
+}
+
 impl Survivor {
-    /// The controller takes the caller's map if that is newer, because fragments can have moved.
-    async fn start_timeline(&self, cluster: &ClusterClient) -> Result<()> {
+    /// The controller takes `map` if that is newer, because fragments can have moved.
+    async fn start_timeline(&self, cluster: &ClusterClient, map: &ClusterMap) -> Result<()> {
         let (rpc, start) = (cluster.get_rpc(), self.request.clone());
-        if start.group != RaftGroupId::CONTROLLER {
+        if start.group != RaftGroupId::CONTROLLER && !self.is_recreated {
             return rpc.call(&self.address, &start, START_TIMEOUT).await;
         }
-        let request = RecreateGroup { start, map: (*cluster.get_map()).clone() };
-        rpc.call(&self.address, &request, START_TIMEOUT).await
+        rpc.call(&self.address, &RecreateGroup { start, map: map.clone() }, START_TIMEOUT).await
     }
 }
 
@@ -190,6 +142,9 @@ impl fmt::Display for Survivor {
         match request.group.to_shard() {
             Some(shard) => write!(output, "Shard {shard}")?,
             None => write!(output, "The controller")?,
+        }
+        if self.is_recreated {
+            return write!(output, " had no replica, and is recreated on {node_name:?}");
         }
         write!(output, " continues from {node_name:?} at log index {last_index}; ")?;
         match witnessed_index > last_index {

@@ -29,7 +29,7 @@ use crate::separate_stores::SeparateStores;
 use crate::space::{HostSpace, LogLimits};
 use crate::state_store::{Checkpoint, StateStore};
 use crate::transport::{self, Peer};
-use crate::witness::{ROLLBACK_FILE, WitnessTable, check_recorded_rollback, record_rollback};
+use crate::witness::{ROLLBACK_FILE, WitnessTable, read_recorded_rollback, record_rollback};
 use crate::{Group, GroupMembers, StateMachine};
 
 const LOG_NAME: &str = "raft-log";
@@ -114,6 +114,7 @@ impl RaftHost {
     /// Asks all peers for the log counter that they witnessed, then starts to take part in the
     /// groups. Call it after [`Self::set_peers`]. `Error::Corrupt` means a rollback.
     pub async fn activate(&self) -> Result<()> {
+        self.check_not_rolled_back()?;
         let node = &self.0.node;
         let peers: Vec<_> = node.peers.read().values().cloned().collect();
 
@@ -235,7 +236,7 @@ async fn recover_node(
     if replayed.own_counter.is_none() && !checkpoints.is_empty() {
         return Err(missing_log_error());
     }
-    check_recorded_rollback(&*disk, replayed.own_counter.unwrap_or(0))?;
+    let recorded_rollback = read_recorded_rollback(&*disk, replayed.own_counter.unwrap_or(0))?;
 
     let (apply_queues, apply_receivers) = ApplyQueues::new();
     let node = Arc::new(Node {
@@ -255,6 +256,7 @@ async fn recover_node(
         checkpoints: Default::default(),
         tickets: Default::default(),
         witnesses: Mutex::new(WitnessTable::new(replayed.witnessed)),
+        recorded_rollback,
         groups: Default::default(),
         group_count: Default::default(),
         peers: Default::default(),

@@ -37,6 +37,7 @@ pub(crate) struct LogQueue {
     batch_finished: Notify,
     initial_counter: LogCounter,
     durable_counter: AtomicU64,
+    min_counter: AtomicU64,
     first_unindexed_segment: AtomicU64,
 }
 
@@ -54,12 +55,19 @@ impl LogQueue {
             batch_finished: Notify::new(),
             initial_counter: LogCounter { incarnation, at_start: counter, current: counter },
             durable_counter: AtomicU64::new(counter),
+            min_counter: AtomicU64::new(0),
             first_unindexed_segment: AtomicU64::new(0),
         }
     }
 
     pub fn get_counter(&self) -> LogCounter {
         LogCounter { current: self.durable_counter.load(Ordering::Acquire), ..self.initial_counter }
+    }
+
+    /// Returns the batch from which the counter is at least `min_counter`.
+    pub fn raise_counter(&self, min_counter: u64) -> BatchNumber {
+        self.min_counter.store(min_counter, Ordering::Release);
+        self.request_batch()
     }
 
     /// Segments from this one on can have records that are in no group's entry log yet, because a
@@ -193,9 +201,17 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
             }
         }
         // A batch of witnessed counters alone is not counted, or idle nodes would write forever.
-        let own_counter = queue.get_counter().current + u64::from(!groups.is_empty());
+        // Nor is one of a rolled-back log, which must not reach the witnessed counter by itself.
+        let is_counted = !groups.is_empty() && node.recorded_rollback.is_none();
+        let previous_counter = queue.get_counter().current;
+        let own_counter =
+            queue.min_counter.load(Ordering::Acquire).max(previous_counter + u64::from(is_counted));
         let witnessed = node.witnesses.lock().take_unwritten();
-        if !groups.is_empty() || !witnessed.is_empty() || batch == 1 {
+        if !groups.is_empty()
+            || !witnessed.is_empty()
+            || batch == 1
+            || own_counter > previous_counter
+        {
             buffer.push_record(&LogRecord::Counters { own_counter, witnessed });
             buffer.append_to(&node, &mut log).await?;
             log.sync().await?;

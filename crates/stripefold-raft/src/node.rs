@@ -24,7 +24,7 @@ use crate::snapshot_admission::SnapshotAdmission;
 use crate::space::LogLimits;
 use crate::state_store::StateStore;
 use crate::transport::Peer;
-use crate::witness::WitnessTable;
+use crate::witness::{Rollback, WitnessTable};
 
 /// Shared evenly by the groups, once for cached entries and once for unapplied proposals.
 const ENTRY_MEMORY_LIMIT: usize = 128 << 20;
@@ -47,6 +47,7 @@ pub(crate) struct Node {
     pub checkpoints: CheckpointSignals,
     pub tickets: TicketTable,
     pub witnesses: Mutex<WitnessTable>,
+    pub recorded_rollback: Option<Rollback>,
     /// Includes removed groups, which keep their term and vote.
     pub groups: RwLock<BTreeMap<RaftGroupId, Arc<GroupCore>>>,
     pub group_count: AtomicUsize,

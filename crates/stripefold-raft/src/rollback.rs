@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use stripefold_protocol::history::{MAX_NUMBER, ReplicaSummary, TIMELINE_LENGTH, get_timeline};
 use stripefold_protocol::{Error, RaftGroupId, Result};
 
@@ -18,6 +19,23 @@ impl RaftHost {
     /// While votes are not allowed, a replica takes part in elections only once it has had a leader.
     pub fn set_votes_allowed(&self, are_allowed: bool) {
         self.get_node().lifecycle.set_votes_allowed(are_allowed);
+    }
+
+    /// Fails if a peer has proven that the disk is rolled back. Such a host cannot be activated.
+    pub fn check_not_rolled_back(&self) -> Result<()> {
+        let node = self.get_node();
+        let rollback = node.recorded_rollback.or(node.witnesses.lock().own_rollback);
+        rollback.map_or(Ok(()), |rollback| Err(rollback.to_error()))
+    }
+
+    /// Raises the log counter above the witnessed ones, so that the next host on this disk can be
+    /// activated. Each group must have left the timeline whose votes and entries the disk has lost.
+    pub async fn accept_recorded_rollback(&self) -> Result<()> {
+        let Node { recorded_rollback, log_queue, lifecycle, .. } = &**self.get_node();
+        let Some(rollback) = recorded_rollback else { return Ok(()) };
+        let counter = compute_timeline_start(get_timeline(rollback.witnessed_counter) + 1)?;
+        let write = log_queue.wait_until_durable(log_queue.raise_counter(counter));
+        lifecycle.run_until_stopped(write.map(Ok)).await
     }
 
     /// Resolves when a group that this node leads has committed since the last call.
@@ -53,12 +71,17 @@ impl RaftHost {
         timeline: u64,
         initial_pairs: Option<Vec<(Bytes, Bytes)>>,
     ) -> Result<()> {
-        if timeline >= get_timeline(MAX_NUMBER) {
-            return Err(Error::Invalid(format!("timeline {timeline} is too large")));
-        }
+        compute_timeline_start(timeline)?;
         self.change_group(group, move |node| restart_log(node, group, timeline, initial_pairs))
             .await
     }
+}
+
+fn compute_timeline_start(timeline: u64) -> Result<u64> {
+    if timeline >= get_timeline(MAX_NUMBER) {
+        return Err(Error::Invalid(format!("timeline {timeline} is too large")));
+    }
+    Ok(timeline * TIMELINE_LENGTH)
 }
 
 /// Installs the replica's own state as a snapshot at the start of `timeline`.

@@ -54,12 +54,13 @@ pub(crate) async fn record_rollback(disk: Arc<dyn Disk>, rollback: Rollback) {
     }
 }
 
-/// Fails if a rollback was recorded and the lost batches have not been restored.
-pub(crate) fn check_recorded_rollback(disk: &dyn Disk, own_counter: u64) -> Result<()> {
-    match read_record_file::<Rollback>(disk, ROLLBACK_FILE)? {
-        Some(rollback) if own_counter < rollback.witnessed_counter => Err(rollback.to_error()),
-        _ => Ok(()),
-    }
+/// Returns the recorded rollback, unless the lost batches have been restored or given up.
+pub(crate) fn read_recorded_rollback(
+    disk: &dyn Disk,
+    own_counter: u64,
+) -> Result<Option<Rollback>> {
+    let rollback = read_record_file::<Rollback>(disk, ROLLBACK_FILE)?;
+    Ok(rollback.filter(|rollback| own_counter < rollback.witnessed_counter))
 }
 
 /// The highest counter that each peer has reported.

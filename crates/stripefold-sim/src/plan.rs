@@ -22,6 +22,9 @@ pub struct Overrides {
     /// Runs this procedure in each seed. Without any of these options, an eighth of the seeds run one.
     #[arg(long)]
     pub procedure: Option<Procedure>,
+    /// Runs no workload. Damages disks at random, and follows the advice of `stripefold status`.
+    #[arg(long, conflicts_with_all = ["workloads", "faults", "procedure"])]
+    pub recovery_state: bool,
 }
 
 #[derive(Debug)]

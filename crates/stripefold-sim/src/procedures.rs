@@ -4,9 +4,9 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use futures::future::join_all;
-use stripefold_controller::recovery::accept_rollback;
 use stripefold_metadata::recovery::{
-    create_backup, list_backups, release_backup, repair_shards, restore_backup,
+    RecoveryOptions, accept_rollback, create_backup, list_backups, release_backup, repair_shards,
+    restore_backup,
 };
 use stripefold_protocol::{FileKind, InodeId, NodeKind, ProtocolVersions};
 use stripefold_sim_platform::DiskSnapshot;
@@ -141,7 +141,11 @@ impl SavedState {
                 let loss_probability = *world.choose_item(&[0.0, 0.7, 1.0]);
                 lost_nodes.retain(|_| world.generate_bool(loss_probability));
                 erase_metadata_disks(&lost_nodes);
-                restore_backup(admin, Cursor::new(file), true).await.expect("[recovery] restore");
+                let options =
+                    RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+                restore_backup(admin, Cursor::new(file), options)
+                    .await
+                    .expect("[recovery] restore");
             }
             Self::Disks(disks) => {
                 for (node, disk) in nodes.iter().zip(&disks) {
@@ -149,7 +153,7 @@ impl SavedState {
                     node.machine.get_disk().restore_snapshot(disk);
                     node.start();
                 }
-                accept_rollback(admin, false).await.expect("[recovery] rollback");
+                accept_rollback(admin, Default::default()).await.expect("[recovery] rollback");
             }
         }
         let log_finding = |finding: String| {

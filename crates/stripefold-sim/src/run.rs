@@ -38,6 +38,9 @@ pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
 }
 
 async fn run_scenario(world: World, overrides: &Overrides) -> Report {
+    if overrides.recovery_state {
+        return crate::recovery::check_random_state(&world).await;
+    }
     let mut plan = Plan::generate(&world, overrides);
     plan.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));
     let kernel_options = plan.generate_kernel_options(&world);

@@ -1,13 +1,16 @@
 //! `stripefold status`.
 
 use std::fmt;
+use std::fs::File;
 use std::io::IsTerminal;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
 use stripefold_controller::recovery::Survey;
+use stripefold_metadata::recovery::{Manifest, advise_recovery};
 use stripefold_protocol::controller::{ClusterStatus, GetClusterStatus, Health, NodeStatus};
 use stripefold_protocol::{Error, Membership, RaftGroupId, Role};
 use stripefold_rpc::ClusterClient;
@@ -30,14 +33,31 @@ pub struct StatusArguments {
     /// Update every second
     #[arg(long)]
     watch: bool,
+    /// The newest backup, so that the next step of a recovery can take it into account
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
 }
 
 impl StatusArguments {
     pub fn run(self) -> Result<()> {
         self.cluster.run_with_client(STATUS_ROLES, async |cluster| {
             let should_clear = self.watch && std::io::stdout().is_terminal();
+            let read_manifest = |path: &PathBuf| {
+                let read =
+                    || Manifest::read_from(File::open(path)?, cluster.get_config().cluster_id);
+                read().with_context(|| format!("cannot read the backup {}", path.display()))
+            };
+            let backup = self.backup.as_ref().map(read_manifest).transpose()?;
             loop {
-                let mut report = fetch_report(&cluster).await;
+                let status = fetch_status(&cluster).await;
+                let (mut report, advice) = futures::join!(
+                    build_report(&cluster, status.clone()),
+                    advise_recovery(&cluster, status.as_ref().ok(), backup.as_ref())
+                );
+                report.next_steps = match advice {
+                    Ok(steps) => steps.iter().map(ToString::to_string).collect(),
+                    Err(_) => vec!["run `stripefold status` with the admin certificate".into()],
+                };
                 report.warnings.extend(crate::snapshot::list_schedule_warnings(&cluster).await);
                 let revoked_ids = &cluster.get_map().revoked_certificates;
                 report
@@ -64,6 +84,9 @@ pub struct StatusReport {
     pub health: Health,
     pub problems: Vec<String>,
     pub warnings: Vec<String>,
+    /// Alternatives, of which the first possible one keeps the most data. Only `status` sets them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub next_steps: Vec<String>,
     /// Live fragments, parity included.
     pub stored_bytes: u64,
     pub available_bytes: u64,
@@ -107,7 +130,14 @@ pub(crate) async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatu
 }
 
 pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {
-    let mut report = match fetch_status(cluster).await {
+    build_report(cluster, fetch_status(cluster).await).await
+}
+
+async fn build_report(
+    cluster: &ClusterClient,
+    status: Result<ClusterStatus, Error>,
+) -> StatusReport {
+    let mut report = match status {
         Ok(status) => StatusReport::from_status(status, cluster.get_map().shard_count),
         Err(error) => StatusReport::create_unavailable(format!("no controller: {error}")),
     };
@@ -155,6 +185,7 @@ impl StatusReport {
             health: status.health,
             problems: status.problems,
             warnings: status.warnings,
+            next_steps: Vec::new(),
             stored_bytes: usage.stored_bytes,
             available_bytes: usage.available_bytes,
             capacity_bytes: usage.capacity_bytes,
@@ -175,9 +206,15 @@ impl StatusReport {
     /// Everything except the node table.
     pub(crate) fn write_summary(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(output, "health:   {}", format_lowercase(self.health))?;
-        for (label, lines) in [("problem", &self.problems), ("warning", &self.warnings)] {
+        let (first_step, other_steps) = self.next_steps.split_at(self.next_steps.len().min(1));
+        for (label, lines) in [
+            ("problem:", &self.problems[..]),
+            ("warning:", &self.warnings),
+            ("next:", first_step),
+            ("or else:", other_steps),
+        ] {
             for line in lines {
-                writeln!(output, "{label}:  {}", line.replace(char::is_control, "?"))?;
+                writeln!(output, "{label:10}{}", line.replace(char::is_control, "?"))?;
             }
         }
         if self.nodes.is_empty() {

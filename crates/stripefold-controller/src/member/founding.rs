@@ -68,7 +68,8 @@ impl Founding {
         }
         Err(Error::Unavailable(
             "the cluster was founded before, but the metadata nodes that answer have empty data \
-             directories: mount their disks, or create another cluster with `stripefold init`"
+             directories: mount their disks, restore a backup, or create another cluster with \
+             `stripefold init`"
                 .into(),
         ))
     }
@@ -153,7 +154,9 @@ impl Founding {
         if cluster.wait_for_map(|map| map.version > 0).await.replica_plan.founding_id != founding_id
         {
             return Err(Error::Invalid(
-                "the backup belongs to another founding of the cluster".into(),
+                "the backup belongs to another founding of the cluster than the map of the metadata \
+                 nodes; if a wrong backup has given that map to empty nodes, empty their data \
+                 directories again and restart all nodes".into(),
             ));
         }
         Ok(())

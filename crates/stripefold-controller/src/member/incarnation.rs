@@ -9,10 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::{Disk, NodePlatform, Task, Worker};
 use stripefold_protocol::controller::HeartbeatVerdict;
-use stripefold_protocol::history::{
-    AdoptMap, DescribeReplicas, ExchangeProgress, RecreateGroup, StartTimeline,
+use stripefold_protocol::history::{ExchangeProgress, StartTimeline};
+use stripefold_protocol::{
+    ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result,
 };
-use stripefold_protocol::{ClusterMap, Error, Membership, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_raft::{Group, RaftHost, StateMachine};
 use stripefold_rpc::Router;
 use tokio::sync::Notify;
@@ -75,8 +75,6 @@ pub(super) fn add_replica_routes<S: StateMachine>(
         let replica = find_replica(group);
         async move { replica?.confirm_removal(node).await }
     });
-    let state = member.clone();
-    router.route(move |_, _: DescribeReplicas| std::future::ready(Ok(state.describe_replicas())));
 }
 
 impl<S: StateMachine> Incarnation<S> {
@@ -145,21 +143,10 @@ impl<S: StateMachine> Incarnation<S> {
         router.route(move |_, request: ExchangeProgress| {
             std::future::ready(Ok(incarnation.witnesses.handle_exchange(request)))
         });
-        let incarnation = self.clone();
-        router.route(move |_, start| incarnation.clone().start_timeline(start, None));
-        let incarnation = self.clone();
-        router.route(move |_, RecreateGroup { start, map }| {
-            incarnation.clone().start_timeline(start, Some(map))
-        });
-        let member = self.member.clone();
-        router.route(move |_, AdoptMap(map)| {
-            let member = member.clone();
-            async move { member.founding.offer_map(&member.cluster, map).await }
-        });
     }
 
-    /// `map` is that of [`RecreateGroup`].
-    async fn start_timeline(
+    /// `map` is that of `RecreateGroup`.
+    pub async fn start_timeline(
         self: Arc<Self>,
         StartTimeline { node, group, timeline }: StartTimeline,
         map: Option<ClusterMap>,
@@ -167,11 +154,11 @@ impl<S: StateMachine> Incarnation<S> {
         if node != self.node_id {
             return Err(Error::WrongNode);
         }
-        let initial_pairs = match map {
+        if map.is_some() && !self.replicas.lock().contains_key(&group) {
+            self.open_replica(group, &[]).await?;
+        }
+        let initial_pairs = match map.clone() {
             Some(map) if group == RaftGroupId::CONTROLLER => {
-                if !self.replicas.lock().contains_key(&group) {
-                    self.open_replica(group, &[]).await?;
-                }
                 let replica = self.host.open_group::<ControllerMachine>(group, &[]).await?;
                 let state = replica.read(|machine, _, _| machine.state.clone());
                 state.encode_with_newer_map(map, &self.member.describe_node())?
@@ -181,7 +168,12 @@ impl<S: StateMachine> Incarnation<S> {
             }
             map => map.map(|_| Vec::new()),
         };
-        self.host.start_timeline(group, timeline, initial_pairs).await
+        self.host.start_timeline(group, timeline, initial_pairs).await?;
+        // A node whose own map has retired it would not run the controller that admits it.
+        if let Some(map) = map.filter(|_| group == RaftGroupId::CONTROLLER) {
+            self.member.cluster.install_map(map);
+        }
+        Ok(())
     }
 
     /// Ends with damage of the disk, or with an error that ends the process.
@@ -253,7 +245,7 @@ impl<S: StateMachine> Incarnation<S> {
         LocalReplica { replica, _tasks: tasks }
     }
 
-    fn build_reports(&self) -> Vec<LeaderReport> {
+    pub fn build_reports(&self) -> Vec<LeaderReport> {
         let now = self.member.platform.runtime.now();
         self.replicas.lock().values().filter_map(|local| local.replica.build_report(now)).collect()
     }
@@ -299,7 +291,23 @@ impl<S: StateMachine> Incarnation<S> {
         }
     }
 
+    /// Fails if the replicas are intact, but must take part in no group.
+    pub fn check_current(&self) -> Result<()> {
+        self.host.check_not_rolled_back().and_then(|()| self.check_not_replaced())
+    }
+
     /// A removed identity with a successor at its address means that an old disk was restored.
+    fn check_not_replaced(&self) -> Result<()> {
+        let map = self.member.cluster.get_map();
+        let is_removed = |node: &Arc<Node>| node.membership == Membership::Removed;
+        let has_successor = (map.nodes.values())
+            .any(|node| node.address == self.member.config.advertised_address && !is_removed(node));
+        if has_successor && map.nodes.get(&self.node_id).is_some_and(is_removed) {
+            return Err(Error::Corrupt(format!("identity {} has been replaced", self.node_id)));
+        }
+        Ok(())
+    }
+
     async fn explain_removal(&self) -> Error {
         let cluster = &self.member.cluster;
         let mut maps = cluster.watch_map();
@@ -308,13 +316,8 @@ impl<S: StateMachine> Incarnation<S> {
         };
         let removal = async { drop(maps.wait_for(has_removal).await) };
         cluster.get_runtime().run_with_timeout(REQUEST_TIMEOUT, removal).await.ok();
-        let has_successor = cluster.get_map().nodes.values().any(|node| {
-            node.address == self.member.config.advertised_address
-                && node.membership != Membership::Removed
-                && node.id != self.node_id
-        });
-        if has_successor {
-            return Error::Corrupt(format!("identity {} has been replaced", self.node_id));
+        if let Err(error) = self.check_not_replaced() {
+            return error;
         }
         Error::Invalid(format!(
             "node {} was removed from the cluster: empty its data directory to add it again",

@@ -5,6 +5,7 @@ pub(crate) mod founding;
 mod identity;
 mod incarnation;
 mod map_cache;
+mod recovery_routes;
 mod refusals;
 mod replica;
 mod supervisor;
@@ -20,14 +21,16 @@ use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, NodeKind, Result, ShardId};
 use stripefold_raft::{Group, StateMachine};
 use stripefold_rpc::{ClusterClient, Router};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use self::founding::Founding;
 use self::incarnation::Incarnation;
 pub(crate) use self::map_cache::wait_for_newer_map;
 use self::supervisor::Supervisor;
 use crate::leader::Controller;
-use crate::messages::{GetFoundingState, NodeDescription, PROBE_TIMEOUT, ProbeAddress};
+use crate::messages::{
+    DamageResolution, GetFoundingState, NodeDescription, PROBE_TIMEOUT, ProbeAddress,
+};
 
 /// After 2 s the new leaders would hand their groups back to a preferred leader.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,6 +46,9 @@ struct MemberState<S> {
     founding: Founding,
     node_id: Mutex<NodeId>,
     incarnation: Mutex<Weak<Incarnation<S>>>,
+    /// The outdated replicas. They take part in no group, but an operator can continue from them.
+    passive_incarnation: Mutex<Weak<Incarnation<S>>>,
+    resolutions: mpsc::Sender<DamageResolution>,
     /// Why the node has no incarnation.
     damage: Mutex<Option<Error>>,
     shards: watch::Sender<BTreeMap<ShardId, Group<S>>>,
@@ -77,11 +83,14 @@ impl<S: StateMachine> Member<S> {
         let node_id = identity::load_identity(&platform, cluster.cluster_id).await?;
         let cluster =
             ClusterClient::new(platform.runtime.clone(), platform.network.clone(), cluster);
+        let (resolutions, resolution_receiver) = mpsc::channel(1);
         let member = Self(Arc::new(MemberState {
             founding: Founding::load(&platform, &cluster, &node).await?,
             controller: Controller::new(cluster.clone()),
             node_id: Mutex::new(node_id),
             incarnation: Mutex::default(),
+            passive_incarnation: Mutex::default(),
+            resolutions,
             damage: Mutex::default(),
             shards: watch::Sender::default(),
             config: node,
@@ -90,7 +99,7 @@ impl<S: StateMachine> Member<S> {
         }));
         let mut router = member.build_router();
         add_routes(&member, &mut router);
-        Supervisor::start(member.clone(), router).await?;
+        Supervisor::start(member.clone(), router, resolution_receiver).await?;
         Ok(member)
     }
 
@@ -127,6 +136,7 @@ impl<S: StateMachine> Member<S> {
         let mut router = Router::new();
         self.0.controller.add_routes(&mut router);
         incarnation::add_replica_routes(&self.0, &mut router);
+        recovery_routes::add_recovery_routes(&self.0, &mut router);
         let state = self.0.clone();
         map_cache::add_map_route(&self.0.cluster, &mut router, move || state.founding.check_map());
         let state = self.0.clone();

@@ -1,50 +1,46 @@
-//! Gives every Raft group a leader before a restore, even if all metadata disks are empty.
+//! Finds the newest map and recreates Raft groups, even if all metadata disks are empty.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use stripefold_protocol::history::{
-    AdoptMap, GetWitnessedMap, RecreateGroup, StartTimeline, get_timeline,
-};
+use stripefold_protocol::history::{AdoptMap, GetWitnessedMap, Progress, get_timeline};
 use stripefold_protocol::{ClusterMap, Error, NodeKind, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
 
-use super::{POLL_INTERVAL, START_TIMEOUT, Survey, survey_failures};
+use super::{POLL_INTERVAL, RecoveryOptions, START_TIMEOUT, Survey, survey_failures};
 
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to wait for storage nodes that the newest map lists as up.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Continues each leaderless group from its best replica, or empty if it has none. Returns a
-/// timeline that no storage node has seen.
-pub async fn recover_all_groups(
-    cluster: &ClusterClient,
-    backup_map: &ClusterMap,
-    should_ignore_unreachable: bool,
-) -> Result<u64> {
+/// Installs the newest map of the backup's founding, and changes no replica. Returns a timeline
+/// that no storage node has seen.
+pub async fn install_backup_map(cluster: &ClusterClient, backup_map: &ClusterMap) -> Result<u64> {
     // A restarted storage node answers only after a metadata node has given it a map.
     let (rpc, request) = (cluster.get_rpc(), AdoptMap(backup_map.clone()));
-    for address in survey_failures(cluster, true).await?.reports.keys() {
-        rpc.call(address, &request, MAP_TIMEOUT).await?;
+    let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+    let survey = survey_failures(cluster, options, Duration::ZERO).await?;
+    let calls = survey.reports.keys().map(|address| rpc.call(address, &request, MAP_TIMEOUT));
+    // A node with an unusable disk can wait for a map until the controller runs.
+    let mut errors = join_all(calls).await.into_iter().filter_map(Result::err);
+    if let Some(error) = errors.find(|error| !error.is_transient()) {
+        return Err(error);
     }
     cluster.install_map(request.0);
-    let timeline = install_witnessed_map(cluster).await? + 1;
-    let survey = survey_failures(cluster, should_ignore_unreachable).await?;
-    for group in survey.list_failed_groups() {
-        match survey.choose_survivor(group) {
-            Ok(survivor) => survivor.start_timeline(cluster).await?,
-            Err(_) => retry_start(cluster, || recreate_group(cluster, group, timeline)).await?,
-        }
-    }
-    Ok(timeline)
+    let progress = install_witnessed_map(cluster).await?;
+    Ok(find_unused_timeline(&cluster.get_map(), &progress))
 }
 
-/// Installs the newest map of the storage nodes. Returns the highest timeline that they have seen.
-pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<u64> {
+pub(super) fn find_unused_timeline(map: &ClusterMap, progress: &Progress) -> u64 {
+    get_timeline(progress.0.values().map(|entry| entry.index).fold(map.version, u64::max)) + 1
+}
+
+/// Installs the newest map of the storage nodes. Returns the commits that they have seen.
+pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<Progress> {
     let runtime = cluster.get_runtime();
-    let (deadline, mut answered_ids, mut timeline) =
-        (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), 0);
+    let (deadline, mut answered_ids, mut commits) =
+        (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), Progress::default());
     loop {
         let map = cluster.get_map();
         let mut nodes = Vec::from_iter(map.nodes.values());
@@ -54,7 +50,7 @@ pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<u64
         if nodes.is_empty() || runtime.now() >= deadline {
             return match answered_ids.is_empty() {
                 true => Err(Error::Unavailable("no storage node answers; start them".into())),
-                false => Ok(timeline),
+                false => Ok(commits),
             };
         }
         let calls = nodes
@@ -65,30 +61,12 @@ pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<u64
                 && witnessed_map.replica_plan.founding_id == map.replica_plan.founding_id
             {
                 answered_ids.insert(node.id);
-                let indexes = progress.0.values().map(|entry| entry.index);
-                timeline =
-                    timeline.max(get_timeline(indexes.fold(witnessed_map.version, u64::max)));
+                commits.merge(&progress);
                 cluster.install_map(witnessed_map);
             }
         }
         runtime.sleep(POLL_INTERVAL).await;
     }
-}
-
-/// A shard has to wait until the controller has assigned it to a running node.
-async fn recreate_group(cluster: &ClusterClient, group: RaftGroupId, timeline: u64) -> Result<()> {
-    let (survey, map) = (Survey::collect(cluster).await, ClusterMap::clone(&cluster.get_map()));
-    if survey.iterate_replicas(group).next().is_some() {
-        return Ok(());
-    }
-    let founder = survey.reports.iter().find(|(_, report)| {
-        group == RaftGroupId::CONTROLLER || map.get_replicas(group).contains(&report.node)
-    });
-    let (address, report) = founder.ok_or_else(|| {
-        Error::Unavailable(format!("group {group} is assigned to no running metadata node"))
-    })?;
-    let start = StartTimeline { node: report.node, group, timeline };
-    cluster.get_rpc().call(address, &RecreateGroup { start, map }, START_TIMEOUT).await
 }
 
 /// Moves a running group, which has committed `index`, to a timeline from `min_timeline` on.
@@ -99,26 +77,19 @@ pub async fn restart_group(
     min_timeline: u64,
 ) -> Result<()> {
     let start_timeline = || async {
-        let mut survivor = Survey::collect(cluster).await.choose_survivor(group)?;
-        if survivor.last_index < index {
+        let survivor = Survey::collect(cluster).await.choose_survivor(group);
+        let Some(mut survivor) = survivor.filter(|survivor| survivor.last_index >= index) else {
             return Err(Error::Unavailable(format!(
                 "no reachable replica of group {group} has log index {index}"
             )));
-        }
+        };
         survivor.request.timeline = survivor.request.timeline.max(min_timeline);
-        survivor.start_timeline(cluster).await
+        survivor.start_timeline(cluster, &cluster.get_map()).await
     };
-    retry_start(cluster, start_timeline).await
-}
-
-async fn retry_start<F: Future<Output = Result<()>>>(
-    cluster: &ClusterClient,
-    start: impl Fn() -> F,
-) -> Result<()> {
     let runtime = cluster.get_runtime();
     let deadline = runtime.now() + START_TIMEOUT + cluster.get_settings().node_out_timeout;
     loop {
-        match start().await {
+        match start_timeline().await {
             Err(_) if runtime.now() < deadline => runtime.sleep(POLL_INTERVAL).await,
             result => return result,
         }

@@ -12,7 +12,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::Leader;
 use crate::recovery::requests::HashKeys;
 use crate::recovery::routes::{hash_page, read_page};
-use crate::state::{BackupChange, BackupStatus, Command, KEY_RANGE, KeyPage};
+use crate::state::{BackupStatus, Command, KEY_RANGE, KeyPage};
 use crate::stripe_states::count_votes;
 
 impl Leader {
@@ -75,9 +75,10 @@ impl Leader {
         if votes.await? == [true] { Ok(page) } else { Err(Error::Busy) }
     }
 
-    pub(super) async fn seal_abandoned_backups(self: &Arc<Self>) {
-        for id in self.read(|reader| reader.state.list_abandoned_backups()) {
-            drop(self.propose(Command::ChangeBackup(id, BackupChange::Seal)).await);
+    pub(super) async fn end_abandoned_backups(self: &Arc<Self>) {
+        let now = self.clock.choose_time_after(Default::default());
+        for (id, change) in self.read(|reader| reader.state.list_abandoned_backups(now)) {
+            drop(self.propose(Command::ChangeBackup(id, change)).await);
         }
     }
 }

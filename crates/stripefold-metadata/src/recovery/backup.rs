@@ -11,12 +11,14 @@ use stripefold_rpc::ClusterClient;
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, ResumeShard};
 use super::{list_shards, update_shards};
-use crate::state::{BackupChange, BackupSummary, KEY_RANGE};
+use crate::state::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
 const MAX_CAPTURE_COUNT: usize = 10;
 const CAPTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Writes the state of all shards at one instant to `file`. Its stripes stay until [`release_backup`].
+/// Writes the state of all shards at one instant to `file`, whose `flush` must make it durable. Its
+/// stripes stay until [`release_backup`].
 pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<Manifest> {
     let id = cluster.get_runtime().generate_u64();
     let result = write_backup(cluster, id, file).await;
@@ -28,13 +30,22 @@ pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<
     result
 }
 
-async fn write_backup(cluster: &ClusterClient, id: u64, file: impl Write) -> Result<Manifest> {
-    let mut attempt_count = 0;
+async fn write_backup(
+    cluster: &ClusterClient,
+    id: u64,
+    mut output: impl Write,
+) -> Result<Manifest> {
+    let needs_confirmation = || cluster.get_map().is_version_active(3);
+    let change_backup = async |shards: &[ShardId], change| {
+        update_shards(cluster, shards, Some(RecoveryChange::Backup(id, change))).await
+    };
+    let (runtime, mut attempt_count) = (cluster.get_runtime(), 0);
     let (shards, capture, sources) = loop {
         let (shards, capture) = (list_shards(cluster).await?, cluster.get_runtime().generate_u64());
         // This also finds the leaders, so that none is paused during another's election.
-        update_shards(cluster, &shards, Some(RecoveryChange::Backup(id, BackupChange::Begin)))
-            .await?;
+        let begin =
+            if needs_confirmation() { BackupChange::BeginUnconfirmed } else { BackupChange::Begin };
+        change_backup(&shards, begin).await?;
         attempt_count += 1;
         match capture_shards(cluster, &shards, id, capture).await {
             Err(_) if attempt_count < MAX_CAPTURE_COUNT => {
@@ -43,9 +54,9 @@ async fn write_backup(cluster: &ClusterClient, id: u64, file: impl Write) -> Res
             result => break (shards, capture, result?),
         }
     };
-    let states =
-        update_shards(cluster, &shards, Some(RecoveryChange::Backup(id, BackupChange::Seal)))
-            .await?;
+    let states = change_backup(&shards, BackupChange::Seal).await?;
+    // The map must have each placement group and protocol version that the captures use.
+    list_shards(cluster).await?;
     let times = states.iter().filter_map(|state| Some(state.backups.get(&id)?.time));
     let manifest = Manifest {
         id,
@@ -53,13 +64,18 @@ async fn write_backup(cluster: &ClusterClient, id: u64, file: impl Write) -> Res
         map: (*cluster.get_map()).clone(),
         indexes: sources.iter().map(|(_, index)| *index).collect(),
     };
-    let mut file = BackupFile::create(file, &manifest)?;
+    let mut file = BackupFile::create(&mut output, cluster.get_config().cluster_id, &manifest)?;
+    let mut renewal_time = runtime.now();
     let mut requests = Vec::from_iter(shards.iter().map(|&shard| ReadCapturedKeys {
         shard,
         capture,
         start: KEY_RANGE.start.into(),
     }));
     while !requests.is_empty() {
+        if needs_confirmation() && runtime.now() - renewal_time >= RENEWAL_INTERVAL {
+            renewal_time = runtime.now();
+            change_backup(&shards, BackupChange::Renew).await?;
+        }
         let timeout = cluster.get_settings().request_timeout;
         let reads = requests.iter().map(|request| {
             cluster.get_rpc().call(&sources[usize::from(request.shard.0)].0, request, timeout)
@@ -71,7 +87,16 @@ async fn write_backup(cluster: &ClusterClient, id: u64, file: impl Write) -> Res
             file.write_page(&Some((request.shard, page)))?;
         }
     }
-    file.write_page(&None).map(|()| manifest)
+    file.write_page(&None)?;
+    output.flush()?;
+    if needs_confirmation() {
+        // Shard 0 is last, so a backup that it retains is retained by all.
+        let (first_shard, other_shards) = shards.split_at(shards.len().min(1));
+        for batch in [other_shards, first_shard] {
+            change_backup(batch, BackupChange::Confirm).await?;
+        }
+    }
+    Ok(manifest)
 }
 
 /// Returns the address and the log index of each capture. All shards are paused between the two
@@ -107,7 +132,12 @@ async fn capture_shards(
 /// Each backup has the most advanced status that a shard reports.
 pub async fn list_backups(cluster: &ClusterClient) -> Result<BTreeMap<u64, BackupSummary>> {
     let states = update_shards(cluster, &list_shards(cluster).await?, None).await?;
-    let mut backups = Vec::from_iter(states.into_iter().flat_map(|state| state.backups));
+    let mut backups = Vec::from_iter(states.iter().flat_map(|state| state.backups.clone()));
+    for (id, backup) in &mut backups {
+        if backup.status == BackupStatus::Sealed && !states[0].backups.contains_key(id) {
+            backup.status = BackupStatus::Releasing;
+        }
+    }
     backups.sort_by_key(|(_, backup)| (backup.status, backup.time));
     Ok(backups.into_iter().collect())
 }

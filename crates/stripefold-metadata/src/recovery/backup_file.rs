@@ -1,4 +1,5 @@
-//! A backup file: [`MAGIC`], a [`Manifest`], and each shard's pages in ascending order.
+//! A backup file: a magic line, a [`Manifest`], from format 3 the cluster id, and each shard's
+//! pages in ascending order.
 //!
 //! Each value is preceded by its length and by a checksum that covers all values so far.
 
@@ -6,13 +7,16 @@ use std::io::{ErrorKind, Read, Write};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{ClusterMap, Error, Result, ShardId, Timestamp, decode, encode};
+use stripefold_protocol::{
+    ClusterId, ClusterMap, Error, Result, ShardId, Timestamp, decode, encode,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::state::KeyPage;
 
-/// Its number is the format of the key-value store.
-const MAGIC: &[u8] = b"stripefold-backup-2\n";
+const MAGIC_2: &[u8; 20] = b"stripefold-backup-2\n";
+/// For a cluster in which protocol version 3 is active. An older program would ignore its records.
+const MAGIC_3: &[u8; 20] = b"stripefold-backup-3\n";
 const MAX_VALUE_LENGTH: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +28,13 @@ pub struct Manifest {
     pub(super) indexes: Vec<u64>,
 }
 
+impl Manifest {
+    /// Reads only the start of `file`.
+    pub fn read_from(file: impl Read, cluster_id: ClusterId) -> Result<Self> {
+        BackupFile::open(file, cluster_id).map(|(_, manifest)| manifest)
+    }
+}
+
 /// `None` ends the file.
 pub type PageRecord = Option<(ShardId, KeyPage)>;
 
@@ -33,10 +44,15 @@ pub struct BackupFile<F> {
 }
 
 impl<F: Write> BackupFile<F> {
-    pub fn create(mut file: F, manifest: &Manifest) -> Result<Self> {
-        file.write_all(MAGIC)?;
+    pub fn create(mut file: F, cluster_id: ClusterId, manifest: &Manifest) -> Result<Self> {
+        let is_format_3 = manifest.map.is_version_active(3);
+        file.write_all(if is_format_3 { MAGIC_3 } else { MAGIC_2 })?;
         let mut writer = Self { file, checksum: 0 };
-        writer.write_value(manifest).map(|()| writer)
+        writer.write_value(manifest)?;
+        if is_format_3 {
+            writer.write_value(&cluster_id)?;
+        }
+        Ok(writer)
     }
 
     pub fn write_page(&mut self, record: &PageRecord) -> Result<()> {
@@ -53,16 +69,23 @@ impl<F: Write> BackupFile<F> {
 }
 
 impl<F: Read> BackupFile<F> {
-    pub fn open(file: F) -> Result<(Self, Manifest)> {
+    pub fn open(file: F, cluster_id: ClusterId) -> Result<(Self, Manifest)> {
         let (mut reader, mut magic) = (Self { file, checksum: 0 }, Vec::new());
-        reader.file.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic)?;
-        if magic != MAGIC {
-            let [actual, expected] = [&magic, MAGIC].map(<[u8]>::escape_ascii);
+        reader.file.by_ref().take(MAGIC_3.len() as u64).read_to_end(&mut magic)?;
+        if magic != MAGIC_2 && magic != MAGIC_3 {
+            let [actual, expected] = [&magic[..], MAGIC_3].map(<[u8]>::escape_ascii);
             return Err(Error::Invalid(format!(
                 "the file starts with \"{actual}\", expected \"{expected}\""
             )));
         }
-        reader.read_value().map(|manifest| (reader, manifest))
+        let manifest = reader.read_value()?;
+        let file_cluster_id = if magic == MAGIC_3 { reader.read_value()? } else { cluster_id };
+        if file_cluster_id != cluster_id {
+            return Err(Error::Invalid(format!(
+                "the backup belongs to cluster {file_cluster_id}, not to cluster {cluster_id}"
+            )));
+        }
+        Ok((reader, manifest))
     }
 
     pub fn read_page(&mut self) -> Result<PageRecord> {
@@ -92,3 +115,32 @@ impl<F: Read> BackupFile<F> {
 
 #[cfg(test)]
 stripefold_golden::define_golden_tests!("disk-2", backup_manifest: Manifest, backup_page: PageRecord);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_file(active_version: u16) -> Vec<u8> {
+        let (mut file, mut map) = (Vec::new(), ClusterMap::default());
+        map.policy.active_version = Some(active_version);
+        let manifest = Manifest { id: 7, time: Timestamp::default(), map, indexes: Vec::new() };
+        BackupFile::create(&mut file, ClusterId(1), &manifest).unwrap().write_page(&None).unwrap();
+        file
+    }
+
+    #[test]
+    fn format_is_that_of_the_active_version() {
+        for version in [2, 3] {
+            let file = write_file(version);
+            assert!(file.starts_with(format!("stripefold-backup-{version}\n").as_bytes()));
+            let (mut reader, manifest) = BackupFile::open(&file[..], ClusterId(1)).unwrap();
+            assert_eq!((manifest.id, reader.read_page()), (7, Ok(None)));
+        }
+    }
+
+    #[test]
+    fn backup_of_another_cluster_is_refused() {
+        let error = Manifest::read_from(&write_file(3)[..], ClusterId(2)).unwrap_err();
+        assert!(error.to_string().contains("belongs to cluster"), "{error}");
+    }
+}

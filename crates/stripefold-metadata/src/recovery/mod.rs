@@ -1,24 +1,34 @@
 //! An operator's side of backups, restores and repairs. See docs/design/recovery.md.
 
+mod advice;
 mod backup;
 mod backup_file;
 mod repair;
 pub(crate) mod requests;
 mod restore;
 mod rewriter;
+mod rollback;
 pub(crate) mod routes;
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
+pub use stripefold_controller::recovery::{RecoveryOptions, RecoveryStep};
 use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::{RaftGroupId, Request, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
+pub use self::advice::advise_recovery;
 pub use self::backup::{create_backup, list_backups, release_backup};
 pub use self::backup_file::Manifest;
 pub use self::repair::{cancel_repair, repair_shards};
 use self::requests::{RecoveryChange, RecoveryState, UpdateRecovery};
 pub use self::restore::restore_backup;
+pub use self::rollback::accept_rollback;
 pub use crate::state::{BackupStatus, BackupSummary};
+
+/// A shard that does not answer within this time counts as leaderless.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 async fn call_leader<R: Request>(
     cluster: &ClusterClient,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::{NodeId, Role, ShardId, define_request};
+use stripefold_protocol::{NodeId, Role, ShardId, Timestamp, define_request};
 
 use crate::state::{BackupChange, BackupSummary, KeyPage, Rewrite, RewriteChange};
 
@@ -77,3 +77,10 @@ pub struct HashKeys {
     pub start: Bytes,
 }
 define_request!(668, HashKeys => Vec<u64>, Role::NODE);
+
+/// See `Reader::get_backup_watermark`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBackupWatermark {
+    pub shard: ShardId,
+}
+define_request!(1002, GetBackupWatermark => Option<Timestamp>, Role::ADMIN);

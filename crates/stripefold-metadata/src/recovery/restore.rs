@@ -1,36 +1,63 @@
 //! Replaces the state of all shards with that of a backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
 
-use futures::future::try_join_all;
-use stripefold_controller::recovery::recover_all_groups;
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefold_client::{FragmentState, StripeChecker};
+use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
 use stripefold_protocol::history::get_timeline;
-use stripefold_protocol::{Error, Result};
+use stripefold_protocol::{Error, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 
 use super::backup_file::{BackupFile, Manifest};
-use super::requests::RecoveryState;
+use super::requests::{RecoveryState, UpdateRecovery};
 use super::rewriter::Rewriter;
-use super::{list_backups, list_shards, release_backup, update_shards};
-use crate::state::{BackupStatus, is_replaced_by_restore};
+use super::{
+    LEADER_TIMEOUT, call_leader, list_backups, list_shards, release_backup, update_shards,
+};
+use crate::state::{BackupStatus, is_replaced_by_restore, list_referenced_stripes};
 
-/// Changes nothing if `file` is damaged or its backup is released. It can be repeated after a failure.
+const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
+
+/// Changes no replica if `file` is damaged, its backup is released or its stripes are unreadable
+/// (I10). It can be repeated after a failure.
 pub async fn restore_backup(
     cluster: &ClusterClient,
     mut file: impl Read + Seek,
-    should_ignore_unreachable: bool,
+    options: RecoveryOptions,
 ) -> Result<Manifest> {
-    let (mut reader, _) = BackupFile::open(&mut file)?;
-    while reader.read_page()?.is_some() {}
+    let cluster_id = cluster.get_config().cluster_id;
+    let (mut reader, manifest) = BackupFile::open(&mut file, cluster_id)?;
+    let mut stripes = BTreeMap::new();
+    while let Some((shard, page)) = reader.read_page()? {
+        for (key, value) in page.pairs {
+            let referenced = list_referenced_stripes(shard, &key, &value)?;
+            stripes.extend(referenced.into_iter().map(|stripe| (stripe.id, stripe)));
+        }
+    }
     file.rewind()?;
-    let (mut reader, manifest) = BackupFile::open(file)?;
+    let (mut reader, _) = BackupFile::open(file, cluster_id)?;
 
-    let unused_timeline =
-        recover_all_groups(cluster, &manifest.map, should_ignore_unreachable).await?;
+    let unused_timeline = install_backup_map(cluster, &manifest.map).await?;
+    list_retained_backups(&manifest, &read_led_shards(cluster, &manifest).await)?;
+    // Empty, rolled-back and restored shards do not know that a backup was released.
+    if !options.should_accept_data_loss {
+        verify_stripes(cluster, &stripes).await?;
+    }
+    recover_groups(cluster, RecoveryOptions { should_accept_data_loss: true, ..options }).await?;
     let shards = list_shards(cluster).await?;
-    let retained_ids =
-        list_retained_backups(&manifest, &update_shards(cluster, &shards, None).await?)?;
+    let (states, shard_count) =
+        (update_shards(cluster, &shards, None).await?, manifest.indexes.len());
+    let states = states.get(..shard_count).ok_or_else(|| {
+        Error::Invalid(format!(
+            "the backup has {shard_count} shards, but the cluster has {}; run `stripefold admin \
+             add-shards`",
+            shards.len()
+        ))
+    })?;
+    let retained_ids = list_retained_backups(&manifest, states)?;
     let mut rewriters = Rewriter::begin_all(cluster, &shards, true).await?;
     try_join_all(rewriters.iter_mut().map(clear_shard)).await?;
     let mut next_page = reader.read_page()?;
@@ -64,16 +91,55 @@ pub async fn restore_backup(
     Ok(manifest)
 }
 
+/// The states of the backup's shards that answer without a recovery.
+async fn read_led_shards(cluster: &ClusterClient, manifest: &Manifest) -> Vec<RecoveryState> {
+    let deadline = cluster.get_runtime().now() + LEADER_TIMEOUT;
+    let read_state = async |shard| {
+        let read = call_leader(cluster, shard, &UpdateRecovery { shard, change: None }).await;
+        read.ok()
+    };
+    let shards = (0..manifest.indexes.len() as u16).map(ShardId);
+    let reads = shards.map(|shard| cluster.get_runtime().run_until(deadline, read_state(shard)));
+    join_all(reads).await.into_iter().flatten().flatten().collect()
+}
+
+/// Reads the first block of each fragment.
+async fn verify_stripes(
+    cluster: &ClusterClient,
+    stripes: &BTreeMap<StripeId, Stripe>,
+) -> Result<()> {
+    let checker = StripeChecker::new(cluster, true);
+    let checks = stream::iter(stripes.values()).map(|stripe| checker.check_stripe(stripe));
+    let mut reports = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
+    let (mut lost_count, mut unavailable_count) = (0, 0);
+    while let Some(report) = reports.try_next().await? {
+        if report.missing_source_count > report.count_fragments(FragmentState::Unreachable) {
+            lost_count += 1;
+        } else if report.missing_source_count > 0 {
+            unavailable_count += 1;
+        }
+    }
+    let stripe_count = stripes.len();
+    match (lost_count, unavailable_count) {
+        (0, 0) => Ok(()),
+        (0, _) => Err(Error::Unavailable(format!(
+            "{unavailable_count} of the backup's {stripe_count} stripes are on storage nodes that \
+             do not answer; start them, or pass --accept-data-loss if they are lost for good"
+        ))),
+        _ => Err(Error::Invalid(format!(
+            "the storage nodes lack {lost_count} of the backup's {stripe_count} stripes, because it \
+             was released or their disks were lost; restore another backup, or pass \
+             --accept-data-loss to restore it with unreadable files"
+        ))),
+    }
+}
+
 /// Fails unless they include the manifest's. Returns `None` if every shard can have lost its list.
 fn list_retained_backups(
     manifest: &Manifest,
     states: &[RecoveryState],
 ) -> Result<Option<BTreeSet<u64>>> {
-    let (id, shard_count) = (manifest.id, manifest.indexes.len());
-    let states = states.get(..shard_count).ok_or_else(|| {
-        Error::Invalid(format!("the backup has {shard_count} shards, but the cluster has {}; run `stripefold admin add-shards`", states.len()))
-    })?;
-    let mut retained_ids = None::<BTreeSet<_>>;
+    let (id, mut retained_ids) = (manifest.id, None::<BTreeSet<_>>);
     for state in states.iter().filter(|state| !state.needs_repair && state.shard_count > 0) {
         if state.backups.get(&id).is_none_or(|backup| backup.status == BackupStatus::Releasing) {
             return Err(Error::Invalid(format!(

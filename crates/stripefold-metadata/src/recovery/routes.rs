@@ -45,6 +45,13 @@ pub fn add_recovery_routes(routes: &mut Routes<'_>) {
         |request: &ReadKeys| request.shard,
         |leader, _, request| leader.read_confirmed_keys(request.start),
     );
+    routes.add(
+        |request: &GetBackupWatermark| request.shard,
+        |leader, _, _| async move {
+            leader.confirm_term().await?;
+            leader.read(|reader| reader.get_backup_watermark())
+        },
+    );
     let shards = routes.shards.clone();
     routes.router.route(move |_, HashKeys { shard, min_index, start }| {
         let shards = shards.clone();

@@ -5,8 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Error, Result, SessionId, Stripe, StripeId, Timestamp, encode};
+use stripefold_protocol::{
+    Error, Extent, ExtentData, Result, SessionId, ShardId, Stripe, StripeId, Timestamp, decode,
+    encode,
+};
 
+use super::extents::VersionedExtent;
+use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key};
 use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageQueue, Reader, ShardState};
@@ -14,8 +19,9 @@ use super::{Applier, GarbageQueue, Reader, ShardState};
 const MAX_BACKUP_COUNT: usize = 64;
 /// Limits the time for which one entry occupies the state machine.
 const MAX_RELEASED_STRIPE_COUNT: usize = 1024;
-/// After this time the leader seals a backup whose command has ended before the capture.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(300);
+/// After this time without a request, a backup's command counts as interrupted.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
+const WATERMARK_KEY: &[u8] = &[Prefix::BackupWatermark as u8];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BackupStatus {
@@ -46,6 +52,13 @@ pub enum BackupChange {
     Begin,
     Seal,
     Release,
+    /// Like `Begin`, but the backup is released unless `Renew` or `Confirm` follows in time.
+    BeginUnconfirmed,
+    Renew,
+    /// The file is complete and durable. Fails if the backup has expired.
+    Confirm,
+    /// Like `Release`, if the backup is unconfirmed after its deadline.
+    Expire,
 }
 
 impl Backup {
@@ -60,20 +73,64 @@ fn build_reference_key(backup: u64, stripe: StripeId) -> Vec<u8> {
     build_key(Prefix::BackupStripes, &[backup], &stripe.to_bytes())
 }
 
+/// The stripes of `shard` that a file or an image uses through this record. A stripe of another
+/// shard has a hold there.
+pub fn list_referenced_stripes(shard: ShardId, key: &[u8], value: &[u8]) -> Result<Vec<Stripe>> {
+    let has_prefix = |prefix: Prefix| key.first() == Some(&(prefix as u8));
+    let extents = if has_prefix(Prefix::StripeHolds) {
+        return Ok(vec![decode(value)?]);
+    } else if has_prefix(Prefix::Inode) {
+        decode::<InodeRecord>(value)?.inode.extents.unwrap_or_default()
+    } else if has_prefix(Prefix::Extent) {
+        vec![decode::<VersionedExtent>(value)?.extent]
+    } else {
+        Vec::new()
+    };
+    let find_stripe = |extent: &Extent| match extent.data {
+        ExtentData::Stripe { stripe, .. } if stripe.id.shard == shard => Some(stripe),
+        _ => None,
+    };
+    Ok(extents.iter().filter_map(find_stripe).collect())
+}
+
 impl ShardState {
+    /// A backup is listed as open until it is confirmed.
     pub fn list_backups(&self) -> BTreeMap<u64, BackupSummary> {
-        self.backups.iter().map(|(id, backup)| (*id, backup.summary)).collect()
+        let summarize = |(id, backup): (&u64, &Backup)| match backup.summary.status {
+            BackupStatus::Sealed if self.backup_deadlines.contains_key(id) => {
+                (*id, BackupSummary { status: BackupStatus::Open, ..backup.summary })
+            }
+            _ => (*id, backup.summary),
+        };
+        self.backups.iter().map(summarize).collect()
     }
 
-    pub fn list_abandoned_backups(&self) -> Vec<u64> {
-        self.backups.find_keys(|_, Backup { summary, .. }| {
-            summary.status == BackupStatus::Open
-                && summary.time.saturating_add(SEAL_TIMEOUT) < self.header.clock
-        })
+    /// The changes that end the backups of interrupted commands. Without a deadline, nothing tells
+    /// whether a backup has a file.
+    pub fn list_abandoned_backups(&self, now: Timestamp) -> Vec<(u64, BackupChange)> {
+        let find_change =
+            |(&id, Backup { summary, .. }): (&u64, &Backup)| match self.backup_deadlines.get(&id) {
+                Some(_) => self.has_backup_expired(id, now).then_some((id, BackupChange::Expire)),
+                None => (summary.status == BackupStatus::Open
+                    && summary.time.saturating_add(COMMAND_TIMEOUT) < now)
+                    .then_some((id, BackupChange::Seal)),
+            };
+        self.backups.iter().filter_map(find_change).collect()
+    }
+
+    /// A rollback can have lost the confirmation.
+    fn has_backup_expired(&self, id: u64, now: Timestamp) -> bool {
+        self.backup_deadlines.get(&id).is_some_and(|deadline| *deadline < now)
+            && !self.needs_repair()
     }
 }
 
 impl Reader<'_> {
+    /// The time of the last backup command or repair. The state is newer than each backup until then.
+    pub fn get_backup_watermark(&self) -> Result<Option<Timestamp>> {
+        self.store.get_record(WATERMARK_KEY)
+    }
+
     pub(super) fn has_backup_reference(&self, stripe: StripeId) -> Result<bool> {
         for id in self.state.backups.keys() {
             if self.store.get_record::<Stripe>(&build_reference_key(*id, stripe))?.is_some() {
@@ -97,7 +154,49 @@ impl Applier<'_> {
         true
     }
 
+    /// Creates no watermark, which only protocol version 3 permits.
+    pub(super) fn advance_backup_watermark(&mut self) -> Result<()> {
+        if self.get_reader().get_backup_watermark()?.is_some() {
+            self.store.put(WATERMARK_KEY, encode(&self.time));
+        }
+        Ok(())
+    }
+
+    /// A restored or rolled-back state can predate the confirmations.
+    pub(super) fn retain_all_backups(&mut self) -> Result<()> {
+        self.state.list_backups().into_keys().try_for_each(|id| {
+            self.state.backup_deadlines.remove(self.store, id);
+            self.change_backup_status(id, BackupChange::Seal)
+        })
+    }
+
     pub(super) fn change_backup(&mut self, id: u64, change: BackupChange) -> Result<()> {
+        let status = self.state.backups.get(&id).map(|backup| backup.summary.status);
+        let deadline = self.time.saturating_add(COMMAND_TIMEOUT);
+        match (change, status) {
+            (BackupChange::BeginUnconfirmed, None) => {
+                self.change_backup_status(id, BackupChange::Begin)?;
+                self.state.backup_deadlines.insert(self.store, id, deadline);
+                self.store.put(WATERMARK_KEY, encode(&self.time));
+            }
+            (BackupChange::Renew | BackupChange::Confirm, None | Some(BackupStatus::Releasing)) => {
+                return Err(Error::Invalid(format!(
+                    "backup {id:016x} was released, or made no progress for {COMMAND_TIMEOUT:?}"
+                )));
+            }
+            (BackupChange::Renew, _) if self.state.backup_deadlines.contains_key(&id) => {
+                self.state.backup_deadlines.insert(self.store, id, deadline);
+            }
+            (BackupChange::Confirm, _) => _ = self.state.backup_deadlines.remove(self.store, id),
+            (BackupChange::Expire, _) if self.state.has_backup_expired(id, self.time) => {
+                self.change_backup_status(id, BackupChange::Release)?;
+            }
+            _ => self.change_backup_status(id, change)?,
+        }
+        if self.state.needs_repair() { Ok(()) } else { self.advance_backup_watermark() }
+    }
+
+    fn change_backup_status(&mut self, id: u64, change: BackupChange) -> Result<()> {
         let backup = match (change, self.state.backups.get(&id).cloned()) {
             (BackupChange::Begin, None) if self.state.backups.len() >= MAX_BACKUP_COUNT => {
                 return Err(Error::Invalid(format!(
@@ -125,6 +224,7 @@ impl Applier<'_> {
             (BackupChange::Release, Some(mut backup)) => {
                 if self.release_stripes(id, backup.begin_index)? < MAX_RELEASED_STRIPE_COUNT {
                     self.state.backups.remove(self.store, id);
+                    self.state.backup_deadlines.remove(self.store, id);
                     return Ok(());
                 }
                 backup.summary.status = BackupStatus::Releasing;

@@ -71,6 +71,8 @@ pub enum Prefix {
     Backups = 180,
     BackupStripes = 181,
     Recovery = 182,
+    BackupDeadlines = 200,
+    BackupWatermark = 201,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -77,7 +77,7 @@ use stripefold_protocol::{
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
-pub use self::backups::{BackupChange, BackupStatus, BackupSummary};
+pub use self::backups::{BackupChange, BackupStatus, BackupSummary, list_referenced_stripes};
 pub use self::captures::{Capture, Captures};
 pub use self::command::*;
 pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;
@@ -167,6 +167,8 @@ pub struct ShardState {
     /// The images that their sessions still pin.
     open_images: Table<ImageId, ()>,
     backups: Table<u64, backups::Backup>,
+    /// When each backup without a complete file is released.
+    backup_deadlines: Table<u64, Timestamp>,
     /// One row.
     recovery: Table<(), rewrite::Recovery>,
 }
@@ -235,6 +237,7 @@ impl ShardState {
             packers,
             open_images,
             backups,
+            backup_deadlines,
             recovery,
         } = self;
         if key == [Prefix::Header as u8] {
@@ -264,6 +267,7 @@ impl ShardState {
         packers.observe_change(key, value)?;
         open_images.observe_change(key, value)?;
         backups.observe_change(key, value)?;
+        backup_deadlines.observe_change(key, value)?;
         recovery.observe_change(key, value)?;
         Ok(())
     }
@@ -331,6 +335,7 @@ impl StateMachine for ShardState {
             packers: Table::load(Prefix::Packers, store)?,
             open_images: Table::load(Prefix::OpenImages, store)?,
             backups: Table::load(Prefix::Backups, store)?,
+            backup_deadlines: Table::load(Prefix::BackupDeadlines, store)?,
             recovery: Table::load(Prefix::Recovery, store)?,
         })
     }

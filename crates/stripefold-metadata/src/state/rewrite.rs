@@ -8,7 +8,7 @@ use stripefold_platform::ScanVisitor;
 use stripefold_protocol::{Error, Result};
 
 use super::keys::Prefix;
-use super::{Applier, BackupChange, Command, Header, ShardState};
+use super::{Applier, Command, Header, ShardState};
 
 /// The keys outside belong to Raft.
 pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
@@ -35,6 +35,13 @@ pub struct Rewrite {
     next_sequence: u64,
     /// By this rewrite or by one that it has replaced.
     pub has_changes: bool,
+}
+
+impl Rewrite {
+    /// True in a recreated shard until a restore begins.
+    pub fn is_placeholder(&self) -> bool {
+        self.begin_index == 0
+    }
 }
 
 /// Each is idempotent.
@@ -151,8 +158,9 @@ impl Applier<'_> {
                     return Err(Error::Busy);
                 }
                 self.skip_inode_numbers();
-                for backup in self.state.list_backups().into_keys() {
-                    self.change_backup(backup, BackupChange::Seal)?;
+                self.retain_all_backups()?;
+                if !rewrite.is_restore {
+                    self.advance_backup_watermark()?;
                 }
                 let repair_index = if rewrite.is_restore { 0 } else { self.index };
                 recovery = Recovery { rewrite: None, repair_index, finish_index: self.index };

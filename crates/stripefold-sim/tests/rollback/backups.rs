@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::io::{self, Cursor, Read, Seek, SeekFrom};
 
-use stripefold_controller::recovery::recover_all_groups;
+use stripefold_controller::recovery::{install_backup_map, recover_groups};
 use stripefold_metadata::recovery::{
-    cancel_repair, create_backup, list_backups, release_backup, repair_shards, restore_backup,
+    BackupStatus, cancel_repair, create_backup, list_backups, release_backup, repair_shards,
+    restore_backup,
 };
 
 use stripefold_sim::erase_metadata_disks;
@@ -13,13 +14,15 @@ use stripefold_sim::erase_metadata_disks;
 use super::*;
 
 impl Fixture {
-    async fn create_backup(&self) -> (u64, Vec<u8>) {
+    pub async fn create_backup(&self) -> (u64, Vec<u8>) {
         let mut file = Vec::new();
         (create_backup(self.cluster.get_admin(), &mut file).await.unwrap().id, file)
     }
 
-    async fn restore_backup(&self, file: &[u8]) -> Result<()> {
-        restore_backup(self.cluster.get_admin(), Cursor::new(file), false).await.map(drop)
+    pub async fn restore_backup(&self, file: &[u8]) -> Result<()> {
+        restore_backup(self.cluster.get_admin(), Cursor::new(file), Default::default())
+            .await
+            .map(drop)
     }
 
     pub async fn check_clean_repair(&self) {
@@ -80,9 +83,11 @@ fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_dis
             fixture.cluster.add_machine("operator").start(stripefold_protocol::Role::Admin);
         let config = fixture.cluster.get_admin().get_config().clone();
         let admin = stripefold_rpc::ClusterClient::new(platform.runtime, platform.network, config);
-        recover_all_groups(&admin, &backup_map, false).await.unwrap();
+        install_backup_map(&admin, &backup_map).await.unwrap();
+        let options = RecoveryOptions { should_accept_data_loss: true, ..Default::default() };
+        recover_groups(&admin, options).await.unwrap();
         assert!(fixture.repair_shards().await.is_err(), "the shards are empty");
-        restore_backup(&admin, Cursor::new(file), false).await.unwrap();
+        restore_backup(&admin, Cursor::new(file), Default::default()).await.unwrap();
         fixture.check_clean_repair().await;
         let (mount, mut numbers) = (fixture.start_mount().await.unwrap(), Vec::new());
         for number in 0..60 {
@@ -119,6 +124,67 @@ fn stripes_stay_exactly_as_long_as_a_backup_contains_them() {
         );
         fixture.restore_backup(&third_file).await.unwrap();
         assert!(list_backups(admin).await.unwrap().into_keys().eq([third_id]));
+    });
+}
+
+#[test]
+fn released_backup_is_refused_on_empty_disks_and_after_another_restore() {
+    run_scenario(async |fixture| {
+        let (released_id, released_file) = fixture.create_backup().await;
+        fixture.delete_files(0..10).await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let (_, retained_file) = fixture.create_backup().await;
+        release_backup(fixture.cluster.get_admin(), released_id).await.unwrap();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        erase_metadata_disks(&fixture.metadata);
+        for _ in 0..2 {
+            let error = fixture.restore_backup(&released_file).await.unwrap_err();
+            assert!(error.to_string().contains("lack 10 of the backup's 10 stripes"), "{error}");
+            fixture.restore_backup(&retained_file).await.unwrap();
+        }
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(10..20).await;
+    });
+}
+
+/// Stands for a command that is killed while it writes.
+struct ObservedFile<'a>(&'a Cell<bool>);
+
+impl io::Write for ObservedFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.set(true);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        unreachable!("the command is killed before the end of the file")
+    }
+}
+
+#[test]
+fn backup_of_a_killed_command_expires_and_a_complete_one_stays() {
+    run_scenario(async |fixture| {
+        let (admin, fragment_count) =
+            (fixture.cluster.get_admin(), fixture.count_fragments().await);
+        let (complete_id, _) = fixture.create_backup().await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        let has_written = Cell::new(false);
+        let mut command = Box::pin(create_backup(admin, ObservedFile(&has_written)));
+        while !has_written.get() {
+            assert!(futures::poll!(&mut command).is_pending());
+            fixture.world.sleep(SECOND / 1000).await;
+        }
+        drop(command);
+        fixture.delete_files(0..20).await;
+        let statuses = list_backups(admin).await.unwrap().into_values().map(|backup| backup.status);
+        assert_eq!(
+            BTreeSet::from_iter(statuses),
+            [BackupStatus::Open, BackupStatus::Sealed].into()
+        );
+        fixture.world.sleep(300 * SECOND).await;
+        assert_eq!(fixture.count_fragments().await, fragment_count);
+        assert!(list_backups(admin).await.unwrap().into_keys().eq([complete_id]));
     });
 }
 
@@ -166,7 +232,7 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
         fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
 
         let file = ShrinkingFile(Cursor::new(new_file.clone()));
-        restore_backup(admin, file, false).await.unwrap_err();
+        restore_backup(admin, file, Default::default()).await.unwrap_err();
         assert!(
             fixture
                 .repair_shards()

@@ -1,5 +1,6 @@
 //! Metadata disks that are old or damaged, on one node or on several at once (I8, I10).
 
+mod advice;
 mod backups;
 mod damage;
 mod old_disks;
@@ -8,7 +9,8 @@ mod single_shards;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stripefold_controller::recovery::{Survey, accept_rollback};
+use stripefold_controller::recovery::Survey;
+use stripefold_metadata::recovery::{RecoveryOptions, accept_rollback};
 use stripefold_protocol::controller::Health;
 use stripefold_protocol::{Errno, InodeId, NodeId, NodeKind, Result, Settings};
 use stripefold_sim::checks::{audit_fragments, check_namespace};
@@ -134,7 +136,8 @@ impl Fixture {
     }
 
     async fn accept_rollback(&self, should_ignore_unreachable: bool) -> Result<usize> {
-        Ok(accept_rollback(self.cluster.get_admin(), should_ignore_unreachable).await?.len())
+        let options = RecoveryOptions { should_ignore_unreachable, ..Default::default() };
+        Ok(accept_rollback(self.cluster.get_admin(), options).await?.len())
     }
 
     fn list_node_ids(&self) -> Vec<Option<NodeId>> {

@@ -1,16 +1,19 @@
 //! `stripefold admin backup`.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use stripefold_metadata::recovery::{
-    BackupStatus, create_backup, list_backups, release_backup, restore_backup,
+    BackupStatus, RecoveryOptions, create_backup, list_backups, release_backup, restore_backup,
 };
 use stripefold_protocol::Timestamp;
 use stripefold_rpc::ClusterClient;
+
+use crate::interrupt;
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
@@ -30,10 +33,28 @@ pub enum BackupCommand {
         /// Confirm that all changes since the backup are lost
         #[arg(long, required = true)]
         discard_later_changes: bool,
-        /// Continue without the metadata nodes that do not answer
-        #[arg(long)]
-        ignore_unreachable: bool,
+        #[command(flatten)]
+        losses: LossArguments,
     },
+}
+
+#[derive(clap::Args)]
+pub struct LossArguments {
+    /// Continue without the metadata nodes that do not answer, and discard their data if they return
+    #[arg(long)]
+    ignore_unreachable: bool,
+    /// Continue although no disk has a shard, or although the backup has unreadable files
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+impl From<LossArguments> for RecoveryOptions {
+    fn from(arguments: LossArguments) -> Self {
+        Self {
+            should_ignore_unreachable: arguments.ignore_unreachable,
+            should_accept_data_loss: arguments.accept_data_loss,
+        }
+    }
 }
 
 impl BackupCommand {
@@ -62,10 +83,10 @@ impl BackupCommand {
                 release_backup(cluster, id).await?;
                 print_line!("Released backup {id:016x}");
             }
-            Self::Restore { file, ignore_unreachable, .. } => {
+            Self::Restore { file, losses, .. } => {
                 let describe_failure = || format!("cannot restore {}", file.display());
                 let input = File::open(&file).with_context(describe_failure)?;
-                let manifest = restore_backup(cluster, input, ignore_unreachable)
+                let manifest = restore_backup(cluster, input, losses.into())
                     .await
                     .with_context(describe_failure)?;
                 print_line!(
@@ -80,14 +101,28 @@ impl BackupCommand {
     }
 }
 
+/// Fails after a signal, so that the backup is released and its temporary file is removed.
+struct BackupOutput<'a>(&'a File);
+
+impl Write for BackupOutput<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        interrupt::check_interrupt().map_err(io::Error::other)?;
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
 /// The file gets its name once it is complete and durable. Only its owner can read it.
 async fn write_file(cluster: &ClusterClient, path: &Path) -> Result<()> {
     ensure!(!path.try_exists()?, "the file exists");
     let directory = std::path::absolute(path)?.with_file_name("");
-    let mut file = tempfile::NamedTempFile::with_prefix_in(".stripefold-backup-", &directory)?;
-    let id = create_backup(cluster, &mut file).await?.id;
+    interrupt::install_handler()?;
+    let file = tempfile::NamedTempFile::with_prefix_in(".stripefold-backup-", &directory)?;
+    let id = create_backup(cluster, BackupOutput(file.as_file())).await?.id;
     let persist_file = || {
-        file.as_file().sync_all()?;
         let length = file.persist_noclobber(path)?.metadata()?.len();
         File::open(directory)?.sync_all().map(|()| ByteSize(length))
     };

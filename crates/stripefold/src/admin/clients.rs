@@ -43,6 +43,9 @@ pub enum ClientCommand {
     EvictClient {
         /// An id from `list-clients`, or a host that has one client
         client: String,
+        /// Evict an id that has no session, such as that of a disconnected client
+        #[arg(long)]
+        unlisted: bool,
     },
     /// Show the busiest clients and directories, repeatedly
     Top(TopArguments),
@@ -107,7 +110,9 @@ impl ClientCommand {
                 Ok(())
             }
             Self::ListBlockers { path } => print_blockers(cluster, &path).await,
-            Self::EvictClient { client } => evict_client(cluster, &client).await,
+            Self::EvictClient { client, unlisted } => {
+                evict_client(cluster, &client, unlisted).await
+            }
             Self::Top(arguments) => arguments.print_samples(cluster, &read_names()?).await,
         }
     }
@@ -225,7 +230,7 @@ async fn print_blockers(cluster: &ClusterClient, path: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn evict_client(cluster: &ClusterClient, id_or_host: &str) -> Result<()> {
+async fn evict_client(cluster: &ClusterClient, id_or_host: &str, is_unlisted: bool) -> Result<()> {
     let mut clients = fetch_clients(cluster).await;
     let given_id = u64::from_str_radix(id_or_host, 16).ok().filter(|_| id_or_host.len() == 16);
     clients.retain(|id, reports| {
@@ -234,10 +239,11 @@ async fn evict_client(cluster: &ClusterClient, id_or_host: &str) -> Result<()> {
     let id = match (Vec::from_iter(clients.keys()).as_slice(), given_id) {
         ([id], _) => **id,
         // A client that is disconnected has no session, but can return.
-        ([], Some(id)) => {
-            eprintln!("warning: client {id_or_host} has no session; check the id");
-            ClientId(id)
-        }
+        ([], Some(id)) if is_unlisted => ClientId(id),
+        ([], Some(_)) => bail!(
+            "client {id_or_host} has no session; check the id with `admin list-clients`, or pass \
+             --unlisted if the client is disconnected"
+        ),
         ([], None) => {
             bail!("no client has the id or host {id_or_host:?}; see `admin list-clients`")
         }

@@ -20,8 +20,7 @@ use certificate_index::read_index;
 use certificates::{CertificateCommand, find_certificate};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
-use stripefold_controller::recovery::accept_rollback;
-use stripefold_metadata::recovery::{cancel_repair, repair_shards};
+use stripefold_metadata::recovery::{accept_rollback, cancel_repair, repair_shards};
 use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
@@ -53,11 +52,7 @@ enum AdminCommand {
     },
     /// Continue from the best surviving metadata after a restore or a lost majority; later changes
     /// are lost, and mounts must be restarted
-    AcceptRollback {
-        /// Continue without the nodes that do not answer, and discard their data if they return
-        #[arg(long)]
-        ignore_unreachable: bool,
-    },
+    AcceptRollback(backup::LossArguments),
     /// Back up or restore the metadata
     #[command(subcommand)]
     Backup(backup::BackupCommand),
@@ -154,9 +149,9 @@ impl AdminArguments {
                     Ok(())
                 })
             }
-            AdminCommand::AcceptRollback { ignore_unreachable } => {
+            AdminCommand::AcceptRollback(losses) => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
-                    let survivors = accept_rollback(&cluster, ignore_unreachable).await?;
+                    let survivors = accept_rollback(&cluster, losses.into()).await?;
                     ensure!(!survivors.is_empty(), "every group has a leader; nothing was changed");
                     for survivor in survivors {
                         print_line!("{survivor}");

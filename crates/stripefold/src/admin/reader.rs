@@ -1,66 +1,21 @@
 //! Reads metadata and fragments without a session or a cache.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::time::Duration;
-
-use futures::future::join_all;
-use stripefold_erasure::{Decoder, FragmentBlocks};
+pub use stripefold_client::FragmentState;
+use stripefold_client::{StripeChecker, StripeReport};
 use stripefold_protocol::metadata::{GetExtents, GetInodes};
-use stripefold_protocol::storage::ReadFragment;
-use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, NodeId, Result, Stripe};
+use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
-use tokio::sync::Semaphore;
 
 use super::call_leader;
 
-const MAX_CONCURRENT_STRIPE_COUNT: usize = 32;
-const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_ATTEMPT_COUNT: usize = 3;
-
-/// Ordered from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum FragmentState {
-    Ok,
-    Unreachable,
-    Corrupt,
-    Missing,
-}
-
-pub struct FragmentReport {
-    pub slot: usize,
-    /// The slot's holder or, if only that has the fragment, a previous holder.
-    pub node: NodeId,
-    pub state: FragmentState,
-}
-
-pub struct StripeReport {
-    /// In order of fragment index.
-    pub fragments: Vec<FragmentReport>,
-    /// The number of further valid fragments that the stripe needs to be readable.
-    pub missing_source_count: usize,
-}
-
-impl StripeReport {
-    pub fn count_fragments(&self, state: FragmentState) -> usize {
-        self.fragments.iter().filter(|fragment| fragment.state == state).count()
-    }
-}
-
 pub struct ClusterReader<'a> {
     pub cluster: &'a ClusterClient,
-    /// Reads only the first block of each fragment.
-    is_quick: bool,
-    stripe_permits: Semaphore,
-    /// Not asked again, so that a silent node costs its timeout only once.
-    unreachable_nodes: RefCell<BTreeSet<NodeId>>,
+    checker: StripeChecker<'a>,
 }
 
 impl<'a> ClusterReader<'a> {
     pub fn new(cluster: &'a ClusterClient, is_quick: bool) -> Self {
-        let stripe_permits = Semaphore::new(MAX_CONCURRENT_STRIPE_COUNT);
-        Self { cluster, is_quick, stripe_permits, unreachable_nodes: RefCell::default() }
+        Self { cluster, checker: StripeChecker::new(cluster, is_quick) }
     }
 
     pub async fn get_inode(&self, id: InodeId) -> Result<Option<Inode>> {
@@ -100,77 +55,6 @@ impl<'a> ClusterReader<'a> {
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
-        stripe.validate()?;
-        let _permit = self.stripe_permits.acquire().await;
-        let map = self.cluster.get_map();
-        let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
-        let block_count = if self.is_quick { 1 } else { stripe.get_block_count() };
-        let decoder = RefCell::new(Decoder::new(stripe, 0..block_count));
-        let reads = stripe.iterate_slots().zip(0..).map(async |(slot, fragment_index)| {
-            let holders = slots.get(slot).ok_or_else(|| {
-                Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
-            })?;
-            let request = ReadFragment::new(*stripe, fragment_index, 0..block_count);
-            let mut best =
-                FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
-            for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
-                let state = self.check_fragment(node, &request, &decoder).await;
-                if state < best.state {
-                    best = FragmentReport { slot, node, state };
-                }
-                if state == FragmentState::Ok {
-                    break;
-                }
-            }
-            Ok(best)
-        });
-        let fragments = join_all(reads).await.into_iter().collect::<Result<_>>()?;
-        let missing_source_count = decoder.into_inner().count_missing_sources();
-        Ok(StripeReport { fragments, missing_source_count })
-    }
-
-    /// Adds the fragment to `decoder`, which can use the intact blocks of a corrupt one.
-    async fn check_fragment(
-        &self,
-        node: NodeId,
-        request: &ReadFragment,
-        decoder: &RefCell<Decoder>,
-    ) -> FragmentState {
-        let verification = self.read_fragment(node, request).await.and_then(|fragment| {
-            let verification = fragment.verify();
-            decoder.borrow_mut().add_source(fragment).and(verification)
-        });
-        match verification {
-            Ok(()) => FragmentState::Ok,
-            Err(Error::FragmentNotFound) => FragmentState::Missing,
-            Err(Error::Corrupt(_) | Error::Disk(_)) => FragmentState::Corrupt,
-            Err(_) => FragmentState::Unreachable,
-        }
-    }
-
-    async fn read_fragment(&self, node: NodeId, request: &ReadFragment) -> Result<FragmentBlocks> {
-        let map = self.cluster.get_map();
-        let address = &map.nodes.get(&node).ok_or(Error::WrongNode)?.address;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            if self.unreachable_nodes.borrow().contains(&node) {
-                break;
-            }
-            let rpc = self.cluster.get_rpc();
-            match rpc.call_with_payload(address, request, Vec::new(), FRAGMENT_TIMEOUT).await {
-                Err(Error::Timeout) => break,
-                Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
-                result => {
-                    let (stripe, blocks) = (&request.stripe, 0..request.block_count);
-                    return FragmentBlocks::parse(
-                        stripe,
-                        request.fragment_index,
-                        blocks,
-                        result?.1,
-                    );
-                }
-            }
-        }
-        self.unreachable_nodes.borrow_mut().insert(node);
-        Err(Error::Timeout)
+        self.checker.check_stripe(stripe).await
     }
 }

@@ -107,6 +107,7 @@ fn top_ranks_the_busy_client_and_its_directory_first() {
     let client = find_client(&cluster, 1);
     for (arguments, expected_message) in [
         (["top", "--interval=0s"], "must be from 100ms"),
+        (["evict-client", "0123456789abcdef"], "has no session"),
         (["evict-client", "absent"], "no client has the id or host"),
         (["evict-client", client["host"].as_str().unwrap()], "has several clients"),
         (["list-blockers", "/jobs/absent"], "has no committed entry"),

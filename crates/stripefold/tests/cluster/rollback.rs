@@ -77,6 +77,14 @@ fn wait_for_refusal(cluster: &TestCluster, name: &str, cause: &str) {
     wait_until("the log names the cause", || cluster.read_log(name).contains(cause));
 }
 
+fn wait_for_advice(cluster: &TestCluster, command: &str) {
+    wait_until(&format!("the status names {command}"), || {
+        let output = cluster.create_command(&["status"]).output().unwrap().stdout;
+        let is_step = |line: &&str| line.starts_with("next:") || line.starts_with("or else:");
+        str::from_utf8(&output).unwrap().lines().filter(is_step).any(|line| line.contains(command))
+    });
+}
+
 fn restart_mount(cluster: &TestCluster) {
     cluster.kill_process("mount-0");
     cluster.start_process("mount-0");
@@ -102,11 +110,13 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     start_nodes(&cluster, &node_names);
     wait_for_refusal(&cluster, "metadata-0", ROLLBACK_CAUSE);
 
+    wait_for_advice(&cluster, "`stripefold admin accept-rollback`");
     assert!(run_command(&mut accept_rollback()).contains("are lost"));
     wait_until("the status and a log ask for the repair", || {
         cluster.get_status().problems.concat().contains("admin repair")
             && METADATA_NAMES.iter().any(|name| cluster.read_log(name).contains("admin repair"))
     });
+    wait_for_advice(&cluster, "`stripefold admin repair`");
     let mut fsck = cluster.create_command(&["admin", "fsck"]);
     assert!(run_failing_command(&mut fsck).contains("admin repair"));
     let findings = run_command(&mut cluster.create_command(&["admin", "repair"]));

@@ -1,0 +1,77 @@
+//! The requests of an operator's recovery, which a node also answers while its disk is unusable.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use stripefold_protocol::history::{AdoptMap, DescribeReplicas, RecreateGroup, StartTimeline};
+use stripefold_protocol::{ClusterMap, Error, Result};
+use stripefold_raft::StateMachine;
+use stripefold_rpc::Router;
+
+use super::MemberState;
+use crate::messages::{DamageReport, DamageResolution, DescribeDamage, ResolveDamage};
+
+pub(super) fn add_recovery_routes<S: StateMachine>(
+    member: &Arc<MemberState<S>>,
+    router: &mut Router,
+) {
+    let state = member.clone();
+    router.route(move |_, _: DescribeReplicas| ready(Ok(state.describe_replicas())));
+    let state = member.clone();
+    router.route(move |_, _: DescribeDamage| ready(Ok(state.describe_damage())));
+    let state = member.clone();
+    router.route(move |_, request| state.clone().resolve_damage(request));
+    let state = member.clone();
+    router.route(move |_, start| state.clone().start_timeline(start, None));
+    let state = member.clone();
+    router.route(move |_, RecreateGroup { start, map }| {
+        state.clone().start_timeline(start, Some(map))
+    });
+    let state = member.clone();
+    router.route(move |_, AdoptMap(map)| {
+        let state = state.clone();
+        async move { state.founding.offer_map(&state.cluster, map).await }
+    });
+}
+
+impl<S: StateMachine> MemberState<S> {
+    fn describe_damage(&self) -> DamageReport {
+        let active = self.incarnation.lock().upgrade();
+        let passive = self.passive_incarnation.lock().upgrade();
+        let reports = active.iter().flat_map(|active| active.build_reports());
+        let outdated_replicas = passive.map(|passive| passive.host.summarize_replicas());
+        let map = self.cluster.get_map();
+        DamageReport {
+            founding_id: map.replica_plan.founding_id,
+            accepts_writes: !map.placement_groups.is_empty(),
+            has_predecessor: map.policy.predecessor_witness.is_some(),
+            is_disk_unusable: active.is_none(),
+            outdated_replicas: outdated_replicas.unwrap_or_default(),
+            disputed_groups: reports.filter(|row| row.is_disputed).map(|row| row.group).collect(),
+        }
+    }
+
+    async fn resolve_damage(
+        self: Arc<Self>,
+        ResolveDamage { node, resolution }: ResolveDamage,
+    ) -> Result<()> {
+        if node != *self.node_id.lock() || self.damage.lock().is_none() {
+            return Ok(());
+        }
+        if resolution == DamageResolution::KeepReplicas {
+            let passive = self.passive_incarnation.lock().upgrade().ok_or(Error::Busy)?;
+            passive.host.accept_recorded_rollback().await?;
+        }
+        self.resolutions.try_send(resolution).map_err(|_| Error::Busy)
+    }
+
+    async fn start_timeline(
+        self: Arc<Self>,
+        start: StartTimeline,
+        map: Option<ClusterMap>,
+    ) -> Result<()> {
+        let active = self.incarnation.lock().upgrade();
+        let incarnation = active.or_else(|| self.passive_incarnation.lock().upgrade());
+        incarnation.ok_or(Error::Busy)?.start_timeline(start, map).await
+    }
+}

@@ -1,0 +1,213 @@
+//! An operator who takes the first possible step that `stripefold status` names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Cursor;
+use std::pin::pin;
+use std::task::Poll;
+
+use stripefold_metadata::recovery::{
+    Manifest, RecoveryOptions, RecoveryStep, accept_rollback, advise_recovery, cancel_repair,
+    repair_shards, restore_backup,
+};
+use stripefold_protocol::controller::GetClusterStatus;
+use stripefold_protocol::{NodeKind, RaftGroupId, Result, Role};
+use stripefold_rpc::ClusterClient;
+use stripefold_sim_platform::{DiskSnapshot, Machine};
+
+use super::SECOND;
+use crate::{SimulatedCluster, SimulatedNode, erase_metadata_disks};
+
+const MAX_STEP_COUNT: usize = 40;
+const MAX_MISTAKE_COUNT: u64 = 4;
+
+pub struct Operator {
+    cluster: SimulatedCluster,
+    machine: Machine,
+    /// The files of the retained backups, oldest first.
+    pub backups: Vec<Vec<u8>>,
+    pub released_backups: Vec<Vec<u8>>,
+    /// By node name, the disks that the operator can mount or repair.
+    pub current_disks: BTreeMap<String, DiskSnapshot>,
+    /// The names of the nodes that cannot be started.
+    pub lost_machines: BTreeSet<String>,
+    are_lost_machines_replaced: bool,
+    /// Of a wrong command before a step, of a wrong file, and of an interruption.
+    pub mistake_probability: f64,
+    pub mistake_count: u64,
+    /// Advised commands that returned an error.
+    pub failed_command_count: u64,
+}
+
+impl Operator {
+    pub fn new(cluster: &SimulatedCluster) -> Self {
+        Self {
+            cluster: cluster.clone(),
+            machine: cluster.add_machine("operator"),
+            backups: Vec::new(),
+            released_backups: Vec::new(),
+            current_disks: BTreeMap::new(),
+            lost_machines: BTreeSet::new(),
+            are_lost_machines_replaced: false,
+            mistake_probability: 0.0,
+            mistake_count: 0,
+            failed_command_count: 0,
+        }
+    }
+
+    /// Ends the previous command's process. The new one has no map.
+    pub fn start_process(&self) -> ClusterClient {
+        let platform = self.machine.start(Role::Admin);
+        let config = self.cluster.get_admin().get_config().clone();
+        ClusterClient::new(platform.runtime, platform.network, config)
+    }
+
+    /// Runs `stripefold status`, with `--backup` if there is one.
+    pub async fn fetch_advice(&self) -> Vec<RecoveryStep> {
+        let admin = self.start_process();
+        let read_manifest =
+            |file: &Vec<u8>| Manifest::read_from(&file[..], admin.get_config().cluster_id);
+        let backup = self.backups.last().map(read_manifest).transpose().expect("a valid backup");
+        let deadline = admin.get_runtime().now() + 5 * SECOND;
+        let status = admin.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline).await;
+        let advice = advise_recovery(&admin, status.as_ref().ok(), backup.as_ref()).await;
+        tracing::info!(problems = ?status.map(|status| status.problems), ?advice, "status");
+        advice.expect("[recovery] advice")
+    }
+
+    /// Returns the steps taken, once the cluster is healthy.
+    pub async fn follow_advice(&mut self) -> Vec<RecoveryStep> {
+        let mut steps = Vec::new();
+        'status: while steps.len() < MAX_STEP_COUNT {
+            let advice = self.fetch_advice().await;
+            if advice.is_empty() {
+                return steps;
+            } else if self.should_make_mistake() {
+                self.run_wrong_command().await;
+                continue;
+            }
+            for step in &advice {
+                if self.take_step(step).await {
+                    steps.push(step.clone());
+                    self.cluster.get_world().sleep(3 * SECOND).await;
+                    continue 'status;
+                }
+            }
+            panic!("[recovery] no step of {advice:?} is possible after {steps:?}");
+        }
+        steps.dedup();
+        panic!("[recovery] not healthy after {MAX_STEP_COUNT} steps: {steps:?}");
+    }
+
+    fn should_make_mistake(&mut self) -> bool {
+        let should_make = self.mistake_count < MAX_MISTAKE_COUNT
+            && self.cluster.get_world().generate_bool(self.mistake_probability);
+        self.mistake_count += u64::from(should_make);
+        should_make
+    }
+
+    fn find_nodes(&self, is_selected: impl Fn(&str) -> bool) -> Vec<SimulatedNode> {
+        let nodes =
+            [NodeKind::Metadata, NodeKind::Storage].map(|kind| self.cluster.get_nodes(kind));
+        nodes.into_iter().flatten().filter(|node| is_selected(node.machine.get_name())).collect()
+    }
+
+    fn list_usable_nodes(&self) -> Vec<SimulatedNode> {
+        self.find_nodes(|name| !self.lost_machines.contains(name))
+    }
+
+    /// Returns false if the step is impossible.
+    async fn take_step(&mut self, step: &RecoveryStep) -> bool {
+        let admin = &self.start_process();
+        match step {
+            RecoveryStep::StartNodes(names) => {
+                let is_named =
+                    |name: &str| names.iter().any(|text| text.split(':').next() == Some(name));
+                let mut nodes =
+                    self.find_nodes(|name| is_named(name) && !self.lost_machines.contains(name));
+                let is_possible = !nodes.is_empty();
+                nodes.retain(|node| !node.machine.is_running());
+                nodes.iter().for_each(SimulatedNode::start);
+                return is_possible;
+            }
+            RecoveryStep::MountDisks(names) | RecoveryStep::RepairDisks(names) => {
+                let nodes = self.find_nodes(|name| {
+                    names.contains(name) && self.current_disks.contains_key(name)
+                });
+                for node in &nodes {
+                    let disk = self.current_disks.remove(node.machine.get_name()).expect("a disk");
+                    node.machine.kill();
+                    node.machine.get_disk().restore_snapshot(&disk);
+                    node.start();
+                }
+                return !nodes.is_empty();
+            }
+            RecoveryStep::EmptyMetadataDisks(names) => {
+                erase_metadata_disks(&self.find_nodes(|name| names.contains(name)));
+                self.list_usable_nodes().iter().for_each(SimulatedNode::start);
+            }
+            RecoveryStep::StartStorageNodes => {
+                let mut nodes = self.list_usable_nodes();
+                nodes.retain(|node| node.kind == NodeKind::Storage);
+                nodes.iter().for_each(SimulatedNode::start);
+            }
+            RecoveryStep::ReplaceMetadataNodes => {
+                let nodes = self.cluster.get_nodes(NodeKind::Metadata);
+                nodes
+                    .iter()
+                    .for_each(|node| _ = self.lost_machines.remove(node.machine.get_name()));
+                erase_metadata_disks(&nodes);
+            }
+            RecoveryStep::AddNodes if !self.are_lost_machines_replaced => {
+                self.are_lost_machines_replaced = true;
+                for node in self.find_nodes(|name| self.lost_machines.contains(name)) {
+                    self.cluster.add_node(node.kind);
+                }
+            }
+            RecoveryStep::AcceptRollback(options) => {
+                self.run_command(accept_rollback(admin, *options)).await
+            }
+            RecoveryStep::RestoreBackup(options) if !self.backups.is_empty() => {
+                let index = if self.should_make_mistake() { 0 } else { self.backups.len() - 1 };
+                let file = Cursor::new(self.backups[index].clone());
+                self.run_command(restore_backup(admin, file, *options)).await;
+            }
+            RecoveryStep::RepairShards => self.run_command(repair_shards(admin, |_| Ok(()))).await,
+            RecoveryStep::Wait => {}
+            _ => return false,
+        }
+        true
+    }
+
+    /// An interruption comes after a number of polls, because a command waits for most of its time.
+    async fn run_command<T>(&mut self, command: impl Future<Output = Result<T>>) {
+        let mut poll_limit = u32::MAX;
+        if self.should_make_mistake() {
+            let world = self.cluster.get_world();
+            poll_limit = world.generate_in_range(1..*world.choose_item(&[100, 300, 900]));
+        }
+        let (mut command, mut polls) = (pin!(command), 0..poll_limit);
+        let result = std::future::poll_fn(|context| match polls.next() {
+            Some(_) => command.as_mut().poll(context).map(|result| Some(result.map(drop))),
+            None => Poll::Ready(None),
+        });
+        let result = result.await;
+        tracing::info!(?result, "the advised command has ended");
+        self.failed_command_count += u64::from(result.is_some_and(|result| result.is_err()));
+    }
+
+    async fn run_wrong_command(&self) {
+        let (admin, world) = (&self.start_process(), self.cluster.get_world());
+        let truncated_files = self.backups.last().map(|file| &file[..file.len() - 1]);
+        let files =
+            Vec::from_iter(self.released_backups.iter().map(Vec::as_slice).chain(truncated_files));
+        if files.is_empty() || world.generate_bool(0.2) {
+            let result = cancel_repair(admin).await;
+            return tracing::info!(?result, "cancelled the repair");
+        }
+        let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+        let result = restore_backup(admin, Cursor::new(world.choose_item(&files)), options).await;
+        let error =
+            result.map(drop).expect_err("[recovery] a released or truncated backup was restored");
+        tracing::info!(%error, "the wrong file was refused");
+    }
+}

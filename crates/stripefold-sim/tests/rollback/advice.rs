@@ -1,0 +1,122 @@
+//! The steps that `stripefold status` names end in a healthy cluster with the newest surviving data.
+
+use stripefold_metadata::recovery::RecoveryStep::{self, *};
+use stripefold_protocol::controller::Administer;
+use stripefold_sim::{Operator, Overrides, erase_metadata_disks, run_seed};
+
+use crate::*;
+
+/// Checks that the advised commands succeed, and that they are `expected`.
+async fn check_advised_steps(operator: &mut Operator, expected: &[RecoveryStep]) {
+    let mut steps = operator.follow_advice().await;
+    steps.retain(|step| *step != Wait);
+    assert_eq!((&steps[..], operator.failed_command_count), (expected, 0));
+}
+
+fn list_names(nodes: &[SimulatedNode]) -> BTreeSet<String> {
+    nodes.iter().map(|node| node.machine.get_name().to_owned()).collect()
+}
+
+#[test]
+fn random_states_are_recovered() {
+    for seed in 0..12 {
+        let result = run_seed(seed, &Overrides { recovery_state: true, ..Overrides::default() });
+        result.unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
+    }
+}
+
+#[test]
+fn disks_that_are_mounted_over_the_current_directories_lose_nothing() {
+    for can_unmount in [true, false] {
+        run_scenario(async |fixture| {
+            let (nodes, mut operator) = (&fixture.metadata[1..], Operator::new(&fixture.cluster));
+            let mut mounted_disks = Vec::new();
+            for node in nodes.chunks(1) {
+                mounted_disks.extend(copy_disks(node));
+                erase_metadata_disks(node);
+                fixture.world.sleep(10 * SECOND).await;
+            }
+            fixture.write_files(&fixture.writer, 10..20).await;
+            let mut expected = vec![AcceptRollback(Default::default()), RepairShards];
+            if can_unmount {
+                operator.current_disks.extend(list_names(nodes).into_iter().zip(copy_disks(nodes)));
+                expected = vec![MountDisks(list_names(nodes))];
+            }
+            restore_disks(nodes, &mounted_disks);
+            start_nodes(nodes);
+            check_advised_steps(&mut operator, &expected).await;
+            fixture.check_recovery(0..20).await;
+        });
+    }
+}
+
+#[test]
+fn shard_continues_from_disks_that_other_nodes_know_to_be_rolled_back() {
+    let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
+    (options.settings.metadata_replica_count, options.settings.shard_count) = (Some(3), Some(3));
+    run_scenario_with_options(options, async |fixture| {
+        let map = fixture.cluster.get_admin().get_map();
+        let list_replicas = |number| {
+            BTreeSet::from_iter(map.get_replicas(fixture.locate_file(number).0.get_shard().into()))
+        };
+        let mut nodes = fixture.metadata.clone();
+        nodes
+            .retain(|node| list_replicas(0).contains(&fixture.cluster.find_node_id(node).unwrap()));
+        let old_disks = copy_disks(&nodes);
+        fixture.write_files(&fixture.writer, 10..20).await;
+        // A restart reports the log counter to the nodes that share no group with this one.
+        start_nodes(&nodes);
+        fixture.world.sleep(5 * SECOND).await;
+        restore_disks(&nodes, &old_disks);
+        start_nodes(&nodes);
+        fixture.check_refusal("the disk is rolled back").await;
+
+        let expected = [AcceptRollback(Default::default()), RepairShards];
+        check_advised_steps(&mut Operator::new(&fixture.cluster), &expected).await;
+        let is_kept = |number: &u64| *number < 10 || list_replicas(*number) != list_replicas(0);
+        fixture.check_recovery((0..20).filter(is_kept)).await;
+    });
+}
+
+#[test]
+fn backup_is_restored_beside_damaged_disks() {
+    for damaged_count in [2, 3] {
+        run_scenario(async |fixture| {
+            let (_, file) = fixture.create_backup().await;
+            kill_nodes(&fixture.metadata);
+            let nodes = &fixture.metadata[..damaged_count];
+            nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+            start_nodes(&fixture.metadata);
+            fixture.restore_backup(&file).await.unwrap();
+            check_advised_steps(&mut Operator::new(&fixture.cluster), &[RepairShards]).await;
+            fixture.check_recovery(0..10).await;
+        });
+    }
+}
+
+#[test]
+fn empty_disks_do_not_pass_for_groups_with_a_leader() {
+    run_scenario(async |fixture| {
+        erase_metadata_disks(&fixture.metadata);
+        let (operator, options) = (Operator::new(&fixture.cluster), RecoveryOptions::default());
+        let error = accept_rollback(&operator.start_process(), options).await.unwrap_err();
+        assert!(error.to_string().contains("empty data directories"), "{error}");
+        let expected =
+            [MountDisks(list_names(&fixture.metadata)), RestoreBackup(options), CreateCluster];
+        assert_eq!(operator.fetch_advice().await, expected);
+    });
+}
+
+#[test]
+fn storage_nodes_beyond_the_parity_are_given_up_only_after_the_advice_to_start_them() {
+    run_scenario(async |fixture| {
+        let (operator, nodes) = (Operator::new(&fixture.cluster), &fixture.storage[..3]);
+        kill_nodes(nodes);
+        fixture.world.sleep(5 * SECOND).await;
+        let advice = operator.fetch_advice().await;
+        let [StartNodes(names), AbandonStorageNode(id)] = &advice[..] else { panic!("{advice:?}") };
+        assert_eq!(*names, list_names(nodes));
+        fixture.cluster.administer(Administer::RemoveNode(*id)).await.unwrap_err();
+        fixture.cluster.administer(Administer::AbandonNode(*id)).await.unwrap();
+    });
+}

@@ -8,15 +8,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::aliases::{Aliases, MoveAttempt};
 use crate::directory::{Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_sources::LookupHistory;
 use crate::{KernelId, Location, Notifications, SWEEP_INTERVAL, SystemCall, ThreadId};
-
-/// The kernel rounds a timeout up to its timer tick.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(20);
 
 /// What the kernel may hold under one lease.
 #[derive(Default)]
@@ -190,7 +188,7 @@ impl State {
 
     /// The time by which every name timeout that has started so far has ended.
     pub fn compute_expiry_time(&self) -> Instant {
-        self.kernel.read_clock() + self.longest_name_timeout + MAX_TICK_DURATION
+        self.kernel.read_clock() + self.longest_name_timeout + MAX_KERNEL_TIMEOUT_DELAY
     }
 
     pub fn close_directory(&mut self, directory: KernelId) {
@@ -368,7 +366,7 @@ impl State {
             self.min_timely_period = self.period + 2;
         }
         self.period_ends.push_back(now);
-        let timeout = self.longest_name_timeout + MAX_TICK_DURATION;
+        let timeout = self.longest_name_timeout + MAX_KERNEL_TIMEOUT_DELAY;
         while self.period_ends.pop_front_if(|end| *end + timeout <= now).is_some() {}
         let first_period = self.period - self.period_ends.len() as u64;
         self.leased_locations.retain(|_, (_, period)| *period + 1 >= first_period);

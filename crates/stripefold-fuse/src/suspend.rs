@@ -9,6 +9,7 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
 };
+use stripefold_protocol::timing::compute_max_unnoticed_suspend;
 
 use crate::adapter::Adapter;
 
@@ -16,8 +17,6 @@ use crate::adapter::Adapter;
 pub const SUSPEND_XATTR_NAME: &str = "system.stripefold.suspend";
 /// How long after that read the suspend may begin. systemd waits 90 s for other sleep hooks.
 pub const MAX_SUSPEND_DELAY: Duration = Duration::from_secs(100);
-/// The unused part of a lease term covers a shorter pause.
-const MIN_PAUSE_DURATION: Duration = Duration::from_millis(100);
 
 pub fn read_clock(clock: ClockId) -> Duration {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default()
@@ -45,7 +44,8 @@ pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
         }
         let Some(adapter) = adapter.upgrade() else { return Ok(()) };
         let previous_offset = std::mem::replace(&mut offset, read_wall_clock_offset());
-        if offset > previous_offset + MIN_PAUSE_DURATION {
+        let lease_term = adapter.client.get_cluster().get_settings().get_effective_lease_term();
+        if offset > previous_offset + compute_max_unnoticed_suspend(lease_term) {
             adapter.client.suspend_leases(Duration::ZERO);
         }
     }

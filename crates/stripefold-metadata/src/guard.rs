@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{LeaseKey, Lookup};
-use stripefold_protocol::usage::{MAX_NAME_DIRECTORY_COUNT, MAX_USAGE_DELAY};
+use stripefold_protocol::timing::{MAX_SCOPE_CHECK_AGE, MAX_USAGE_DELAY};
+use stripefold_protocol::usage::MAX_NAME_DIRECTORY_COUNT;
 use stripefold_protocol::{
     CacheId, Errno, Error, FileKind, Inode, InodeId, Name, Permission, Request, Result, Scope,
     ShardId, get_entry_shard,
@@ -20,8 +21,6 @@ use crate::requests::{NamedInode, ReadCommittedInode};
 use crate::scope_routes::read_named_inode;
 use crate::state::MAX_DIRECTORY_DEPTH;
 
-/// A move of a cached directory waits for this long if a node does not confirm the invalidation.
-pub const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(1);
 const MAX_DIRECTORY_COUNT: usize = 65_536;
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -82,7 +81,7 @@ impl Guard {
         };
         let mut directory = key.get_directory();
         if key == LeaseKey::Contents(directory) && scope.needs_capabilities() {
-            let inode = self.find_inode(directory, MAX_DIRECTORY_AGE).await;
+            let inode = self.find_inode(directory, MAX_SCOPE_CHECK_AGE).await;
             let file = inode.ok().flatten().filter(|inode| inode.kind == FileKind::Regular);
             directory = file.map_or(directory, |file| file.parent);
         }
@@ -96,7 +95,7 @@ impl Guard {
         id: InodeId,
         permission: Permission,
     ) -> Result<Arc<Inode>> {
-        match self.check_ancestors(scope, id, permission, MAX_DIRECTORY_AGE).await {
+        match self.check_ancestors(scope, id, permission, MAX_SCOPE_CHECK_AGE).await {
             Err(Error::Posix(_)) => {
                 self.check_ancestors(scope, id, permission, Duration::ZERO).await
             }
@@ -153,7 +152,7 @@ impl Guard {
         let (runtime, mut backoff) = (self.cluster.get_runtime(), Backoff::FOREGROUND);
         // A new name in another shard reaches the file's own shard with a delay.
         let deadline = runtime.now() + MAX_USAGE_DELAY;
-        let mut max_age = MAX_DIRECTORY_AGE;
+        let mut max_age = MAX_SCOPE_CHECK_AGE;
         loop {
             let is_last_attempt = runtime.now() >= deadline;
             // An absent file is deleted, or has a number that is reserved for this client.

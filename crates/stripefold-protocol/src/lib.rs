@@ -13,6 +13,7 @@ pub mod latency;
 pub mod metadata;
 pub mod space;
 pub mod storage;
+pub mod timing;
 pub mod usage;
 pub mod version_1;
 

@@ -1,7 +1,6 @@
 //! Recursive usage and quotas. See docs/design/trees.md.
 
 use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,10 +11,6 @@ use crate::{
     AccessRules, Entry, FileKind, Inode, InodeId, Name, Role, ShardId, define_request, encode,
 };
 
-/// How long after its request a client may spend a credit.
-pub const CREDIT_LIFETIME: Duration = Duration::from_secs(1);
-/// Without a failover, a commit has reached the usage of all its ancestors after this time.
-pub const MAX_USAGE_DELAY: Duration = Duration::from_secs(3);
 /// The read and search bits of all three classes.
 const LIST_BITS: u16 = 0o555;
 
@@ -232,7 +227,7 @@ define_request!(562, GetNameCounts => Versioned<Vec<(InodeId, i64)>>, Role::ANY)
 
 pub const MAX_NAME_DIRECTORY_COUNT: usize = 256;
 
-/// Replaces the part of a quota that the caller can spend within [`CREDIT_LIFETIME`].
+/// Replaces the part of a quota that the caller can spend within [`crate::timing::CREDIT_LIFETIME`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestQuotaCredit {
     pub directory: InodeId,

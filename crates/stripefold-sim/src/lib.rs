@@ -20,6 +20,7 @@ mod recovery;
 mod register;
 mod run;
 mod tree_model;
+mod tuning;
 mod workloads;
 
 pub use cluster::{ClusterOptions, SimulatedCluster, SimulatedNode};

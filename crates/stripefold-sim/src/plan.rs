@@ -25,6 +25,9 @@ pub struct Overrides {
     /// Runs no workload. Damages disks at random, and follows the advice of `stripefold status`.
     #[arg(long, conflicts_with_all = ["workloads", "faults", "procedure"])]
     pub recovery_state: bool,
+    /// Odd seeds vary the tuning constants whose FILE:LINE contains this text, by default all.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub tuning_filter: String,
 }
 
 #[derive(Debug)]

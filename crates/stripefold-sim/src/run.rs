@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use stripefold_protocol::timing::set_tuning_factors;
 use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
@@ -14,6 +15,7 @@ use crate::checks::{
 use crate::clients::{ClientMachine, Load};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
 use crate::plan::Plan;
+use crate::tuning::generate_factors;
 use crate::workloads::create_workload;
 use crate::{Overrides, SimulatedCluster, SimulatedMount, SimulatedNode};
 
@@ -34,7 +36,12 @@ pub struct Report {
 /// Returns the description of the first broken promise, panic or livelock, if there is one.
 pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
     let simulation = Simulation::new(seed).with_time_limit(Duration::from_secs(1800));
-    simulation.with_poll_limit(10_000_000).try_run(|world| run_scenario(world, overrides))
+    let filter = overrides.tuning_filter.clone();
+    set_tuning_factors((seed % 2 == 1).then(|| generate_factors(seed, filter)));
+    let result =
+        simulation.with_poll_limit(10_000_000).try_run(|world| run_scenario(world, overrides));
+    set_tuning_factors(None);
+    result
 }
 
 async fn run_scenario(world: World, overrides: &Overrides) -> Report {

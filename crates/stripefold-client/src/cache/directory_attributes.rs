@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey, PartitionAttributes};
+use stripefold_protocol::timing::CLIENT_HOT_PERIOD;
 use stripefold_protocol::{Inode, InodeId, Timestamp};
 
 use super::{CacheRequest, ShardCache};
 use crate::{AttributeReply, Validity};
 
-/// How long a directory counts as hot after a request has found it so.
-const HOT_PERIOD: Duration = Duration::from_millis(400);
 /// From this age on, a use of the directory repeats that request in the background.
 const HOT_REFRESH_AGE: Duration = Duration::from_millis(250);
 
@@ -115,7 +114,7 @@ impl ShardCache {
             return None;
         }
         let state = &mut self.scopes.get_mut(&LeaseKey::Attributes(id))?.directory;
-        let age = Some(self.now - state.hot_time?).filter(|age| *age < HOT_PERIOD)?;
+        let age = Some(self.now - state.hot_time?).filter(|age| *age < CLIENT_HOT_PERIOD)?;
         if age >= HOT_REFRESH_AGE && !std::mem::replace(&mut state.is_refreshing, true) {
             self.requests.push(CacheRequest::RefreshDirectory(id));
         }

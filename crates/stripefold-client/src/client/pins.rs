@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
+use stripefold_protocol::timing::{compute_pin_age, compute_pin_check_interval};
 use stripefold_protocol::{InodeId, Result, ShardId};
 use tokio::sync::{Mutex, SetOnce};
 
 use super::files::OpenInodes;
 use crate::metadata::{Metadata, PinRequests, Session};
 
-const CHECKS_PER_RETENTION: u32 = 8;
 /// Combines the closes of a burst into one log entry.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// Repeats the wakeup of a round, which skips a shard that is still busy.
@@ -128,7 +128,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
     loop {
         let retention = metadata.get_garbage_retention();
         runtime.sleep(MIN_CHECK_INTERVAL).await;
-        let interval = retention / CHECKS_PER_RETENTION;
+        let interval = compute_pin_check_interval(retention);
         drop(runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await);
         let _restoration = metadata.restoration.lock();
         let has_pins = |session: &Arc<Session>| !session.pinned_inodes.lock().is_empty();
@@ -149,7 +149,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             let (shard, pin) = (inode.id.get_shard(), &inode.pin);
             let request = requests.get(&shard).map(|(_, request)| request);
             let request = request.filter(|request| pin.open_time <= request.arrival_time);
-            let is_due = runtime.now() - pin.open_time >= retention / 2
+            let is_due = runtime.now() - pin.open_time >= compute_pin_age(retention)
                 || request.is_some_and(|request| is_pin_request_urgent(&map, request.latest_request))
                 // No shard waits for an expired session.
                 || pin.session.iter().all(|session| session.is_expired());

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -10,6 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
+use stripefold_protocol::timing::MAX_BATCH_AGE;
 use stripefold_protocol::{Error, Result};
 
 use super::batch::{Change, convert_changes};
@@ -17,8 +17,6 @@ use super::file::{File, FileState};
 use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
-/// How long a batch stays open without a flush. Its upload and commit follow within about 1 s.
-const MAX_OPEN_DURATION: Duration = Duration::from_millis(800);
 const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
 
 /// The part of a commit that comes from one batch.
@@ -41,7 +39,7 @@ impl File {
     /// Wakes no thread before the first batch is ready. The caller can hold the state's lock.
     pub(super) fn start_commit_task(self: &Arc<Self>) {
         let (file, runtime) = (self.clone(), &self.context.runtime);
-        let seal_time = runtime.now() + MAX_OPEN_DURATION;
+        let seal_time = runtime.now() + MAX_BATCH_AGE;
         runtime.poll_then_spawn(async move {
             file.wait_for_ready_batch(seal_time).await;
             file.context.runtime.spawn_inline(file.clone().commit_batches());
@@ -113,7 +111,7 @@ impl File {
     fn seal_first_batch_if_due(self: &Arc<Self>) -> Option<Instant> {
         let mut state = self.state.lock();
         let batch = state.batches.front().filter(|batch| batch.is_open())?;
-        let seal_time = batch.start_time + MAX_OPEN_DURATION;
+        let seal_time = batch.start_time + MAX_BATCH_AGE;
         if self.context.runtime.now() < seal_time {
             return Some(seal_time);
         }

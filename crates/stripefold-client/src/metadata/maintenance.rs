@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Operation;
+use stripefold_protocol::timing::compute_lapse_check_interval;
 
 use super::Metadata;
 use crate::cache::{EvictionCandidate, ShardCache};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// Two intervals fit into the tenth of a term that the client does not use.
-const LAPSE_CHECKS_PER_TERM: u32 = 25;
 
 impl Metadata {
     fn get_lapse_check_interval(&self) -> Duration {
-        self.cluster.get_settings().get_effective_lease_term() / LAPSE_CHECKS_PER_TERM
+        compute_lapse_check_interval(self.cluster.get_settings().get_effective_lease_term())
     }
 
     pub(super) async fn watch_terms(self: Arc<Self>) {

@@ -13,15 +13,13 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
 };
+use stripefold_protocol::timing::compute_usable_term;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId};
 
 pub(crate) use self::handover::SavedMetadata;
 use super::Metadata;
 use crate::space::{Grant, StagingCredit};
 
-/// The share of the lease term that the client uses. The rest covers clock drift and the delay
-/// with which the kernel starts a timeout.
-const USABLE_TERM_SHARE: f64 = 0.9;
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
 /// Later sessions of a shard skip every other renewal until their first lease.
@@ -180,7 +178,7 @@ impl Session {
 
     /// Records a successful request that was sent at `request_time`. Returns the term that it gives.
     pub(super) fn record_renewal(&self, request_time: Instant) -> Instant {
-        let term_end = request_time + self.terms.lease_term.mul_f64(USABLE_TERM_SHARE);
+        let term_end = request_time + compute_usable_term(self.terms.lease_term);
         let mut state = self.state.lock();
         state.term_end = state.term_end.max(term_end);
         state.next_renewal_time = request_time + self.get_renewal_interval();

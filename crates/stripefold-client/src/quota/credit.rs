@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
-use stripefold_protocol::usage::{
-    CREDIT_LIFETIME, CheckUsagePropagation, MAX_USAGE_DELAY, RequestQuotaCredit, Usage,
-};
+use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY};
+use stripefold_protocol::usage::{CheckUsagePropagation, RequestQuotaCredit, Usage};
 use stripefold_protocol::{Errno, InodeId, Result};
 
 use crate::metadata::Metadata;

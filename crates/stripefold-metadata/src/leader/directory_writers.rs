@@ -2,16 +2,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{GetPartitionReport, HotThreshold, PartitionReport, Versioned};
+use stripefold_protocol::timing::SHARD_HOT_PERIOD;
 use stripefold_protocol::{CacheId, InodeId, Result};
 
 use super::Leader;
 
-const RECENT_PERIOD: Duration = Duration::from_millis(200);
 const MAX_CHANGE_COUNT: usize = 32;
 /// Keeps one batch of logged operations from displacing the changes of all other caches.
 const MAX_CHANGES_PER_ENTRY: usize = 4;
@@ -34,12 +33,15 @@ impl DirectoryWriters {
 
     fn list_recent_writers(&self, now: Instant, directory: InodeId) -> Vec<CacheId> {
         let changes = self.0.get(&directory).into_iter().flatten();
-        changes.filter(|(time, _)| now - *time < RECENT_PERIOD).map(|(_, cache)| *cache).collect()
+        changes
+            .filter(|(time, _)| now - *time < SHARD_HOT_PERIOD)
+            .map(|(_, cache)| *cache)
+            .collect()
     }
 
     pub fn remove_idle_directories(&mut self, now: Instant) {
         self.0.retain(|_, history| {
-            history.back().is_some_and(|(time, _)| now - *time < RECENT_PERIOD)
+            history.back().is_some_and(|(time, _)| now - *time < SHARD_HOT_PERIOD)
         });
     }
 }

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
+use stripefold_protocol::timing::MIN_UNLINKED_AGE;
 use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, StripeId};
 
 use super::Leader;
@@ -17,8 +18,6 @@ use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 use crate::stripe_states::{ReadImageStates, confirm_unused};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time after an unlink in which an `open` that has already looked the name up completes.
-const MIN_UNLINKED_AGE: Duration = Duration::from_millis(500);
 /// Each request makes a mount of release 0.2.0 pin all its open files.
 const PIN_REQUESTS_PER_RETENTION: u32 = 4;
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);

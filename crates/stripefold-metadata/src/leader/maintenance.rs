@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
+use stripefold_protocol::timing::SUMMARY_INTERVAL;
 use stripefold_protocol::{Result, ShardId};
 
 use super::Leader;
@@ -18,8 +19,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_STALL: Duration = Duration::from_secs(1);
 /// A volatile file returns to its directory's lease after this time without a commit.
 const VOLATILE_PERIOD: Duration = Duration::from_secs(2);
-/// With a client's caching, this keeps the lag of a hot split directory's link count below 1 s.
-const SUMMARY_INTERVAL: Duration = Duration::from_millis(400);
 /// Short, so that one unavailable home shard does not delay the reports to the others.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -2,19 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::usage::{
-    CREDIT_LIFETIME, MAX_USAGE_DELAY, QuotaCredit, RequestQuotaCredit, Usage,
-};
+use stripefold_protocol::timing::CREDIT_RETENTION;
+use stripefold_protocol::usage::{QuotaCredit, RequestQuotaCredit, Usage};
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::Leader;
 
-/// A client commits buffered bytes within this time.
-const MAX_COMMIT_DELAY: Duration = Duration::from_secs(1);
 const MAX_HOLDER_COUNT: usize = 65_536;
 
 /// The credits of each quota with recent requests. They do not survive a failover.
@@ -71,7 +67,7 @@ impl Ledger {
             false => Usage::ZERO,
         };
         let (held, total_spent) = (request.held + granted, request.total_spent);
-        let expiry_time = now + CREDIT_LIFETIME + MAX_COMMIT_DELAY + MAX_USAGE_DELAY;
+        let expiry_time = now + CREDIT_RETENTION;
         self.holders
             .insert(request.holder, Holder { sequence, held, granted, total_spent, expiry_time });
         self.total_held += granted;

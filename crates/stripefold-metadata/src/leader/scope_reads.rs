@@ -7,13 +7,13 @@ use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Effects;
+use stripefold_protocol::timing::MAX_SCOPE_CHECK_AGE;
 use stripefold_protocol::{FileKind, InodeId, NodeKind};
 
 use super::Leader;
-use crate::guard::MAX_DIRECTORY_AGE;
 use crate::requests::InvalidateScopes;
 
-/// The inodes that guards have read, for at least `MAX_DIRECTORY_AGE`.
+/// The inodes that guards have read, for at least `MAX_SCOPE_CHECK_AGE`.
 #[derive(Default)]
 pub(super) struct ScopeReads {
     generations: [FxHashSet<InodeId>; 2],
@@ -24,13 +24,13 @@ pub(super) struct ScopeReads {
 
 impl ScopeReads {
     pub fn new(now: Instant) -> Self {
-        Self { inheritance_end: now + MAX_DIRECTORY_AGE, ..Self::default() }
+        Self { inheritance_end: now + MAX_SCOPE_CHECK_AGE, ..Self::default() }
     }
 
     fn expire_reads(&mut self, now: Instant) {
         if now >= self.generation_end {
             self.generations = [Default::default(), std::mem::take(&mut self.generations[0])];
-            self.generation_end = now + MAX_DIRECTORY_AGE;
+            self.generation_end = now + MAX_SCOPE_CHECK_AGE;
         }
     }
 
@@ -38,7 +38,7 @@ impl ScopeReads {
     fn get_remaining_time(&mut self, directory: InodeId, now: Instant) -> Duration {
         self.expire_reads(now);
         let is_read = self.generations.iter().any(|ids| ids.contains(&directory));
-        if is_read { MAX_DIRECTORY_AGE } else { self.inheritance_end - now }
+        if is_read { MAX_SCOPE_CHECK_AGE } else { self.inheritance_end - now }
     }
 }
 

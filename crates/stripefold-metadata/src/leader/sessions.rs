@@ -13,6 +13,7 @@ use stripefold_protocol::clients::{ClientIdentity, SessionState, SessionStatus, 
 use stripefold_protocol::metadata::{
     AcquireLeases, Grant, LeaseKey, Renewal, Revocation, SessionHandle, SessionTerms, Versioned,
 };
+use stripefold_protocol::timing::add_drift_margin;
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
@@ -20,8 +21,6 @@ use tokio::sync::futures::OwnedNotified;
 use super::Leader;
 use crate::state::{Command, Exposure, Reply, ShardState};
 
-/// The leader waits longer than a client trusts its lease, since their clocks run at different rates.
-const CLOCK_DRIFT_FACTOR: f64 = 1.01;
 /// How long a read waits for revocations. The wait for a dead holder can exceed its deadline, so that
 /// is a request of its own.
 const EXPOSURE_TIMEOUT: Duration = Duration::from_millis(20);
@@ -76,8 +75,8 @@ impl SessionTimers {
         let session = state.sessions.get(&id).ok_or(Error::SessionExpired)?;
         let (is_lapsed, timeouts) = (session.is_lapsed, session.timeouts);
         Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
-            lease_term: timeouts.lease_term.mul_f64(CLOCK_DRIFT_FACTOR),
-            session_timeout: timeouts.session_timeout.mul_f64(CLOCK_DRIFT_FACTOR),
+            lease_term: add_drift_margin(timeouts.lease_term),
+            session_timeout: add_drift_margin(timeouts.session_timeout),
             renewed_at: now,
             can_have_term: !is_lapsed,
             is_lapsed,

@@ -9,14 +9,13 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_PAGE_LENGTH;
+use stripefold_protocol::timing::USAGE_ROUND_INTERVAL;
 use stripefold_protocol::{Error, Result, ShardId};
 
 use super::{Leader, SHARD_CALL_TIMEOUT};
 use crate::requests::{GetUsageIdleTime, PushUsage};
 use crate::state::{Command, Prefetch, Reader};
 
-/// How long this shard's own changes are collected.
-const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Received changes are forwarded sooner: after this time per log entry of the previous round.
 const DELAY_PER_ENTRY: Duration = Duration::from_millis(20);
 /// Bounds the wait of a read in a shard that receives changes all the time.
@@ -72,10 +71,11 @@ impl Leader {
                 self.usage_round_due.notify_one();
             }
             let min_delay = DELAY_PER_ENTRY * (1 + pushes.len() - previous_count) as u32;
-            let next_round = self.runtime.run_until(self.runtime.now() + ROUND_INTERVAL, async {
-                self.runtime.sleep(min_delay).await;
-                self.usage_round_due.notified().await;
-            });
+            let next_round =
+                self.runtime.run_until(self.runtime.now() + USAGE_ROUND_INTERVAL, async {
+                    self.runtime.sleep(min_delay).await;
+                    self.usage_round_due.notified().await;
+                });
             let mut next_round = std::pin::pin!(next_round);
             loop {
                 tokio::select! {

@@ -1,7 +1,8 @@
 //! Quotas under concurrent writers, write leases, renames and failovers.
 
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::usage::{MAX_USAGE_DELAY, Usage};
+use stripefold_protocol::timing::MAX_USAGE_DELAY;
+use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result, UserCredentials};
 
 use crate::*;

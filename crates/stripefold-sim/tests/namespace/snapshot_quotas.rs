@@ -1,7 +1,8 @@
 //! What snapshots alone retain counts towards the quotas of their sources.
 
 use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey};
-use stripefold_protocol::usage::{MAX_USAGE_DELAY, Usage};
+use stripefold_protocol::timing::MAX_USAGE_DELAY;
+use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Result, UserCredentials};
 use stripefold_sim::checks::{check_namespace, check_usage};
 use stripefold_sim::generate_content;

@@ -14,7 +14,7 @@ use stripefold_client::{ReferenceAudit, audit_references, wait_for_removals};
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
-use stripefold_protocol::usage::MAX_USAGE_DELAY;
+use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::{
     CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId, StripeId,
 };

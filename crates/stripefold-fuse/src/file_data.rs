@@ -8,6 +8,7 @@ use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
+use stripefold_protocol::timing::MAX_NOTIFICATION_DELAY;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
@@ -28,6 +29,11 @@ pub struct WriteRequest {
 impl WriteRequest {
     fn get_range(&self, length: usize) -> Range<u64> {
         self.offset..self.offset.saturating_add(length as u64)
+    }
+
+    /// Only a direct write has an owner.
+    pub fn is_direct(&self) -> bool {
+        self.write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER)
     }
 
     fn is_append(&self) -> bool {
@@ -129,14 +135,10 @@ impl Adapter {
         };
         let write =
             self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
-        // Only a direct write has an owner.
-        if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) {
-            self.client
-                .change_directly(handle, request.get_range(data.len()), write)
-                .await
-                .map(Some)
-        } else {
-            write.await.map(|()| None)
+        let range = request.get_range(data.len());
+        match request.is_direct() {
+            true => self.client.change_directly(handle, range, write).await.map(Some),
+            false => self.client.change_cached_pages(request.caller.0, handle, range, write).await,
         }
     }
 
@@ -148,7 +150,8 @@ impl Adapter {
         direct_change: Option<DirectChange>,
     ) -> Result<()> {
         let (inode, range) = (request.inode, request.get_range(length));
-        if let Some(_change) = direct_change {
+        if request.is_direct() {
+            let _change = direct_change;
             // A reader can have loaded these pages, or the padded last one, since the kernel dropped
             // them. The kernel would expose the padding before it drops them again.
             if let Some(padding_start) = self.client.find_padding(inode) {
@@ -162,12 +165,37 @@ impl Adapter {
             self.client
                 .get_runtime()
                 .spawn(async move { drop(invalidator.drop_pages(inode).await) });
+        } else if let Some(_change) = direct_change {
+            self.drop_written_pages(inode, range.clone()).await?;
         }
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
         self.client.confirm_growth(inode, range.end);
         // The kernel sends no FSYNC after a direct write.
         if request.is_synchronous() {
             self.client.fsync(request.handle).await?;
+        }
+        Ok(())
+    }
+
+    /// The writer of `range` keeps a partial last page locked until the reply if that page is not loaded,
+    /// and therefore not stale. Only a blocked invalidation shows that.
+    async fn drop_written_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+        let page_size = rustix::param::page_size() as u64;
+        let partial_start = match range.start.max((range.end - 1) / page_size * page_size) {
+            start if range.end - start < page_size => start,
+            _ => range.end,
+        };
+        if range.start < partial_start {
+            self.invalidator.drop_page_range(inode, range.start..partial_start).await?;
+        }
+        if partial_start < range.end {
+            let invalidation = self.invalidator.drop_page_range(inode, partial_start..range.end);
+            drop(
+                self.client
+                    .get_runtime()
+                    .run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation)
+                    .await,
+            );
         }
         Ok(())
     }

@@ -414,10 +414,11 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        let thread_id = request.pid();
         respond!(self.begin_copy(Opcode::Read, request, inode, length as usize).with_gate(Some(Gate::Transfers)), reply, |adapter| {
             // Only a direct read has an owner.
             if owner.is_none() {
-                return adapter.client.load_pages(to_handle(handle), offset, length as usize).await;
+                return adapter.client.load_pages(thread_id, to_handle(handle), offset, length as usize).await;
             }
             adapter.client.revalidate_data(to_id(inode), client::RevalidationCause::Read).await?;
             adapter.client.read(to_handle(handle), offset, length as usize).await
@@ -431,8 +432,8 @@ impl Filesystem for RequestHandler {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags };
-        // Only a direct write has an owner. Any other locks its pages.
-        let gate = if write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER) { Gate::Calls } else { Gate::Transfers };
+        // Any but a direct write locks its pages.
+        let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
         let result = call.permit.as_ref().and_then(|_| self.0.try_write(request, data));
@@ -649,7 +650,7 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));
         }
         let (call, source) = (self.begin(Opcode::CopyFileRange, request, inode), (to_handle(source), source_offset));
-        let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::empty());
+        let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::FUSE_WRITE_LOCKOWNER);
         let target = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
         respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
     }

@@ -55,7 +55,7 @@ impl Adapter {
     /// Gives every kind of read the client's present view of `inode`.
     pub async fn reload_file(&self, inode: InodeId) -> Result<()> {
         self.raise_size(inode).await?;
-        Ok(self.invalidator.drop_pages(inode).await?)
+        self.client.drop_kernel_pages(inode, self.invalidator.drop_pages(inode)).await
     }
 
     /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with

@@ -114,7 +114,7 @@ impl Plan {
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
         let mut kinds = WorkloadKind::value_variants().to_vec();
-        kinds.retain(|kind| !kind.needs_kernel());
+        kinds.retain(|kind| *kind != WorkloadKind::KernelJobs);
         let workloads = choose_subset(world, &kinds, 0.2);
         let faults = choose_subset(world, FaultKind::value_variants(), 0.25);
         let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();

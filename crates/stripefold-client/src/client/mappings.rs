@@ -23,6 +23,15 @@ pub fn get_permissions(inode: &Inode) -> Permissions {
     (inode.mode, inode.uid, inode.gid)
 }
 
+const MAX_RECENT_LOADS: usize = 16;
+
+/// A READ of pages. `thread_id` is 0 if it is unknown.
+struct PageLoad {
+    id: u64,
+    thread_id: u32,
+    range: Range<u64>,
+}
+
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
@@ -32,7 +41,10 @@ pub(super) struct Mappings {
     ordering: RwLock<()>,
     /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
     stale_ranges: Mutex<Vec<(u64, Range<u64>)>>,
-    last_change_id: AtomicU64,
+    /// Those since the last cached write whose pages the kernel can still have.
+    recent_loads: Mutex<Vec<PageLoad>>,
+    /// Orders the changes and the loads.
+    next_id: AtomicU64,
 }
 
 /// Until this is dropped, the write-back of an older page leaves the changed bytes alone. Drop it
@@ -46,6 +58,10 @@ impl Drop for DirectChange {
     fn drop(&mut self) {
         self.inode.mappings.stale_ranges.lock().retain(|(id, _)| *id != self.id);
     }
+}
+
+fn are_overlapping(first: &Range<u64>, second: &Range<u64>) -> bool {
+    first.start < second.end && second.start < first.end
 }
 
 fn subtract_range(
@@ -64,7 +80,8 @@ impl Mappings {
             permissions: Mutex::new(get_permissions(inode)),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
-            last_change_id: AtomicU64::new(0),
+            recent_loads: Mutex::default(),
+            next_id: AtomicU64::new(0),
         }
     }
 
@@ -73,14 +90,23 @@ impl Mappings {
         size > 0 && self.handle_count.load(SeqCst) > 0
     }
 
+    fn begin_load(&self, thread_id: u32, range: Range<u64>) {
+        let mut loads = self.recent_loads.lock();
+        let id = self.next_id.fetch_add(1, SeqCst);
+        loads.push(PageLoad { id, thread_id, range });
+        if loads.len() > MAX_RECENT_LOADS {
+            let has_one_thread = loads.iter().all(|load| load.thread_id == thread_id);
+            let thread_id = if has_one_thread { thread_id } else { 0 };
+            *loads = vec![PageLoad { id, thread_id, range: 0..u64::MAX }];
+        }
+    }
+
     /// Returns true if a direct change overlaps `loaded`, whose bytes then have to be read again.
     async fn record_load(&self, loaded: &Range<u64>) -> bool {
         let _ordering = self.ordering.read().await;
         let mut ranges = self.stale_ranges.lock();
-        let is_overlapping = |(_, stale): &mut (u64, Range<u64>)| {
-            stale.start < loaded.end && loaded.start < stale.end
-        };
-        let overlapping: Vec<_> = ranges.extract_if(.., is_overlapping).collect();
+        let overlapping: Vec<_> =
+            ranges.extract_if(.., |(_, stale)| are_overlapping(stale, loaded)).collect();
         for (id, stale) in &overlapping {
             ranges.extend(subtract_range(stale.clone(), loaded).map(|part| (*id, part)));
         }
@@ -129,6 +155,7 @@ impl Client {
     /// Like [`Self::read`], for whole pages that the kernel caches.
     pub async fn load_pages(
         &self,
+        thread_id: u32,
         handle: FileHandle,
         offset: u64,
         length: usize,
@@ -136,6 +163,7 @@ impl Client {
         let handle = self.get_handle(handle)?;
         handle.inode.padding.record_reader();
         let range = offset..offset.saturating_add(length as u64);
+        handle.inode.mappings.begin_load(thread_id, range.clone());
         loop {
             let data = handle.file.read(offset, length).await?;
             // This ends, since a direct change of these pages waits for their load.
@@ -165,6 +193,38 @@ impl Client {
         Ok(())
     }
 
+    /// Runs `invalidation`, which drops all of the kernel's pages of `id`.
+    pub async fn drop_kernel_pages(
+        &self,
+        id: InodeId,
+        invalidation: impl Future<Output = std::io::Result<()>>,
+    ) -> Result<()> {
+        let inode = self.0.open_inodes.find(id);
+        let start = inode.map(|inode| (inode.mappings.next_id.load(SeqCst), inode));
+        invalidation.await?;
+        if let Some((first_id, inode)) = start {
+            inode.mappings.recent_loads.lock().retain(|load| load.id >= first_id);
+        }
+        Ok(())
+    }
+
+    /// Runs `write`, whose bytes the kernel has copied to its pages in `range`. It unlocks those before
+    /// it sends the WRITE, so they can have been dropped, and loaded again by another thread. The write
+    /// is then a direct change.
+    pub async fn change_cached_pages(
+        &self,
+        thread_id: u32,
+        handle: FileHandle,
+        range: Range<u64>,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<Option<DirectChange>> {
+        let change = self.change_directly(handle, range.clone(), write).await?;
+        let can_be_stale = change.inode.mappings.recent_loads.lock().drain(..).any(|load| {
+            (thread_id == 0 || load.thread_id != thread_id) && are_overlapping(&load.range, &range)
+        });
+        Ok(can_be_stale.then_some(change))
+    }
+
     /// Runs `change`, which replaces the bytes in `range` without updating the kernel's pages.
     pub async fn change_directly(
         &self,
@@ -175,7 +235,7 @@ impl Client {
         let inode = self.get_handle(handle)?.inode.clone();
         let ordering = inode.mappings.ordering.write().await;
         change.await?;
-        let id = inode.mappings.last_change_id.fetch_add(1, SeqCst);
+        let id = inode.mappings.next_id.fetch_add(1, SeqCst);
         inode.mappings.stale_ranges.lock().push((id, range));
         drop(ordering);
         Ok(DirectChange { inode, id })

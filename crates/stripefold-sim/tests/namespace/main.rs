@@ -19,7 +19,6 @@ mod pins;
 mod previews;
 mod quotas;
 mod races;
-mod removal_leases;
 mod restarts;
 mod scopes;
 mod sessions;

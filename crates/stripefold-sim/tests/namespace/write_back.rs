@@ -14,7 +14,7 @@ async fn create_leased_directory(mount: &SimulatedMount, name: &str) -> (InodeId
     (directory, create_files(mount, directory, "file", 3).await)
 }
 
-pub fn unlink_locally(mount: &SimulatedMount, location: &Location) {
+fn unlink_locally(mount: &SimulatedMount, location: &Location) {
     let removal = mount.remove_without_sync(location, FileKind::Regular).now_or_never();
     removal.expect("an unlink without a message").unwrap();
 }

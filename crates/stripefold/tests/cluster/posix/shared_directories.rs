@@ -180,9 +180,9 @@ fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user
 }
 
 #[test]
-fn unlinks_that_are_written_back_are_visible_on_both_mounts() {
+fn concurrent_unlinks_are_visible_on_both_mounts() {
     let cluster = TestCluster::configure().start();
-    run_rounds(&cluster, &["client_logged_changes"], |directories, round| {
+    run_rounds(&cluster, &[], |directories, round| {
         let list_paths = |directory: &Path, index| {
             Vec::from_iter((0..8).map(|number| directory.join(format!("{index}-{number}"))))
         };
@@ -193,7 +193,6 @@ fn unlinks_that_are_written_back_are_visible_on_both_mounts() {
             assert_errno(fs::remove_file(&paths[7]), libc::ENOENT);
             assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 0));
         });
-        // A recall bars the leases for a while.
         if round % MIN_ROUND_COUNT == MIN_ROUND_COUNT - 1 {
             let [a, b] = directories.each_ref().map(|directory| directory.join("last"));
             save_file(&a, "").unwrap();

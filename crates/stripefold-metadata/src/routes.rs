@@ -330,11 +330,8 @@ fn add_query_routes(routes: &mut Routes<'_>) {
             leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
             let query_leader = leader.clone();
             let read_entry = move |reader: Reader<'_>| {
-                let entry = reader.look_up(directory, name.clone());
-                let found = entry.as_ref().ok().and_then(|entry| entry.value.as_ref());
-                let file = found.map(|found| found.entry.inode);
-                query_leader.check_no_logged_file(reader, directory, file, cache)?;
-                let entry = entry?;
+                query_leader.check_no_logged_changes(reader, directory, cache)?;
+                let entry = reader.look_up(directory, name.clone())?;
                 let inode = entry.value.iter().flat_map(|found| &found.inode);
                 query_leader.check_no_logged_attributes(reader, inode, cache)?;
                 Ok(entry)
@@ -412,9 +409,7 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &ReadFileBlock| request.shard,
-        |leader, _, request| async move {
-            leader.query_in_pool(move |reader| reader.read_file_block(&request)).await
-        },
+        |leader, _, _| async move { leader.query(|_| Ok(FileBlockPage::default())).await },
     );
     routes.add(
         |request: &ReadTree| request.shard,

@@ -85,11 +85,6 @@ impl ShardCache {
         Some(inode)
     }
 
-    /// The cached state of `id` without the logged changes, and the index at which it was current.
-    pub(super) fn find_committed_inode(&self, id: InodeId) -> Option<(Arc<Inode>, u64)> {
-        self.inodes.get(&id).map(|cached| (cached.inode.clone(), cached.index))
-    }
-
     /// The kind of `id`, if any state of it is cached.
     pub fn find_kind(&self, id: InodeId) -> Option<FileKind> {
         Some(self.inodes.get(&id)?.inode.kind)

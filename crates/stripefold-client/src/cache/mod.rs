@@ -14,7 +14,6 @@ mod names;
 mod overlay;
 mod ownership;
 mod refusals;
-mod removal_leases;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -27,7 +26,7 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{ApplyLog, Grant, InodeBlock, LeaseKey, Revocation};
+use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
 use self::directory_attributes::DirectoryState;
@@ -82,7 +81,6 @@ pub(crate) enum CacheRequest {
     /// Send batches until [`ShardCache::take_lease_batch`] returns `None`.
     SendLeaseBatches,
     FetchListing(Partition),
-    FetchFileBlock(InodeId, InodeBlock),
     RefreshDirectory(InodeId),
     /// Call [`ShardCache::maintain_write_leases`] periodically until it returns false.
     MaintainWriteLeases,
@@ -109,7 +107,6 @@ pub(crate) struct ShardCache {
     changing_inodes: FxHashMap<InodeId, u32>,
     log: OperationLog,
     write_leases: WriteLeases,
-    removal_leases: removal_leases::RemovalLeases,
     owned_trees: ownership::OwnedTrees,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their scope at once,
@@ -187,7 +184,6 @@ impl ShardCache {
             changing_inodes: FxHashMap::default(),
             log: OperationLog::default(),
             write_leases: WriteLeases::default(),
-            removal_leases: Default::default(),
             owned_trees: Default::default(),
             last_revocation_index: 0,
             recent_splits: FxHashMap::default(),
@@ -244,7 +240,7 @@ impl ShardCache {
     }
 
     fn drop_items(&mut self, key: LeaseKey) {
-        let has_items = !key.is_write_lease();
+        let has_items = !matches!(key, LeaseKey::Exclusive(_));
         let Some(scope) = self.scopes.get_mut(&key).filter(|_| has_items) else { return };
         self.min_index = self.own_index;
         scope.names.clear(self.own_index);

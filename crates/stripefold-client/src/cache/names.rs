@@ -158,18 +158,8 @@ impl ShardCache {
         if let Some(entry) = self.log.overlay.find_name(directory, name) {
             return entry;
         }
-        Some(self.find_committed_entry(directory, name)?.0)
-    }
-
-    /// The cached target of `name` without the logged changes, and the index at which it was current.
-    pub(super) fn find_committed_entry(
-        &self,
-        directory: InodeId,
-        name: &Name,
-    ) -> Option<(Entry, u64)> {
         let scope = self.scopes.get(&LeaseKey::Contents(directory))?;
-        let item = scope.names.items.get(&create_item_key(directory, name))?;
-        Some((item.entry?, item.index))
+        scope.names.items.get(&create_item_key(directory, name))?.entry
     }
 
     /// All entries in readdir order, if the listing is valid.

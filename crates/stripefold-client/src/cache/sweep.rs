@@ -68,7 +68,7 @@ impl ShardCache {
             let is_in_use = now - scope.last_used < UNLEASED_ITEM_TIMEOUT;
             let has_useless_items = scope.grant.is_none()
                 && !scope.is_requested
-                && matches!(key, LeaseKey::Contents(id) if !self.removal_leases.has_burst(id))
+                && matches!(key, LeaseKey::Contents(_))
                 && scope.charge.byte_count
                     > if is_in_use { MAX_UNLEASED_BYTES } else { UNIT_BYTES };
             if scope.last_used == Instant::default() || expiry_time <= now {

@@ -12,7 +12,7 @@ use super::{CacheRequest, ShardCache};
 
 /// Changes that follow each other within this time are a burst. An unused write lease is released
 /// this long after the burst, so that other clients can cache again.
-pub(super) const BURST_INTERVAL: Duration = Duration::from_millis(200);
+const BURST_INTERVAL: Duration = Duration::from_millis(200);
 /// An unused write lease is released after this time even during a burst or in an owned tree.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 /// A directory that was listed within this time can belong to a recursive command.
@@ -148,10 +148,6 @@ impl ShardCache {
     fn track_write_lease(&mut self, directory: InodeId) {
         self.request_inode_numbers();
         self.write_leases.directories.insert(directory);
-        self.start_write_lease_maintenance();
-    }
-
-    pub(super) fn start_write_lease_maintenance(&mut self) {
         if !std::mem::replace(&mut self.write_leases.is_maintained, true) {
             self.requests.push(CacheRequest::MaintainWriteLeases);
         }
@@ -185,9 +181,6 @@ impl ShardCache {
 
     pub fn end_inode_reservation(&mut self, numbers: Option<Range<u64>>) {
         self.write_leases.is_reserving = false;
-        if let Some(numbers) = &numbers {
-            self.removal_leases.add_own_block(InodeId::new(self.shard, numbers.start).into());
-        }
         self.write_leases.inode_numbers.extend(numbers.filter(|numbers| !numbers.is_empty()));
     }
 
@@ -222,8 +215,7 @@ impl ShardCache {
             }
             self.scopes.contains_key(&key)
         });
-        self.write_leases.is_maintained =
-            self.maintain_removal_leases() || !directories.is_empty() || !self.log.is_empty();
+        self.write_leases.is_maintained = !directories.is_empty() || !self.log.is_empty();
         self.write_leases.directories = directories;
         self.write_leases.is_maintained
     }

@@ -48,17 +48,10 @@ impl Client {
         let metadata = &self.0.metadata;
         let partition = metadata.locate_name(directory, name);
         let inode = match metadata
-            .access_cache(partition.shard, |cache| cache.find_name(partition, name))
+            .access_cache(partition.shard, |cache| cache.find_name(partition, name))?
         {
-            Some(Some(entry)) => Some(metadata.find_inode(entry.inode)?),
-            Some(None) => None,
-            None => Some(
-                metadata
-                    .access_cache(partition.shard, |cache| {
-                        cache.find_removable_file(directory, name)
-                    })?
-                    .0,
-            ),
+            Some(entry) => Some(metadata.find_inode(entry.inode)?),
+            None => None,
         };
         Some(self.create_lookup_reply(partition, name, inode))
     }
@@ -298,20 +291,7 @@ impl Client {
             return Ok(());
         }
         let create_operation = || Operation::Unlink { directory, name: name.clone() };
-        let effects = self.mutate_name(directory, name, create_operation).await?;
-        let (metadata, shard) =
-            (&self.0.metadata, self.0.metadata.locate_name(directory, name).shard);
-        let is_removed = |inode: &&Inode| {
-            (inode.kind, inode.parent, inode.id.get_shard())
-                == (FileKind::Regular, directory, shard)
-        };
-        if let Some(inode) = effects.inodes.iter().find(is_removed)
-            && metadata.is_write_back_enabled()
-        {
-            metadata
-                .access_cache(shard, |cache| cache.record_unlogged_removal(directory, inode.id));
-        }
-        Ok(())
+        self.mutate_name(directory, name, create_operation).await.map(drop)
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {

@@ -65,7 +65,7 @@ impl Metadata {
                         self.access_cache(id.get_shard(), |cache| cache.refresh_directory(id));
                         inode
                     }
-                    None => Box::pin(self.fetch_directory(id, false)).await?,
+                    None => Box::pin(self.fetch_directory(id)).await?,
                 },
             },
         };
@@ -79,17 +79,13 @@ impl Metadata {
     }
 
     /// Asks the partitions that are not cached, until all are known or the directory is found hot.
-    pub(super) async fn fetch_directory(
-        self: &Arc<Self>,
-        id: InodeId,
-        is_prefetch: bool,
-    ) -> Result<Arc<Inode>> {
+    pub(super) async fn fetch_directory(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
         let (home_shard, request_time) = (id.get_shard(), self.get_runtime().now());
         let mut reports = Vec::new();
         let mut inode = match self.find_inode(id).filter(|inode| !inode.partitions.is_empty()) {
             Some(inode) => inode,
             None => {
-                reports.push(self.fetch_report(home_shard, id, is_prefetch).await?);
+                reports.push(self.fetch_report(home_shard, id).await?);
                 reports[0].inode.clone().ok_or(Errno::Stale)?
             }
         };
@@ -114,8 +110,7 @@ impl Metadata {
             (batch, remaining_shards) =
                 remaining_shards.split_at(batch_length.min(remaining_shards.len()));
             reports.extend(
-                try_join_all(batch.iter().map(|shard| self.fetch_report(*shard, id, is_prefetch)))
-                    .await?,
+                try_join_all(batch.iter().map(|shard| self.fetch_report(*shard, id))).await?,
             );
             batch_length *= BATCH_GROWTH_FACTOR;
         }
@@ -139,15 +134,10 @@ impl Metadata {
         Ok(inode)
     }
 
-    async fn fetch_report(
-        self: &Arc<Self>,
-        shard: ShardId,
-        directory: InodeId,
-        is_prefetch: bool,
-    ) -> Result<Report> {
+    async fn fetch_report(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> Result<Report> {
         self.drain_inode_log(shard, &[directory]).await?;
         let request =
-            GetPartitionReport { shard, directory, cache: self.get_cache_id(), is_prefetch };
+            GetPartitionReport { shard, directory, cache: self.get_cache_id(), is_prefetch: false };
         let reply = self.query_shard(shard, &request).await?;
         let (index, report) = (reply.index, reply.value);
         Ok(self.access_cache(shard, |cache| Report {

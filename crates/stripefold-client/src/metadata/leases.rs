@@ -134,9 +134,7 @@ impl Metadata {
         let completions = pending.into_iter().map(|revocation| {
             let metadata = self.clone();
             async move {
-                if let LeaseKey::Exclusive(directory) | LeaseKey::Removal(directory, _) =
-                    revocation.key
-                {
+                if let LeaseKey::Exclusive(directory) = revocation.key {
                     // Each failure is that of a request, which is repeated after a delay.
                     while metadata.drain_inode_log(session.shard, &[directory]).await.is_err() {}
                 }

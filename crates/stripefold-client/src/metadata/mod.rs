@@ -239,12 +239,7 @@ impl Metadata {
                     CacheRequest::FetchListing(partition) => {
                         metadata.fetch_listing(partition).await
                     }
-                    CacheRequest::FetchFileBlock(directory, block) => {
-                        metadata.fetch_file_block(shard, directory, block).await
-                    }
-                    CacheRequest::RefreshDirectory(id) => {
-                        drop(metadata.fetch_directory(id, true).await)
-                    }
+                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_directory(id).await),
                     CacheRequest::MaintainWriteLeases => {
                         metadata.maintain_write_leases(shard).await
                     }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{
-    AttributeChanges, InodeBlock, LeaseKey, NewInode, ReadFileBlock, RenameMode, Versioned,
-};
+use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, RenameMode};
 use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
 
 use super::Metadata;
@@ -80,36 +78,11 @@ impl Metadata {
         is_directory: bool,
     ) -> Option<()> {
         let partition = self.locate_name(directory, name);
-        let log = |cache: &mut ShardCache, time| {
-            cache.log_removal(partition, name, is_directory, time).or_else(|| {
-                (!is_directory).then(|| cache.log_shared_removal(directory, name, time))?
-            })
-        };
+        let log =
+            |cache: &mut ShardCache, time| cache.log_removal(partition, name, is_directory, time);
         self.log_change(partition.shard, directory, log).await?;
         self.refresh_directory_times(directory);
         Some(())
-    }
-
-    /// Caches the files that the removal lease of `block` covers.
-    pub(super) async fn fetch_file_block(
-        self: &Arc<Self>,
-        shard: ShardId,
-        directory: InodeId,
-        block: InodeBlock,
-    ) {
-        let partition =
-            Partition { directory, shard, is_split: self.get_partitions(directory).is_some() };
-        let mut request = ReadFileBlock { shard, directory, block, after: None };
-        while self.access_cache(shard, |cache| cache.has_lease(LeaseKey::Removal(directory, block)))
-            && let Ok(Versioned { index, value: mut page }) =
-                self.query_shard(shard, &request).await
-        {
-            self.insert_entries(partition, &mut page.entries, index);
-            request.after = page.last_name;
-            if request.after.is_none() {
-                return;
-            }
-        }
     }
 
     pub async fn log_attributes(

@@ -77,12 +77,8 @@ impl ContentionTracker {
     }
 
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
-        // A recall ends all removal leases of the directory, including those of its requester.
-        let is_removal = matches!(key, LeaseKey::Removal(..));
-        let key = if is_removal { LeaseKey::Exclusive(key.get_directory()) } else { key };
         let Some(history) = self.0.get(&key) else { return false };
-        let change =
-            if is_removal { Some(history.last_change) } else { history.find_other_change(cache) };
+        let change = history.find_other_change(cache);
         let period = REFUSAL_PERIOD * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
         change.is_some_and(|change| now - change < period)
     }

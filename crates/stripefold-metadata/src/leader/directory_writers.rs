@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{GetPartitionReport, HotThreshold, PartitionReport, Versioned};
+use stripefold_protocol::metadata::{GetPartitionReport, PartitionReport, Versioned};
 use stripefold_protocol::timing::SHARD_HOT_PERIOD;
 use stripefold_protocol::{CacheId, InodeId, Result};
 
@@ -49,7 +49,7 @@ impl DirectoryWriters {
 impl Leader {
     pub async fn report_partition(
         self: Arc<Self>,
-        GetPartitionReport { directory, cache, is_prefetch, .. }: GetPartitionReport,
+        GetPartitionReport { directory, cache, .. }: GetPartitionReport,
     ) -> Result<Versioned<PartitionReport>> {
         let leader = self.clone();
         self.query(move |reader| {
@@ -58,13 +58,6 @@ impl Leader {
                 .directory_writers
                 .lock()
                 .list_recent_writers(leader.runtime.now(), directory);
-            // A client does not use the times of a hot directory.
-            if !is_prefetch
-                && !HotThreshold::GENERAL.is_reached(recent_writers.iter())
-                && reader.check_no_silent_owner(directory, cache).is_ok()
-            {
-                leader.check_no_logged_changes(reader, directory, cache)?;
-            }
             let is_home = directory.get_shard() == leader.shard;
             Ok(PartitionReport {
                 inode: if is_home { reader.read_inode(directory)? } else { None },

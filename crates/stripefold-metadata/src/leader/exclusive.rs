@@ -23,9 +23,7 @@ impl Leader {
     ) -> Result<()> {
         let deadline = self.runtime.now() + READER_TIMEOUT;
         for (key, grant) in keys.iter().zip(grants).filter(|(_, grant)| grant.is_some()) {
-            let (LeaseKey::Exclusive(directory) | LeaseKey::Removal(directory, _)) = *key else {
-                continue;
-            };
+            let LeaseKey::Exclusive(directory) = *key else { continue };
             let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
             let revocations = self.wait_for_revocations(&read_keys, cache);
             match self.runtime.run_until(deadline, revocations).await {
@@ -52,30 +50,14 @@ impl Leader {
                 Some(directory) if directory == inode.id => {
                     self.check_no_logged_times(reader, directory, cache)
                 }
-                Some(directory) => {
-                    self.check_no_logged_file(reader, directory, Some(inode.id), cache)
-                }
+                Some(directory) => self.check_no_logged_changes(reader, directory, cache),
                 None => Ok(()),
             });
         }
         result
     }
 
-    /// Like [`Self::check_no_logged_changes`], but ignores the removal leases that do not cover `file`.
-    pub fn check_no_logged_file(
-        self: &Arc<Self>,
-        reader: Reader<'_>,
-        directory: InodeId,
-        file: Option<InodeId>,
-        cache: CacheId,
-    ) -> Result<()> {
-        match reader.has_other_file_writer(directory, file, cache) {
-            true => self.check_no_logged_changes(reader, directory, cache),
-            false => reader.check_no_silent_owner(directory, cache),
-        }
-    }
-
-    /// Like [`Self::check_no_logged_file`], for the attributes of `directory`. Those of a silent
+    /// Like [`Self::check_no_logged_changes`], for the attributes of `directory`. Those of a silent
     /// owner's root can be read, since a takeover needs its path.
     pub fn check_no_logged_times(
         self: &Arc<Self>,
@@ -83,7 +65,7 @@ impl Leader {
         directory: InodeId,
         cache: CacheId,
     ) -> Result<()> {
-        match self.check_no_logged_file(reader, directory, None, cache) {
+        match self.check_no_logged_changes(reader, directory, cache) {
             Err(Error::Posix(Errno::Busy)) if reader.state.owned_trees.contains_key(&directory) => {
                 Ok(())
             }

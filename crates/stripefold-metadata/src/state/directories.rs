@@ -180,14 +180,11 @@ impl Applier<'_> {
     ) -> Result<NameState> {
         self.state.captures.check_not_frozen(directory)?;
         self.get_reader().check_no_fence(directory)?;
-        self.check_no_other_file_writer(directory, None)?;
+        self.check_no_exclusive_lease(directory, Some(self.cache))?;
         match self.get_reader().read_unlocked_name(directory, name) {
             Err(Error::LazyDirectory(_)) => {
                 self.events.lazy_directories.push(directory);
                 Err(Error::Conflict)
-            }
-            Ok(state @ NameState { record: EntryRecord { entry: Some(entry), .. }, .. }) => {
-                self.check_no_other_file_writer(directory, Some(entry.inode)).map(|()| state)
             }
             result => result,
         }

@@ -42,11 +42,8 @@ impl Reader<'_> {
         self.list_write_holders(directory).any(|(_, holder)| holder != cache)
     }
 
-    /// The read leases that the write lease `key` excludes.
-    fn list_excluded_keys(&self, key: LeaseKey) -> Result<Vec<LeaseKey>> {
-        let LeaseKey::Exclusive(directory) = key else {
-            return Ok(vec![LeaseKey::Contents(key.get_directory())]);
-        };
+    /// The read leases that the write lease of `directory` excludes.
+    fn list_excluded_keys(&self, directory: InodeId) -> Result<Vec<LeaseKey>> {
         let is_split = self.find_partition(directory)?.is_some_and(|part| !part.shards.is_empty());
         let attributes_key = (!is_split).then_some(LeaseKey::Attributes(directory));
         Ok(attributes_key.into_iter().chain([LeaseKey::Contents(directory)]).collect())
@@ -66,17 +63,17 @@ impl Applier<'_> {
         if reader.check_no_silent_owner(directory, cache).is_err() {
             return Ok(false);
         }
-        let list_excluded_keys = |write_key| match self.is_format_1 {
+        let list_excluded_keys = || match self.is_format_1 {
             true => Ok(vec![LeaseKey::Contents(directory)]),
-            false => reader.list_excluded_keys(write_key),
+            false => reader.list_excluded_keys(directory),
         };
         let is_free = match key {
             LeaseKey::Contents(_) => {
                 return Ok(!reader.has_other_exclusive_holder(directory, cache));
             }
             LeaseKey::Attributes(_) => {
-                return Ok(!reader.has_other_file_writer(directory, None, cache)
-                    || !list_excluded_keys(LeaseKey::Exclusive(directory))?.contains(&key));
+                return Ok(!reader.has_other_exclusive_holder(directory, cache)
+                    || !list_excluded_keys()?.contains(&key));
             }
             LeaseKey::Exclusive(_) => {
                 reader.list_write_holders(directory).all(|holder| holder == (session, cache))
@@ -85,26 +82,22 @@ impl Applier<'_> {
                         .into_iter()
                         .any(|key| leases.has_revocations(key))
             }
-            LeaseKey::Removal(..) => reader.is_removal_lease_free(key),
+            LeaseKey::Removal(..) => return Ok(false),
         };
-        // A removal lease validates only later reads, which do not return a locked entry.
-        let is_removal = matches!(key, LeaseKey::Removal(..));
         let max_holder_count = if self.is_format_1 { 1 } else { 1 + MAX_REVOKED_READER_COUNT };
         // A pending revocation of the requester's own lease means that its cache can lack a change.
-        let is_cache_current = list_excluded_keys(key)?.into_iter().all(|key| {
+        let is_cache_current = list_excluded_keys()?.into_iter().all(|key| {
             leases.list_holders(key).nth(max_holder_count).is_none()
-                && (is_removal
-                    || leases.list_holders(key).any(|holder| holder == (session, cache))
-                        && (leases.list_revoked_holders(key)).all(|holder| {
-                            !self.is_format_1 && holder.0 != session && holder.1 != cache
-                        }))
+                && leases.list_holders(key).any(|holder| holder == (session, cache))
+                && (leases.list_revoked_holders(key))
+                    .all(|holder| !self.is_format_1 && holder.0 != session && holder.1 != cache)
         });
         let Some(partition) = reader.find_partition(directory)? else { return Ok(false) };
         Ok(is_cache_current
             && is_free
             && !self.state.captures.is_write_lease_frozen(directory)
             && partition.status == PartitionStatus::Open
-            && (is_removal || partition.locked_entry_count == 0)
+            && partition.locked_entry_count == 0
             && reader.find_fence(directory)?.is_none()
             && !partition.is_read_only
             && !partition.is_lazy
@@ -118,7 +111,7 @@ impl Applier<'_> {
         writer: CacheId,
     ) -> Result<()> {
         if granted_key.is_write_lease() && !self.is_format_1 {
-            for key in self.get_reader().list_excluded_keys(granted_key)? {
+            for key in self.get_reader().list_excluded_keys(granted_key.get_directory())? {
                 self.revoke_holders(key, Some(writer));
             }
         }
@@ -166,11 +159,17 @@ impl Applier<'_> {
         inode.check_writable()?;
         self.state.captures.check_not_frozen(inode.id)?;
         match find_covering_directory(inode).filter(|_| !self.is_format_1) {
-            Some(directory) if directory == inode.id => {
-                self.check_no_exclusive_lease(directory, Some(self.cache))
-            }
-            Some(directory) => self.check_no_other_file_writer(directory, Some(inode.id)),
+            Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
             None => Ok(()),
+        }
+    }
+
+    /// The last steps of a transaction cannot fail, so they change `inode` without a recall before.
+    pub(super) fn revoke_removal_lease(&mut self, inode: &Inode) {
+        let key = LeaseKey::for_removal(inode.parent, inode.id);
+        if self.get_reader().find_write_holder(key).is_some_and(|(_, cache)| cache != self.cache) {
+            self.recall_exclusive_lease(inode.parent);
+            self.await_revocations(key);
         }
     }
 

@@ -230,7 +230,7 @@ fn update_set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_present: bool) {
 impl Reader<'_> {
     /// Returns [`Grant::entry_count`] and [`Grant::unchanged_duration`] at the time `now`.
     fn describe_contents(&self, key: LeaseKey, now: Timestamp) -> Result<(u64, Duration)> {
-        let (LeaseKey::Contents(directory) | LeaseKey::Removal(directory, _)) = key else {
+        let LeaseKey::Contents(directory) = key else {
             return Ok(Default::default());
         };
         let Some(partition) = self.find_partition(directory)? else {

@@ -30,7 +30,6 @@ mod previews;
 mod queries;
 mod reference_scan;
 mod removal;
-mod removal_leases;
 pub mod repair;
 mod rewrite;
 mod sessions;
@@ -62,6 +61,8 @@ mod stripe_tests;
 mod test_cluster;
 #[cfg(test)]
 mod transaction_tests;
+#[cfg(test)]
+mod write_lease_tests;
 
 use std::collections::BTreeSet;
 

@@ -126,7 +126,7 @@ impl Reader<'_> {
     }
 
     /// A client lists a directory at its first lookup there, and may need none of these inodes.
-    pub(super) fn attach_inodes(&self, page: &mut DirectoryPage) -> Result<()> {
+    fn attach_inodes(&self, page: &mut DirectoryPage) -> Result<()> {
         let get_block = |(_, found): &(Name, FoundEntry)| found.entry.inode.0 / INODES_PER_BLOCK;
         let block_count = page.entries.iter().map(get_block).collect::<FxHashSet<_>>().len();
         let (mut reader, ignored_misses) = (*self, CacheMisses::new(true));

@@ -69,7 +69,7 @@ pub struct GetPartitionReport {
     pub directory: InodeId,
     /// The request recalls the write lease of any other cache.
     pub cache: CacheId,
-    /// No call uses the times without a later lease, so the request recalls no removal lease.
+    /// Only shards of release 0.2.0 read it.
     pub is_prefetch: bool,
 }
 define_request!(191, GetPartitionReport => Versioned<PartitionReport>, Role::ANY);
@@ -231,7 +231,7 @@ pub struct ShardStatistics {
     pub needs_repair: bool,
 }
 
-/// Lists the files whose removal the holder of [`super::LeaseKey::Removal`] can log. Recalls no lease.
+/// A prefetch of release 0.2.0 under [`super::LeaseKey::Removal`]. The response is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFileBlock {
     pub shard: ShardId,
@@ -241,7 +241,7 @@ pub struct ReadFileBlock {
 }
 define_request!(760, ReadFileBlock => Versioned<FileBlockPage>, Role::ANY);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileBlockPage {
     pub entries: Vec<(Name, FoundEntry)>,
     /// The `after` of the next request, or `None` at the end of the partition.

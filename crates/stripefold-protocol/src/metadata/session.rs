@@ -162,8 +162,8 @@ pub enum LeaseKey {
     /// unless the directory is split, before the shard knows of it. The holder sends its
     /// [log](super::ApplyLog) before it acknowledges a revocation.
     Exclusive(InodeId),
-    /// A write lease that covers only the directory's files in one block, and their present names.
-    /// It permits logging their removal, while other clients change the other names.
+    /// Permits logging the removal of the directory's files in one block. Only release 0.2.0 grants
+    /// it. A stored one is recalled like `Exclusive`.
     Removal(InodeId, InodeBlock),
 }
 
@@ -204,12 +204,6 @@ impl LeaseKey {
 }
 
 impl Inode {
-    /// True for a regular file with one name that the leases of `directory` cover.
-    pub fn is_single_link_file_in(&self, directory: InodeId) -> bool {
-        (self.kind, self.link_count) == (FileKind::Regular, 1)
-            && self.get_lease_key() == Some(LeaseKey::Contents(directory))
-    }
-
     /// The lease, in this inode's shard, under which it may be cached.
     pub fn get_lease_key(&self) -> Option<LeaseKey> {
         match self.kind {

@@ -20,7 +20,7 @@ const STALL_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) struct WriteBack {
     root: InodeId,
-    /// The files of all jobs are in `root`, so the jobs need removal leases.
+    /// The files of all jobs are in `root`, so the jobs compete for its write lease.
     is_shared: bool,
     jobs: Mutex<Vec<Arc<Mutex<Job>>>>,
 }
@@ -119,7 +119,7 @@ impl WriteBack {
     async fn run_job(&self, mount: &SimulatedMount) -> Result<()> {
         let (world, client) = (&mount.world, &mount.client);
         let (changes, done_location) = self.prepare_job(mount).await?;
-        // A read of one job recalls the removal leases of all.
+        // A read of one job recalls the write lease of any other.
         let is_private = world.generate_bool(if self.is_shared { 0.95 } else { 0.5 });
         let directory = done_location.0;
         let job = Job {

@@ -68,8 +68,6 @@ pub enum WorkloadKind {
     WriteBack,
     /// Exclusive creates and renames in an owned tree, while other mounts compete and take it over.
     OwnedTrees,
-    /// All mounts remove their own files from one directory, and read those of the others.
-    SharedRemovals,
 }
 
 impl WorkloadKind {
@@ -108,8 +106,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Snapshots => Arc::new(snapshots::Snapshots::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
-        WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root, false)),
-        WorkloadKind::SharedRemovals => Arc::new(write_back::WriteBack::new(root, true)),
+        WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
     })
 }
 

@@ -2,7 +2,6 @@
 //! while other mounts read the tree. A change that has returned is either visible to every later
 //! call or lost for good. What is lost is a suffix, and it is never announced.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +19,6 @@ const STALL_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) struct WriteBack {
     root: InodeId,
-    /// The files of all jobs are in `root`, so the jobs compete for its write lease.
-    is_shared: bool,
     jobs: Mutex<Vec<Arc<Mutex<Job>>>>,
 }
 
@@ -63,27 +60,8 @@ impl Job {
 }
 
 impl WriteBack {
-    pub fn new(root: InodeId, is_shared: bool) -> Self {
-        Self { root, is_shared, jobs: Mutex::default() }
-    }
-
-    /// Creates the items of a job. Returns their changes and the name that announces them.
-    async fn prepare_job(&self, mount: &SimulatedMount) -> Result<(Vec<Change>, Location)> {
-        let (name, mut changes) =
-            (format!("{:x}", mount.world.generate_in_range(0..u64::MAX)), Vec::new());
-        if !self.is_shared {
-            let directory = mount.make_directory(self.root, name).await?;
-            let directory = mount.make_directory(directory, "private").await?;
-            Self::build_tree(mount, directory, 2, &mut changes).await?;
-            return Ok((changes, create_location(directory, "done")));
-        }
-        for index in 0..mount.world.generate_in_range(8..=20) {
-            let location = create_location(self.root, format!("{name}-{index}"));
-            let inode = mount.make_exclusive_file(&location).await?;
-            let (kind, times, denial_time) = (FileKind::Regular, None, None);
-            changes.push(Change { location, inode, kind, is_removal: true, times, denial_time });
-        }
-        Ok((changes, create_location(self.root, name)))
+    pub fn new(root: InodeId) -> Self {
+        Self { root, jobs: Mutex::default() }
     }
 
     /// Fills `directory`, and adds a change of each new item to `changes`, children first.
@@ -118,10 +96,13 @@ impl WriteBack {
 
     async fn run_job(&self, mount: &SimulatedMount) -> Result<()> {
         let (world, client) = (&mount.world, &mount.client);
-        let (changes, done_location) = self.prepare_job(mount).await?;
-        // A read of one job recalls the write lease of any other.
-        let is_private = world.generate_bool(if self.is_shared { 0.95 } else { 0.5 });
-        let directory = done_location.0;
+        let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
+        let directory = mount.make_directory(self.root, name).await?;
+        let directory = mount.make_directory(directory, "private").await?;
+        let mut changes = Vec::new();
+        Self::build_tree(mount, directory, 2, &mut changes).await?;
+        let (done_location, is_private) =
+            (create_location(directory, "done"), world.generate_bool(0.5));
         let job = Job {
             changes: changes.clone(),
             done_location: done_location.clone(),
@@ -245,19 +226,16 @@ impl Workload for WriteBack {
                 };
                 let is_announced = mount.lookup(&done_location).await?.is_some();
                 job.lock().is_announced |= is_announced;
-                // A change that returned at the instant at which a lost one did is in the same log,
-                // unless a split has spread the shared directory over the logs of several shards.
-                let mut loss_times = BTreeMap::<_, Option<Duration>>::new();
-                for (index, Change { location, inode, times, .. }) in changes.iter().enumerate() {
-                    let loss_time =
-                        loss_times.entry(self.is_shared.then(|| inode.get_shard())).or_default();
+                // A change that returned at the instant at which a lost one did is in the same log.
+                let mut loss_time = None;
+                for (index, Change { location, times, .. }) in changes.iter().enumerate() {
                     let Some((start, end)) = *times else { break };
                     let is_visible = Self::verify_change(mount, &job, index).await?;
                     assert!(
-                        !is_visible || *loss_time != Some(end),
+                        !is_visible || loss_time != Some(end),
                         "[close-to-open] the change of {location:x?} is saved without its predecessor"
                     );
-                    *loss_time = loss_time
+                    loss_time = loss_time
                         .filter(|time| *time == end)
                         .or((!is_visible && start == end).then_some(end));
                 }

@@ -28,10 +28,10 @@ The roofline of untar is two commits per file and one per directory, 3.15, and 1
 | The order of concurrent requests | Each repeats the unconfirmed operations | One request in flight: a `close` would wait for two commits. Holding requests at the leader until the gap closes: an abandoned one blocks the rest |
 | What the cache learns | The current state of what the operations touched | Recorded effects: the request that applied an operation can be lost. The client's own prediction: it lacks the log index, and would override a concurrent commit |
 | A shard that does not answer | Keep the log, and fail the calls that wait for it | Give the log up after `request_timeout`: an outage would lose changes although their leases survive it |
-| Who learns of a loss | The next waiting call on the mount, and in each affected directory and ancestor | Only the mount: another program can consume that error, and the job then writes its "done" file |
+| Who learns of a loss | Every call, after a failed [replay](replay-and-fence.md) | The next waiting call on the mount and in each affected directory: a shell ignores that error |
 | Own `rmdir` that is not logged | Recalls the own lease | Exempt it: a create in that directory can be logged while the `rmdir` is in flight |
 | `mkdir` in an owned tree | Waits | Logging it needs leases that the shard has not granted yet, and would save 0.15 per file |
-| An owner whose session has ended | Reclaims its tree only if it lost nothing | Always: a lost `O_EXCL` create would get a second winner without a takeover |
+| An owner whose session has ended | Loses the tree | Keeps it until a takeover: every dead machine needed an operator |
 
 **Wrong guesses.**
 

@@ -26,7 +26,7 @@ is 4% of its time. Most of the loss was that each lookup took 0.2 ms longer and 
 | Answer CREATE at once without timeouts. `open` then sends a GETATTR outside the lock, which waits for the commit and carries its error | Creates 4,434, 3,732, 3,883 to 5,743, 5,184, 5,224. Write-then-rename 1,937, 1,827, 1,949 to 2,487, 2,260, 2,328 |
 | Read a rename's source during its path walk | Write-then-rename to 2,570, 2,338, 2,449 |
 | Answer the LOOKUP of a rename's target as absent | Write-then-rename to 2,809, 2,459, 2,519. The last three together: 51 round trips to 26 |
-| [Removal leases](../docs/design/write-leases.md) on blocks of reserved inode numbers | Unlinks 5,143, 4,665, 5,040 to 10,648, 9,141, 9,647 |
+| [Removal leases](removal-leases.md) on blocks of reserved inode numbers | Unlinks 5,143, 4,665, 5,040 to 10,648, 9,141, 9,647 |
 | Fetch the block's files after the grant | Unlinks to 20,277 and 22,504 |
 | Keep two FUSE readers after a backlog | Creates 10 to 12%, write-then-rename 9 to 12%, unlinks 12 to 20%. Warm reads gain 8 to 15% with 16 threads and lose 1 to 17% with one |
 | Count concurrent misses of an early reply once, and keep prefetched names at a sweep | 26 round trips to 23.4 (one run) |

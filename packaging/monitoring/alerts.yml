@@ -60,6 +60,10 @@ groups:
         expr: increase(stripefold_fuse_io_errors_total[5m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Applications on {{ $labels.instance }} received EIO"}
+      - alert: StripefoldMountFenced
+        expr: stripefold_client_fenced > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses all calls until it is restarted"}
       - alert: StripefoldSessionExpired
         expr: increase(stripefold_client_expired_sessions_total[15m]) > 0
         labels: {severity: warning}

@@ -70,6 +70,15 @@ impl<'a> Inspector<'a> {
         }
     }
 
+    /// One line of printable text per fenced client.
+    pub async fn describe_fenced_clients(&self) -> Result<Vec<String>> {
+        let reports = self.call_shard(InodeId::ROOT.get_shard(), ListFencedClients).await?;
+        let lines = reports.into_iter().map(|ReportFence { client, reason }| {
+            format!("the mount {:?} on {:?} is fenced: {reason}", client.mountpoint, client.host)
+        });
+        Ok(lines.collect())
+    }
+
     /// Returns the shards that have not confirmed the eviction.
     pub async fn evict_client(&self, client: ClientId) -> Vec<(ShardId, Error)> {
         self.call_all_shards(|shard| self.call_shard(shard, EvictClient { shard, client })).await.1

@@ -17,7 +17,6 @@ mod stripe_checker;
 mod striped;
 mod types;
 
-pub use cache::create_loss_error;
 pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
     RootAccess, SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,

@@ -1,6 +1,7 @@
 //! The request handlers that list and evict clients.
 
 use futures::TryFutureExt;
+use stripefold_protocol::InodeId;
 use stripefold_protocol::clients::*;
 
 use crate::routes::Routes;
@@ -17,6 +18,14 @@ pub fn add_client_routes(routes: &mut Routes<'_>) {
             tracing::info!(%shard, %client, ?peer, "evicting a client");
             leader.propose(Command::EvictClient(client)).map_ok(drop)
         },
+    );
+    routes.add(
+        |_: &ReportFence| InodeId::ROOT.get_shard(),
+        |leader, _, report| async move { leader.record_fence(report) },
+    );
+    routes.add(
+        |_: &ListFencedClients| InodeId::ROOT.get_shard(),
+        |leader, _, _| async move { Ok(leader.list_fenced_clients()) },
     );
     routes.add(
         |request: &ListBlockers| request.shard,

@@ -492,6 +492,14 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &ReplayLog| request.log.session.shard,
+        |leader, peer, request| async move {
+            check_length("operations", request.log.operations.len(), MAX_LOG_LENGTH)?;
+            leader.prefetch(|| Prefetch::list_for_log(&request.log)).await;
+            leader.replay_log(peer.certificate_id, request).await
+        },
+    );
+    routes.add(
         |request: &ExecuteStep| request.shard,
         |leader, _, request| async move {
             leader.prefetch(|| Prefetch::list_for_step(&request.step)).await;

@@ -6,6 +6,7 @@ use std::any::Any;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clients::ReportFence;
 use crate::controller::{GetClusterMap, GetClusterStatus};
 use crate::history::{DescribeReplicas, FindLeader};
 use crate::metadata::*;
@@ -112,6 +113,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // These name no file.
         GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
+        ReportFence => vec![],
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit
@@ -142,6 +144,12 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             if let Some(mutation) = &request.mutation {
                 accesses.extend(list_operation_accesses(&mutation.operation)?);
             }
+            accesses
+        },
+        ReplayLog => {
+            let mut accesses = list_accesses(&request.log)?;
+            let inodes = request.preconditions.iter().flatten().flatten();
+            accesses.extend(inodes.map(|(inode, _)| Inode(*inode, Inspect)));
             accesses
         },
         WriteFragment => vec![Access::StripeWrite(request.stripe.id)],

@@ -102,6 +102,34 @@ pub struct EvictClient {
 }
 define_request!(681, EvictClient => (), Role::ADMIN);
 
+/// Why a mount refuses all calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FenceReason {
+    #[error(
+        "changes whose calls had returned are lost; stop its jobs and run `stripefold restart-mount`"
+    )]
+    LostChanges,
+    #[error("an operator has evicted it; stop its jobs and run `stripefold restart-mount`")]
+    Eviction,
+    #[error(
+        "shard {shard} was rolled back after this mount had seen its log index {seen_index}; mount \
+         the file system again"
+    )]
+    Rollback { shard: ShardId, seen_index: u64 },
+}
+
+/// A fenced client repeats this to the root directory's shard, whose leader keeps it for a lease term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportFence {
+    pub client: ClientIdentity,
+    pub reason: FenceReason,
+}
+define_request!(1081, ReportFence => (), Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFencedClients;
+define_request!(1082, ListFencedClients => Vec<ReportFence>, Role::ANY);
+
 /// Returns what can delay an operation on `inode` in `shard`. Lock waiters come last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListBlockers {

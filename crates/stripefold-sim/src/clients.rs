@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stripefold_client::create_loss_error;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::{Errno, Error};
 use stripefold_sim_platform::Machine;
 
@@ -44,7 +44,7 @@ impl ClientMachine {
         Self { machine, outages: Outages::default(), mount: Arc::default() }
     }
 
-    /// Runs the workers until the load stops, and mounts again after a crash.
+    /// Runs the workers until the load stops, and mounts again after a crash or a fence.
     pub async fn run_workers(self, load: Arc<Load>) {
         let world = load.cluster.get_world();
         while !load.is_stopping.load(Relaxed) {
@@ -60,7 +60,10 @@ impl ClientMachine {
                         ))
                     });
                     if join_all(workers).await.iter().all(Option::is_some) {
-                        return;
+                        if !has_lost_changes(&mount) || load.is_stopping.load(Relaxed) {
+                            return;
+                        }
+                        self.machine.kill();
                     }
                     *self.mount.lock() = None;
                 }
@@ -92,7 +95,12 @@ impl ClientMachine {
             }
             if let Err(error) = result {
                 load.failed_step_count.fetch_add(1, Relaxed);
+                // A fence outlasts the outage that has caused it.
+                let start = if has_lost_changes(&mount) { Duration::ZERO } else { start };
                 self.check_error(&load, &format!("{kind:?}"), &error, start);
+                if has_lost_changes(&mount) {
+                    return;
+                }
             }
             if world.generate_bool(0.7) {
                 wait_for_burst(world, world.generate_in_range(1..=3), Duration::from_millis(3))
@@ -112,11 +120,13 @@ impl ClientMachine {
             is_unavailability(error) || error.to_errno() == Errno::Stale,
             "[wrong error] a step of {step} from {start:?} failed: {error}"
         );
-        // Any later call in a directory can be the first to report that an outage has lost its changes.
-        let start = if *error == create_loss_error() { Duration::ZERO } else { start };
         assert!(
             self.has_outage_since(load, start),
             "[availability] a step of {step} from {start:?} failed within the limits: {error}"
         );
     }
+}
+
+pub(crate) fn has_lost_changes(mount: &SimulatedMount) -> bool {
+    mount.client.find_fence() == Some(FenceReason::LostChanges)
 }

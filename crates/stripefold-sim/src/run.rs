@@ -12,7 +12,7 @@ use crate::checks::{
     audit_fragments, check_namespace, check_packs, check_reclamation, check_references,
     check_usage, remove_tree,
 };
-use crate::clients::{ClientMachine, Load};
+use crate::clients::{ClientMachine, Load, has_lost_changes};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
 use crate::plan::Plan;
 use crate::tuning::generate_factors;
@@ -172,7 +172,7 @@ async fn verify_all_mounts(
     cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(cluster)).await;
     let mount = verify_without_two_storage_nodes(load, injector).await;
     for client in clients {
-        let warm_mount = client.mount.lock().take();
+        let warm_mount = client.mount.lock().take().filter(|mount| !has_lost_changes(mount));
         if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
             verify_workloads(load, &warm_mount).await;
         }

@@ -53,6 +53,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_expired_sessions_total",
             "stripefold_client_lock_requests_total",
             "stripefold_client_log_batches_total",
+            "stripefold_client_log_replays_total",
             "stripefold_client_logged_changes_total",
             "stripefold_client_lost_operations_total",
             "stripefold_client_prefetched_directories_total",

@@ -63,6 +63,13 @@ impl StatusArguments {
                 report
                     .warnings
                     .extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
+                if report.health != Health::Unavailable {
+                    // Fails for a restricted certificate, and before all nodes are upgraded.
+                    let inspector = stripefold_client::Inspector::new(&cluster, WATCH_INTERVAL);
+                    report
+                        .warnings
+                        .extend(inspector.describe_fenced_clients().await.unwrap_or_default());
+                }
                 match self.json {
                     true => print_line!("{}", serde_json::to_string(&report)?),
                     false => {

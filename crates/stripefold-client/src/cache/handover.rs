@@ -1,19 +1,28 @@
 //! What the next process of a mount needs from the cache of one shard.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{InodeId, SessionId};
 
 use super::ShardCache;
 use super::log::OperationLog;
-use super::ownership::OwnedTrees;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SavedCache {
     log_epoch: u64,
     log_end: u64,
-    owned_trees: OwnedTrees,
+    owned_trees: BTreeMap<InodeId, SavedOwnership>,
     /// The grants that the shard records. The next process has none of their items, and releases them.
     leases: Vec<(LeaseKey, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedOwnership {
+    session: SessionId,
+    /// Only release 0.2.0 reads it.
+    epoch: u64,
 }
 
 impl ShardCache {
@@ -21,10 +30,13 @@ impl ShardCache {
         let leases = self.scopes.iter().filter_map(|(key, scope)| {
             Some((*key, scope.grant.map(|grant| grant.index).or(scope.abandoned_grant_index)?))
         });
+        let epoch = self.log.get_epoch();
+        let save_tree =
+            |root: &InodeId| Some((*root, SavedOwnership { session: self.session?, epoch }));
         SavedCache {
-            log_epoch: self.log.get_epoch(),
+            log_epoch: epoch,
             log_end: self.log.get_end(),
-            owned_trees: self.owned_trees.clone(),
+            owned_trees: self.owned_trees.iter().filter_map(save_tree).collect(),
             leases: leases.chain(self.leases_to_release.iter().copied()).collect(),
         }
     }
@@ -32,7 +44,10 @@ impl ShardCache {
     /// Call it after [`Self::set_session`].
     pub fn restore_state(&mut self, saved: SavedCache) {
         self.log = OperationLog::from_position(saved.log_epoch, saved.log_end);
-        (self.owned_trees, self.leases_to_release) = (saved.owned_trees, saved.leases);
+        for (root, ownership) in saved.owned_trees {
+            self.set_owner(root, Some(ownership.session));
+        }
+        self.leases_to_release = saved.leases;
         self.start_sending_leases();
     }
 }

@@ -1,10 +1,10 @@
 //! The life cycle of leases: request, grant, renewal, revocation and release.
 
 use stripefold_platform::Instant;
+use stripefold_protocol::SessionId;
 use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
-use stripefold_protocol::{Error, SessionId};
 
 use super::{CacheRequest, ShardCache};
 
@@ -78,7 +78,7 @@ impl ShardCache {
     }
 
     pub fn has_leases(&self) -> bool {
-        self.has_grants() || self.is_sending_leases
+        self.has_grants() || self.is_sending_leases || !self.log.is_empty()
     }
 
     pub fn has_grants(&self) -> bool {
@@ -132,7 +132,8 @@ impl ShardCache {
 
     /// Starts the term of a new session, or ends all leases if `session` is `None`.
     pub fn set_session(&mut self, session: Option<SessionId>, term_end: Instant) {
-        self.discard_log(&Error::SessionExpired);
+        self.start_replay(self.log.get_epoch());
+        self.owned_trees.clear();
         self.abandon_all_leases();
         self.scopes.values_mut().for_each(|scope| scope.abandoned_grant_index = None);
         self.leases_to_release.clear();

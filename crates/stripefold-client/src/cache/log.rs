@@ -4,14 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    ApplyLog, LoggedChange, LoggedOperation, MAX_LOG_LENGTH, SessionHandle,
+    ApplyLog, LeaseKey, LoggedChange, LoggedOperation, MAX_LOG_LENGTH, Preconditions, SessionHandle,
 };
-use stripefold_protocol::{Error, FileKind, InodeId, Result, ShardId, Timestamp};
-use tokio::sync::{Notify, SetOnce};
+use stripefold_protocol::{FileKind, InodeId, SessionId, ShardId, Timestamp};
+use tokio::sync::Notify;
 
 use super::overlay::Overlay;
 use super::{CacheRequest, ShardCache};
@@ -23,11 +21,10 @@ const RESEND_DELAY: Duration = Duration::from_millis(200);
 /// This many operations are sent without waiting for the previous batch.
 const PIPELINED_BATCH_LENGTH: u64 = MAX_LOG_LENGTH as u64 / 4;
 
-/// A position in the log. The operations before it are either all confirmed or reported as lost.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A position in the log.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct LogMark {
     pub shard: ShardId,
-    epoch: u64,
     end: u64,
 }
 
@@ -41,41 +38,42 @@ pub(crate) struct RequestMarks {
 impl RequestMarks {
     pub fn new(request: &ApplyLog) -> Self {
         let ends = [request.report_start, request.start + request.operations.len() as u64];
-        let [report_start, end] =
-            ends.map(|end| LogMark { shard: request.session.shard, epoch: request.epoch, end });
+        let [report_start, end] = ends.map(|end| LogMark { shard: request.session.shard, end });
         Self { report_start, end }
     }
-}
-
-pub(crate) struct DeferredCreate {
-    pub mark: LogMark,
-    pub outcome: SetOnce<Result<()>>,
 }
 
 struct LogEntry {
     operation: LoggedOperation,
     append_time: Instant,
-    create: Option<Arc<DeferredCreate>>,
+    preconditions: Preconditions,
 }
 
 #[derive(Default)]
 pub(super) struct OperationLog {
     entries: VecDeque<LogEntry>,
-    loss_count: u64,
+    /// The session of the entries, which can have ended.
+    session: Option<SessionId>,
+    /// A lease of the entries has ended. The log takes no operation until they are confirmed.
+    is_replaying: bool,
+    /// The number of completed replays.
+    replay_count: u64,
     /// The position of the first entry.
     start: u64,
     /// A request in flight reports the operations before this position.
     sent_end: u64,
     /// The end of the last operation that, unlike the create of a regular file, no `close` confirms.
     ordered_end: u64,
+    /// Like `ordered_end`, and includes the creates that exclude other clients.
+    pub barrier_end: u64,
     /// The end of the last operation whose lease can time out.
     pub unowned_end: u64,
     /// The requests in flight without a mutation.
     batch_count: usize,
     /// When the last request was sent that reports all of its operations.
     resend_time: Instant,
-    /// How many of them have had no answer. The operations stay, since the lease can outlast an outage.
-    timeout_count: u64,
+    /// When the last batch without an answer was sent. Its operations stay in the log.
+    failed_send_time: Option<Instant>,
     pub overlay: Overlay,
     changed: Arc<Notify>,
 }
@@ -83,11 +81,11 @@ pub(super) struct OperationLog {
 impl OperationLog {
     /// An empty log that continues at `end`.
     pub fn from_position(epoch: u64, end: u64) -> Self {
-        Self { loss_count: epoch - 1, start: end, sent_end: end, ..Self::default() }
+        Self { replay_count: epoch - 1, start: end, sent_end: end, ..Self::default() }
     }
 
     pub fn get_epoch(&self) -> u64 {
-        self.loss_count + 1
+        self.replay_count + 1
     }
 
     pub fn get_end(&self) -> u64 {
@@ -103,8 +101,12 @@ impl OperationLog {
         self.unowned_end > self.start
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.entries.len() >= MAX_LOG_LENGTH
+    }
+
+    pub fn can_append(&self) -> bool {
+        !self.is_full() && !self.is_replaying
     }
 }
 
@@ -118,16 +120,18 @@ impl ShardCache {
         self.log.changed.clone()
     }
 
-    pub fn get_timeout_count(&self) -> u64 {
-        self.log.timeout_count
+    /// True if a batch that was sent at `time` or later has had no answer.
+    pub fn has_failed_batch_since(&self, time: Instant) -> bool {
+        self.log.failed_send_time >= Some(time)
+    }
+
+    /// Includes a running one.
+    pub fn count_replays(&self) -> u64 {
+        self.log.replay_count + u64::from(self.log.is_replaying)
     }
 
     fn create_mark(&self, end: u64) -> Option<LogMark> {
-        (end > self.log.start).then(|| LogMark {
-            shard: self.shard,
-            epoch: self.log.get_epoch(),
-            end,
-        })
+        (end > self.log.start).then_some(LogMark { shard: self.shard, end })
     }
 
     /// The end of all unconfirmed operations.
@@ -140,6 +144,24 @@ impl ShardCache {
         self.create_mark(self.log.ordered_end)
     }
 
+    /// The end of the operations that must be confirmed before a change in another shard. Once a
+    /// lease has ended these are all, since any of them can be lost already.
+    pub fn find_barrier_mark(&self) -> Option<LogMark> {
+        let is_leased = self.now < self.term_end
+            && !self.log.is_replaying
+            && self
+                .log
+                .overlay
+                .list_directories()
+                .all(|id| self.has_lease(LeaseKey::Exclusive(id)));
+        self.create_mark(if is_leased { self.log.barrier_end } else { self.log.get_end() })
+    }
+
+    /// The end of the operations that are being replayed.
+    pub fn find_replay_mark(&self) -> Option<LogMark> {
+        self.find_end_mark().filter(|_| self.log.is_replaying)
+    }
+
     /// The position whose confirmation makes room in a full log.
     pub fn find_room_mark(&self) -> Option<LogMark> {
         self.create_mark(self.log.start + 1).filter(|_| self.log.is_full())
@@ -150,37 +172,30 @@ impl ShardCache {
         self.create_mark(ids.iter().map(|id| self.log.overlay.get_end(*id)).max()?)
     }
 
-    /// Whether the operations before `mark` are confirmed, or `None` while that is open.
-    pub fn is_confirmed(&self, mark: LogMark) -> Option<bool> {
-        let is_current = mark.epoch == self.log.get_epoch();
-        (!is_current || mark.end <= self.log.start).then_some(is_current)
+    /// True if the operations before `mark` are confirmed.
+    pub fn is_confirmed(&self, mark: LogMark) -> bool {
+        mark.end <= self.log.start
     }
 
-    /// Returns the state of the operation if it creates a regular file.
     pub(super) fn append_operation(
         &mut self,
         operation: LoggedOperation,
-    ) -> Option<Arc<DeferredCreate>> {
-        let end = self.log.get_end() + 1;
-        let mark = LogMark { shard: self.shard, epoch: self.log.get_epoch(), end };
-        let create = matches!(&operation.change, LoggedChange::Create { inode, .. } if inode.kind == FileKind::Regular)
-            .then(|| Arc::new(DeferredCreate { mark, outcome: SetOnce::new() }));
-        self.log.entries.push_back(LogEntry {
-            operation,
-            append_time: self.now,
-            create: create.clone(),
-        });
-        if create.is_none() {
-            self.log.ordered_end = end;
+        preconditions: Preconditions,
+    ) {
+        let (end, log) = (self.log.get_end() + 1, &mut self.log);
+        if !matches!(&operation.change, LoggedChange::Create { inode, .. } if inode.kind == FileKind::Regular)
+        {
+            (log.ordered_end, log.barrier_end) = (end, end);
         }
+        log.session = self.session;
+        log.entries.push_back(LogEntry { operation, append_time: self.now, preconditions });
         self.record_own_change();
         self.send_due_operations();
-        create
     }
 
     /// Starts to send the operations before `mark`, unless they are in flight.
     pub fn send_operations(&mut self, mark: LogMark) {
-        if mark.end > self.log.sent_end && self.is_confirmed(mark).is_none() {
+        if mark.end > self.log.sent_end && !self.is_confirmed(mark) {
             self.send_batch();
         }
     }
@@ -202,31 +217,36 @@ impl ShardCache {
     }
 
     fn send_batch(&mut self) {
-        let session = self.session.map(|id| SessionHandle { shard: self.shard, id });
-        if let Some(request) = session.and_then(|session| self.take_log_request(session)) {
-            self.log.batch_count += 1;
-            self.requests.push(CacheRequest::SendLog(Box::new(request)));
-        }
+        let Some(request) = self.take_log_request() else { return };
+        let preconditions = self.log.entries.iter().map(|entry| entry.preconditions);
+        let preconditions = self.log.is_replaying.then(|| preconditions.collect());
+        self.log.batch_count += 1;
+        self.requests.push(CacheRequest::SendLog(Box::new(request), preconditions));
     }
 
-    pub fn end_batch(&mut self, is_timeout: bool) {
+    /// `failed_send_time` is when the batch was sent, if it has had no answer.
+    pub fn end_batch(&mut self, failed_send_time: Option<Instant>) {
         self.log.batch_count -= 1;
-        if is_timeout {
-            self.log.timeout_count += 1;
+        if failed_send_time > self.log.failed_send_time {
+            self.log.failed_send_time = failed_send_time;
             self.log.changed.notify_waiters();
         }
         self.send_due_operations();
     }
 
-    /// Returns a request with all unconfirmed operations, if they belong to `session`.
-    pub fn take_log_request(&mut self, session: SessionHandle) -> Option<ApplyLog> {
+    /// Returns a request with all unconfirmed operations, if a mutation of `session` can carry them.
+    pub fn take_carried_log(&mut self, session: SessionId) -> Option<ApplyLog> {
+        (self.log.session == Some(session)).then(|| self.take_log_request())?
+    }
+
+    fn take_log_request(&mut self) -> Option<ApplyLog> {
         let log = &mut self.log;
-        let end = log.get_end();
+        let (id, end) = (log.session.filter(|_| !log.is_empty())?, log.get_end());
         if log.sent_end == log.start {
             log.resend_time = self.now;
         }
-        (!log.is_empty() && self.session == Some(session.id)).then(|| ApplyLog {
-            session,
+        Some(ApplyLog {
+            session: SessionHandle { shard: self.shard, id },
             epoch: log.get_epoch(),
             start: log.start,
             operations: log.entries.iter().map(|entry| entry.operation.clone()).collect(),
@@ -239,51 +259,39 @@ impl ShardCache {
 
     /// Call it once the cache has the committed state of all operations before `mark`.
     pub fn confirm_operations(&mut self, mark: LogMark) {
-        while self.is_confirmed(mark).is_none()
-            && let Some(LogEntry { operation, create, .. }) = self.log.entries.pop_front()
+        let log = &mut self.log;
+        while log.start < mark.end
+            && let Some(LogEntry { operation, .. }) = log.entries.pop_front()
         {
-            self.log.start += 1;
-            self.log.overlay.remove_operation(&operation, self.log.start);
-            create.inspect(|create| drop(create.outcome.set(Ok(()))));
+            log.start += 1;
+            log.overlay.remove_operation(&operation, log.start);
         }
-        self.log.overlay.remove_directories(self.log.start);
-        self.log.sent_end = self.log.sent_end.max(self.log.start);
-        self.log.changed.notify_waiters();
+        if log.is_empty() && std::mem::take(&mut log.is_replaying) {
+            log.replay_count += 1;
+        }
+        log.overlay.remove_directories(log.start);
+        log.sent_end = log.sent_end.max(log.start);
+        log.changed.notify_waiters();
     }
 
-    /// Gives all unconfirmed operations up. The shard can have applied a prefix of them.
-    pub fn discard_log(&mut self, cause: &Error) {
-        if self.log.is_empty() {
-            return;
+    /// Call it when the shard accepts no further `ApplyLog` of `epoch`.
+    pub fn start_replay(&mut self, epoch: u64) {
+        let (shard, count, log) = (self.shard, self.log.entries.len(), &mut self.log);
+        if epoch == log.get_epoch() && count > 0 && !log.is_replaying {
+            tracing::warn!(%shard, count, "replaying changes whose write lease has ended");
+            metrics::counter!("stripefold_client_log_replays_total").increment(1);
+            (log.is_replaying, log.sent_end) = (true, log.start);
+            self.send_batch();
         }
-        let (shard, count) = (self.shard, self.log.entries.len());
-        tracing::error!(%shard, count, %cause, "changes that have returned could not be committed");
+    }
+
+    /// Gives all unconfirmed operations up, in a fenced client. The shard can have applied a prefix.
+    pub fn discard_log(&mut self) {
+        let (start, log) = (self.log.start, &mut self.log);
+        let count = std::mem::take(&mut log.entries).len();
         metrics::counter!("stripefold_client_lost_operations_total").increment(count as u64);
-        let log = &mut self.log;
-        (log.start, log.sent_end) = (log.get_end(), log.get_end());
-        log.loss_count += 1;
-        let ids = std::mem::take(&mut log.overlay).list_ids();
-        let mut has_ordered_operations = false;
-        for LogEntry { operation, create, .. } in std::mem::take(&mut log.entries) {
-            has_ordered_operations |= create.is_none();
-            let message = format!("the create of inode {} failed: {cause}", operation.inode);
-            create.inspect(|create| drop(create.outcome.set(Err(Error::Unavailable(message)))));
-        }
-        if has_ordered_operations {
-            // A name in any ancestor can announce that the changes are done.
-            let mut affected_ids = FxHashSet::default();
-            for id in ids {
-                let mut next = Some(id);
-                while let Some(id) = next.filter(|id| affected_ids.insert(*id)) {
-                    next = self.find_parent(id);
-                }
-            }
-            self.context.losses.record_loss(affected_ids);
-        } else {
-            self.context.losses.record_lost_creates(ids);
-        }
-        // The kernel has cached the changes.
+        (log.overlay, log.sent_end) = (Overlay::default(), start);
+        log.changed.notify_waiters();
         self.abandon_all_leases();
-        self.log.changed.notify_waiters();
     }
 }

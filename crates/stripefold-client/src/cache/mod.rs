@@ -9,7 +9,6 @@ mod inodes;
 mod kernel;
 mod leases;
 mod log;
-mod losses;
 mod names;
 mod overlay;
 mod ownership;
@@ -26,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Revocation};
+use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Preconditions, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
 use self::directory_attributes::DirectoryState;
@@ -35,10 +34,7 @@ use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
 use self::log::OperationLog;
-pub(crate) use self::log::{DEFERRAL_PERIOD, DeferredCreate, LogMark, RequestMarks};
-use self::losses::Losses;
-pub(crate) use self::losses::SavedLosses;
-pub use self::losses::create_loss_error;
+pub(crate) use self::log::{DEFERRAL_PERIOD, LogMark, RequestMarks};
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
@@ -52,7 +48,6 @@ pub(crate) struct CacheContext {
     runtime: Runtime,
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
-    pub losses: Losses,
     byte_count: Arc<AtomicUsize>,
     kernel_lease_count: AtomicU64,
 }
@@ -63,7 +58,6 @@ impl CacheContext {
             runtime,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
-            losses: Losses::default(),
             byte_count: Arc::default(),
             kernel_lease_count: AtomicU64::new(0),
         }
@@ -84,8 +78,8 @@ pub(crate) enum CacheRequest {
     RefreshDirectory(InodeId),
     /// Call [`ShardCache::maintain_write_leases`] periodically until it returns false.
     MaintainWriteLeases,
-    /// Call [`ShardCache::end_batch`] at the reply.
-    SendLog(Box<ApplyLog>),
+    /// Call [`ShardCache::end_batch`] at the reply. With preconditions it is a replay.
+    SendLog(Box<ApplyLog>, Option<Vec<Preconditions>>),
     ReserveInodeNumbers,
 }
 
@@ -107,7 +101,8 @@ pub(crate) struct ShardCache {
     changing_inodes: FxHashMap<InodeId, u32>,
     log: OperationLog,
     write_leases: WriteLeases,
-    owned_trees: ownership::OwnedTrees,
+    /// Includes those whose request has had no answer. Only a grant proves the ownership.
+    owned_trees: BTreeSet<InodeId>,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their scope at once,
     /// and a redirected request would then never reach the right shard.

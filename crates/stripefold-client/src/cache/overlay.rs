@@ -42,8 +42,8 @@ impl Overlay {
         self.directories.contains_key(&id)
     }
 
-    pub fn list_ids(&self) -> Vec<InodeId> {
-        self.directories.keys().chain(self.inodes.keys()).copied().collect()
+    pub fn list_directories(&self) -> impl Iterator<Item = InodeId> {
+        self.directories.keys().copied()
     }
 
     pub fn find_name(&self, directory: InodeId, name: &Name) -> Option<Option<Entry>> {

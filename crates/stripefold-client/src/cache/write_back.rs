@@ -7,12 +7,12 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Timestamp};
 
-use super::{DeferredCreate, Partition, ShardCache};
+use super::{Partition, ShardCache};
 
 impl ShardCache {
     /// Adds `directories` to the overlay, if the next operation can use their write leases. Returns
-    /// the operation's `grant_index` and end position. An operation that excludes other clients must
-    /// not be lost to a timeout, so it needs an owned tree.
+    /// the operation's `grant_index` and end position. An operation that excludes other clients needs
+    /// an owned tree, so that a lease timeout gives it no second winner.
     fn begin_operation(
         &mut self,
         directories: &[InodeId],
@@ -28,7 +28,10 @@ impl ShardCache {
         if is_excluding && (!is_owned || self.log.has_unowned_operations()) {
             return None;
         }
-        let end = Some(self.log.get_end() + 1).filter(|_| !self.log.is_full())?;
+        let end = Some(self.log.get_end() + 1).filter(|_| self.log.can_append())?;
+        if is_excluding {
+            self.log.barrier_end = end;
+        }
         if !is_owned {
             self.log.unowned_end = end;
         }
@@ -52,6 +55,15 @@ impl ShardCache {
         is_exact.then(|| (Arc::unwrap_or_clone(self.overlay_directory(inode)), id))
     }
 
+    /// The precondition for claiming an absent name in `directory`. Only its ctime shows that another
+    /// client has claimed and removed the name. An outdated ctime can only refuse a replay.
+    fn build_claim_precondition(&mut self, directory: InodeId) -> (InodeId, Timestamp) {
+        let inode = self.find_inode(directory).filter(|inode| inode.partitions.is_empty());
+        let ctime = (inode.map(|inode| self.overlay_directory(inode).ctime))
+            .or_else(|| Some(self.find_partition_attributes(directory)?.0.change_time));
+        (directory, ctime.unwrap_or_default())
+    }
+
     /// Creates anything but a directory, under a name that is known to be absent.
     pub fn log_create(
         &mut self,
@@ -59,7 +71,7 @@ impl ShardCache {
         inode: &NewInode,
         is_excluding: bool,
         time: Timestamp,
-    ) -> Option<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
+    ) -> Option<Arc<Inode>> {
         let directory = partition.directory;
         if !self.has_lease(LeaseKey::Exclusive(directory))
             || self.find_name(partition, name)?.is_some()
@@ -68,6 +80,7 @@ impl ShardCache {
         }
         let id = InodeId::new(partition.shard, self.find_inode_number()?);
         let (grant_index, end) = self.begin_operation(&[directory], is_excluding)?;
+        let claim = is_excluding.then(|| self.build_claim_precondition(directory));
         self.use_inode_number();
         let file = Arc::new(inode.clone().into_inode(id, directory, 0, time));
         self.hide_previous_name((directory, name), &file);
@@ -75,10 +88,11 @@ impl ShardCache {
         overlay.set_name((directory, name), Some(Entry { inode: id, kind: file.kind }), time, end);
         overlay.set_inode(file.clone(), end);
         let change = LoggedChange::Create { directory, name: name.clone(), inode: inode.clone() };
-        Some((
-            file,
-            self.append_operation(LoggedOperation { grant_index, time, inode: id, change }),
-        ))
+        self.append_operation(
+            LoggedOperation { grant_index, time, inode: id, change },
+            [claim, None],
+        );
+        Some(file)
     }
 
     /// Removes the only name of a file, or if `is_directory` that of an empty directory.
@@ -102,6 +116,7 @@ impl ShardCache {
             parent = Some(self.find_changeable_inode(directory)?.0);
         }
         let (grant_index, end) = self.begin_operation(&[directory, covering_directory], false)?;
+        let preconditions = [Some((id, inode.ctime)), None];
         (inode.link_count, inode.ctime) = (0, inode.ctime.max(time));
         self.log.overlay.set_inode(Arc::new(inode), end);
         self.log.overlay.set_name((directory, name), None, time, end);
@@ -112,7 +127,10 @@ impl ShardCache {
             self.abandon_lease(LeaseKey::Exclusive(id));
         }
         let change = LoggedChange::Remove { directory, name: name.clone() };
-        self.append_operation(LoggedOperation { grant_index, time, inode: id, change });
+        self.append_operation(
+            LoggedOperation { grant_index, time, inode: id, change },
+            preconditions,
+        );
         Some(())
     }
 
@@ -132,8 +150,10 @@ impl ShardCache {
         let [source, target] =
             [source, target].map(|(partition, name)| (partition.directory, name));
         let (mut inodes, mut directories) = (Vec::new(), vec![source.0, target.0]);
+        let mut preconditions = [None, Some(self.build_claim_precondition(target.0))];
         for changed in replaced.into_iter().chain([entry]) {
             let (mut inode, covering_directory) = self.find_changeable_inode(changed.inode)?;
+            preconditions[usize::from(changed != entry)] = Some((inode.id, inode.ctime));
             (inode.link_count, inode.ctime) = ((changed == entry).into(), inode.ctime.max(time));
             (is_valid && inode.kind != FileKind::Directory).then(|| inodes.push(inode))?;
             directories.push(covering_directory);
@@ -146,7 +166,10 @@ impl ShardCache {
         let [source, target] = [source, target].map(|(directory, name)| (directory, name.clone()));
         let change =
             LoggedChange::Rename { source, target, replaced: replaced.map(|entry| entry.inode) };
-        self.append_operation(LoggedOperation { grant_index, time, inode: entry.inode, change });
+        self.append_operation(
+            LoggedOperation { grant_index, time, inode: entry.inode, change },
+            preconditions,
+        );
         Some(())
     }
 
@@ -165,16 +188,20 @@ impl ShardCache {
         time: Timestamp,
     ) -> Option<Arc<Inode>> {
         // Other clients read the root's mode and owner even while this one is silent.
-        if self.owned_trees.contains_key(&id) {
+        if self.owned_trees.contains(&id) {
             return None;
         }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;
         let (grant_index, end) = self.begin_operation(&[covering_directory], false)?;
+        let preconditions = [Some((id, inode.ctime)), None];
         changes.with_time(time, false).apply_to(&mut inode);
         let inode = Arc::new(inode);
         self.log.overlay.set_inode(inode.clone(), end);
         let change = LoggedChange::SetAttributes(changes);
-        self.append_operation(LoggedOperation { grant_index, time, inode: id, change });
+        self.append_operation(
+            LoggedOperation { grant_index, time, inode: id, change },
+            preconditions,
+        );
         Some(inode)
     }
 }

@@ -22,6 +22,9 @@ impl Client {
         needs_times: impl FnOnce() -> bool,
     ) -> Result<AttributeReply> {
         let metadata = &self.0.metadata;
+        if let Some(inode) = metadata.fetch_directory_if_fenced(inode).await? {
+            return Ok(AttributeReply { inode, validity: Validity::default() });
+        }
         if self.find_kind(inode) != Some(FileKind::Directory) {
             let inode = metadata.get_inode(inode).await?;
             if inode.kind != FileKind::Directory {

@@ -114,8 +114,8 @@ impl Client {
     }
 
     /// `fsync`. Saves all changes that this client has made under write leases.
-    pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
-        self.0.metadata.sync_directory(directory).await
+    pub async fn sync_directory(&self, _directory: InodeId) -> Result<()> {
+        self.0.metadata.sync_logs().await
     }
 
     /// In a tree that this client owns, the calls that exclude others return before their commit too.

@@ -36,7 +36,6 @@ pub(super) struct OpenHandle {
 /// What the handles of one inode share.
 pub(super) struct OpenInode {
     pub id: InodeId,
-    parent: InodeId,
     pub pin: Pin,
     pub padding: Padding,
     pub mappings: Mappings,
@@ -76,7 +75,6 @@ impl OpenInodes {
                 0,
                 Arc::new(OpenInode {
                     id: inode.id,
-                    parent: inode.parent,
                     pin,
                     padding,
                     mappings,
@@ -267,7 +265,7 @@ impl Client {
         let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());
         other_marks.for_each(|mark| metadata.start_sending(*mark));
         let result = save.await;
-        result.and(metadata.sync_logs(&marks, &[inode.id, inode.parent]).await)
+        result.and(metadata.wait_for_marks(&marks).await)
     }
 
     /// The `close` of one descriptor: releases the POSIX locks of `lock_owner`, and commits.

@@ -41,8 +41,10 @@ struct SavedHandle {
 impl Client {
     /// Unlike [`Self::sync_all`], leaves earlier losses to the calls that must report them.
     pub async fn commit_changes(&self) -> Result<()> {
-        self.0.files.flush_all().await?;
-        self.0.metadata.wait_for_marks(&self.0.metadata.list_end_marks()).await
+        // A fenced client has reported that it can commit nothing.
+        let is_fenced = self.find_fence().is_some();
+        let result = self.0.files.flush_all().await.and(self.0.metadata.sync_logs().await);
+        if is_fenced { Ok(()) } else { result }
     }
 
     pub async fn flush_disk_cache(&self) {

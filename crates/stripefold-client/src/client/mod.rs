@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Network, Runtime};
-use stripefold_protocol::clients::MAX_IDENTITY_TEXT_LENGTH;
+use stripefold_protocol::clients::{FenceReason, MAX_IDENTITY_TEXT_LENGTH};
 use stripefold_protocol::metadata::SessionHandle;
 use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result, ShardId};
 use stripefold_rpc::ClusterClient;
@@ -117,6 +117,16 @@ impl Client {
         self.0.metadata.identity.lock().id
     }
 
+    /// Why all calls fail until the mount restarts.
+    pub fn find_fence(&self) -> Option<FenceReason> {
+        self.0.metadata.find_fence()
+    }
+
+    /// How often a write lease has ended before the shard had confirmed the changes under it.
+    pub fn count_replays(&self) -> u64 {
+        self.0.metadata.count_replays()
+    }
+
     /// Describes this process to operators. Call it before the first operation.
     pub fn set_identity(&self, host: &[u8], process_id: u32, mountpoint: &[u8]) {
         let [host, mountpoint] = [host, mountpoint].map(|bytes| {
@@ -165,19 +175,16 @@ impl Client {
     /// `syncfs`: commits all changes so far. Reports once that earlier ones were lost.
     pub async fn sync_all(&self) -> Result<()> {
         let result = self.0.files.flush_all().await;
-        let metadata = &self.0.metadata;
-        let result = result.and(metadata.sync_logs(&metadata.list_end_marks(), &[]).await);
+        let result = result.and(self.0.metadata.sync_logs().await);
         self.0.files.take_failure().map_or(result, Err)
     }
 
-    /// Commits all files, releases the owned trees and closes the sessions.
+    /// Commits all files and closes the sessions.
     pub async fn shut_down(&self) -> Result<()> {
         // The loss of earlier changes has been logged.
         self.0.files.take_failure();
-        drop(self.0.metadata.sync_logs(&[], &[]).await);
-        let result = self.sync_all().await;
+        let result = if self.find_fence().is_some() { Ok(()) } else { self.sync_all().await };
         if result.is_ok() {
-            self.0.metadata.release_trees().await;
             let accesses = self.0.metadata.send_accesses();
             drop(self.get_runtime().run_with_timeout(FINAL_ACCESS_TIMEOUT, accesses).await);
         }

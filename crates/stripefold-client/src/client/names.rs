@@ -8,7 +8,7 @@ use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, R
 
 use super::Client;
 use super::attributes::take_changed_inode;
-use crate::cache::{DeferredCreate, Partition};
+use crate::cache::Partition;
 use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
 
 /// How often a lookup repeats when the inode vanishes between the reads of entry and inode.
@@ -141,7 +141,7 @@ impl Client {
         inode: NewInode,
     ) -> Result<EntryReply> {
         let inode = self.apply_inheritance(directory, inode).await?;
-        let (inode, _) = self.create_inode(directory, name, inode, true).await?;
+        let inode = self.create_inode(directory, name, inode, true).await?;
         if inode.kind == FileKind::Directory {
             let (id, shard) = (inode.id, inode.id.get_shard());
             self.0.metadata.access_cache(shard, |cache| {
@@ -216,12 +216,10 @@ impl Client {
         let metadata = &self.0.metadata;
         let inode = self.apply_inheritance(directory, inode).await?;
         let start_time = self.get_runtime().now();
-        let (inode, deferred_create) =
-            self.create_inode(directory, name, inode, is_excluding).await?;
+        let inode = self.create_inode(directory, name, inode, is_excluding).await?;
         let entry =
             self.create_entry_reply(metadata.locate_name(directory, name), name, inode.clone());
         let file = self.0.files.open(inode);
-        deferred_create.into_iter().for_each(|create| file.set_deferred_create(create));
         let options = OpenOptions { is_writable: true, should_truncate: false };
         Ok((entry, self.verify_open(self.add_handle(file, options), Some(start_time)).await?))
     }
@@ -244,7 +242,7 @@ impl Client {
         name: &Name,
         inode: NewInode,
         is_excluding: bool,
-    ) -> Result<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
+    ) -> Result<Arc<Inode>> {
         let metadata = &self.0.metadata;
         let inode = self.restrict_new_inode(inode)?;
         let _quota_charge = self.reserve_name_quota(directory, name, Usage::ONE_INODE).await?;
@@ -264,7 +262,7 @@ impl Client {
             true => metadata.request_owned_lease(shard, directory),
             false => metadata.record_unlogged_change(shard, directory),
         }
-        Ok((take_created_inode(effects, directory, name)?, None))
+        take_created_inode(effects, directory, name)
     }
 
     pub async fn link(

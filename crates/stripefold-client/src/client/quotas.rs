@@ -102,6 +102,10 @@ impl Client {
     /// Like [`Self::get_statistics`], under the quotas above `inode` that have the least room.
     pub async fn get_quota_statistics(&self, inode: InodeId) -> Result<FileSystemStatistics> {
         let (metadata, mut statistics) = (&self.0.metadata, self.get_statistics().await?);
+        // `restart-mount` calls `statfs`.
+        if self.find_fence().is_some() {
+            return Ok(statistics);
+        }
         let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
         for (directory, (limit, _)) in quotas {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -10,13 +11,14 @@ use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::MAX_BATCH_AGE;
-use stripefold_protocol::{Error, Result};
+use stripefold_protocol::{Error, Result, SETGID_BIT, SETUID_BIT};
 
-use super::batch::{Change, convert_changes};
+use super::batch::{Batch, Change, convert_changes};
 use super::file::{File, FileState};
 use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
 
 /// The part of a commit that comes from one batch.
@@ -52,7 +54,11 @@ impl File {
 
     /// Runs until the queue is empty.
     async fn commit_batches(self: Arc<Self>) {
+        let mut has_failed = false;
         loop {
+            if has_failed {
+                self.context.runtime.sleep(RETRY_DELAY).await;
+            }
             while let Some(seal_time) = self.seal_first_batch_if_due() {
                 self.wait_for_ready_batch(seal_time).await;
             }
@@ -72,12 +78,15 @@ impl File {
                 }
                 // Later batches are dropped too, because they would leave a gap.
                 Err(error) => {
-                    let error = self.find_create_failure().unwrap_or(error);
                     self.record_failure(&mut state, &error);
                     (state.batches.len(), Err(error))
                 }
             };
             let batches: Vec<_> = state.batches.drain(..batch_count).collect();
+            has_failed = result.is_err();
+            if let Err(error) = &result {
+                self.requeue_permissions(&mut state, &batches, error);
+            }
             let is_done = state.batches.is_empty();
             drop(state);
             for waiter in batches.into_iter().flat_map(|batch| batch.waiters) {
@@ -205,6 +214,30 @@ impl File {
         }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         self.context.record_commit(&state.inode, previous_extent_count, changes);
+    }
+
+    /// A `chmod` or `chown` that has returned outlasts the data that it had joined. Otherwise later
+    /// data would be saved with the previous permissions.
+    fn requeue_permissions(&self, state: &mut FileState, failed_batches: &[Batch], error: &Error) {
+        let mut changes = AttributeChanges::default();
+        let acknowledged = failed_batches.iter().filter(|batch| batch.is_acknowledged);
+        acknowledged.for_each(|batch| changes.merge_later(batch.attributes));
+        let AttributeChanges { mode, uid, gid, minimal_acl, .. } = changes;
+        // The contents that were to be privileged are incomplete.
+        let mode = mode.map(|mode| mode & !(SETUID_BIT | SETGID_BIT));
+        let attributes = AttributeChanges { mode, uid, gid, minimal_acl, ..Default::default() };
+        let metadata = &self.context.metadata;
+        let is_final = metadata.is_stopped()
+            || metadata.find_fence().is_some()
+            || matches!(error, Error::Posix(_))
+                && failed_batches.iter().all(|batch| batch.changes.is_empty());
+        if attributes != AttributeChanges::default() && !is_final {
+            let mut batch = Batch::new(None, self.context.runtime.now());
+            batch.attributes = AttributeChanges { should_clear_setid: true, ..attributes };
+            batch.is_acknowledged = true;
+            batch.seal();
+            state.batches.push_back(batch);
+        }
     }
 
     fn record_failure(&self, state: &mut FileState, error: &Error) {

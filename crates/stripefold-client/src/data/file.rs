@@ -1,7 +1,7 @@
 //! The state that all handles of one inode share.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -14,7 +14,6 @@ use super::Context;
 use super::batch::Batch;
 use super::extents::ExtentCache;
 use super::readahead::StreamDetector;
-use crate::cache::DeferredCreate;
 use crate::metadata::Session;
 
 /// Encoding and sending this much on the caller's thread is faster than waking another thread.
@@ -26,7 +25,6 @@ pub(super) struct File {
     pub budget: Arc<Semaphore>,
     /// Signals a batch that is sealed and whose upload has ended.
     pub batch_ready: Notify,
-    pub deferred_create: OnceLock<Arc<DeferredCreate>>,
     /// Each running write of an unprivileged process holds a clone.
     pub unprivileged_writes: Arc<()>,
     pub state: Mutex<FileState>,
@@ -62,7 +60,6 @@ impl File {
             id: inode.id,
             budget: context.write_budget.create_file_budget(),
             batch_ready: Notify::new(),
-            deferred_create: OnceLock::new(),
             unprivileged_writes: Arc::default(),
             state: Mutex::new(FileState {
                 inode,
@@ -172,14 +169,7 @@ impl File {
     /// Like `commit`, and also saves a deferred create that no commit has included.
     pub async fn save_changes(self: &Arc<Self>) -> Result<()> {
         self.commit().await?;
-        match self.deferred_create.get() {
-            Some(create) => self.context.metadata.flush_create(create).await,
-            None => Ok(()),
-        }
-    }
-
-    pub fn find_create_failure(&self) -> Option<Error> {
-        self.deferred_create.get()?.outcome.get()?.clone().err()
+        self.context.metadata.drain_inode_log(self.id.get_shard(), &[self.id]).await
     }
 }
 

@@ -9,7 +9,6 @@ use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
-use crate::cache::DeferredCreate;
 use crate::metadata::Session;
 use crate::space::Demand;
 use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
@@ -28,11 +27,6 @@ impl OpenFile {
     pub(super) fn new(file: Arc<File>) -> Self {
         let seen_failure_count = AtomicU64::new(file.state.lock().failure_count);
         Self { file, seen_failure_count }
-    }
-
-    /// Every write, close and `fsync` of the file fails once `create` has failed.
-    pub fn set_deferred_create(&self, create: Arc<DeferredCreate>) {
-        self.file.deferred_create.get_or_init(|| create);
     }
 
     pub fn begin_unprivileged_write(&self) -> Arc<()> {
@@ -196,7 +190,7 @@ impl OpenFile {
     pub(super) fn check_failure(&self, state: &FileState) -> Result<()> {
         let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
         let failure = state.last_failure.as_ref().filter(|_| is_unseen).cloned();
-        self.file.find_create_failure().or(failure).map_or(Ok(()), Err)
+        failure.map_or_else(|| self.file.context.metadata.check_not_fenced(), Err)
     }
 
     async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {

@@ -6,11 +6,9 @@ use std::sync::atomic::Ordering;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::SessionTerms;
-use stripefold_protocol::{Error, Inode};
-use tokio::sync::SetOnce;
+use stripefold_protocol::{Error, Inode, ShardId};
 
 use super::{Files, OpenFile};
-use crate::cache::{DeferredCreate, LogMark};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SavedFile {
@@ -20,21 +18,30 @@ pub(crate) struct SavedFile {
     failure_count: u64,
     seen_failure_count: u64,
     last_failure: Option<Error>,
-    create_failure: Option<(LogMark, Error)>,
+    /// Only release 0.2.0 sets it.
+    create_failure: Option<(CreateMark, Error)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CreateMark {
+    shard: ShardId,
+    epoch: u64,
+    end: u64,
 }
 
 impl OpenFile {
     pub fn save_state(&self) -> SavedFile {
         let state = self.file.state.lock();
-        let create_mark = self.file.deferred_create.get().map(|create| create.mark);
+        // The file can have lost changes that only the operation log had.
+        let fence_error = self.file.context.metadata.check_not_fenced().err();
         SavedFile {
             inode: state.inode.clone(),
             validation_time: state.validation_time,
             fence: state.fence.as_ref().map(|session| *session.get_terms()),
-            failure_count: state.failure_count,
+            failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
-            last_failure: state.last_failure.clone(),
-            create_failure: create_mark.zip(self.file.find_create_failure()),
+            last_failure: fence_error.or_else(|| state.last_failure.clone()),
+            create_failure: None,
         }
     }
 }
@@ -44,13 +51,10 @@ impl Files {
         let handle = self.open(saved.inode);
         handle.seen_failure_count.store(saved.seen_failure_count, Ordering::Relaxed);
         handle.bind_session(saved.fence.map(|terms| self.0.metadata.resolve_saved_session(terms)));
-        if let Some((mark, error)) = saved.create_failure {
-            let outcome = SetOnce::new_with(Some(Err(error)));
-            handle.set_deferred_create(Arc::new(DeferredCreate { mark, outcome }));
-        }
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
-        (state.failure_count, state.last_failure) = (saved.failure_count, saved.last_failure);
+        state.failure_count = saved.failure_count + u64::from(saved.create_failure.is_some());
+        state.last_failure = saved.create_failure.map(|(_, error)| error).or(saved.last_failure);
         drop(state);
         handle
     }

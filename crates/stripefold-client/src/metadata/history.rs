@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::history::{FindLeader, get_timeline};
-use stripefold_protocol::{Error, Result, ShardId};
+use stripefold_protocol::{Result, ShardId};
 
 use super::Metadata;
 
@@ -21,20 +22,6 @@ impl Metadata {
         self.get_shard(shard).seen_index.fetch_max(index, Ordering::Relaxed);
     }
 
-    pub(super) fn check_no_fatal_error(&self) -> Result<()> {
-        self.fatal_error.get().cloned().map_or(Ok(()), Err)
-    }
-
-    /// Ends all sessions, and makes every later request fail with `error`.
-    pub(super) fn set_fatal_error(self: &Arc<Self>, error: Error) {
-        if self.fatal_error.set(error.clone()).is_ok() {
-            tracing::error!("{error}");
-            for shard in self.iterate_shards() {
-                self.end_session(shard.id, |_, _| true);
-            }
-        }
-    }
-
     /// Checks the `index` of a linearizable reply against the `seen_index` before its request.
     pub(super) fn check_index(
         self: &Arc<Self>,
@@ -44,13 +31,9 @@ impl Metadata {
     ) -> Result<()> {
         if index < seen_index || (seen_index > 0 && get_timeline(index) > get_timeline(seen_index))
         {
-            let reason = format!(
-                "shard {shard} was rolled back after this mount had seen its log index \
-                 {seen_index}; mount the file system again"
-            );
-            self.set_fatal_error(Error::Unavailable(reason));
+            self.fence_client(FenceReason::Rollback { shard, seen_index });
         }
-        self.check_no_fatal_error()?;
+        self.check_not_fenced()?;
         self.observe_index(shard, index);
         Ok(())
     }

@@ -136,7 +136,9 @@ impl Metadata {
             async move {
                 if let LeaseKey::Exclusive(directory) = revocation.key {
                     // Each failure is that of a request, which is repeated after a delay.
-                    while metadata.drain_inode_log(session.shard, &[directory]).await.is_err() {}
+                    while metadata.drain_inode_log(session.shard, &[directory]).await
+                        == Err(Error::Timeout)
+                    {}
                 }
                 revocation
             }

@@ -5,72 +5,93 @@ use std::sync::atomic::Ordering;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::Ticket;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
-    ApplyLog, Effects, LogReply, Mutate, ReserveInodeNumbers, SessionHandle,
+    ApplyLog, Effects, LogReply, Mutate, Preconditions, ReplayLog, ReserveInodeNumbers,
+    SessionHandle,
 };
 use stripefold_protocol::{Error, InodeId, Result, ShardId};
 
 use super::Metadata;
-use crate::cache::{
-    DEFERRAL_PERIOD, DeferredCreate, LogMark, RequestMarks, ShardCache, create_loss_error,
-};
+use crate::cache::{DEFERRAL_PERIOD, LogMark, RequestMarks, ShardCache};
+
+/// True if the shard will never accept the request.
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Posix(_) | Error::SessionExpired | Error::Evicted | Error::Invalid(_))
+}
 
 impl Metadata {
     /// Sends a mutation of `session` behind the unconfirmed operations of its shard.
     pub(super) async fn send_after_log(
         self: &Arc<Self>,
         session: SessionHandle,
-        build_mutation: impl FnOnce(Option<Ticket>) -> Mutate,
+        build_mutation: impl Fn(Option<Ticket>) -> Mutate,
         deadline: Instant,
     ) -> Result<Effects> {
-        let Some(request) =
-            self.access_cache(session.shard, |cache| cache.take_log_request(session))
-        else {
-            return self
-                .cluster
-                .call_quorum(
-                    session.shard,
-                    self.get_session_rank(session),
-                    build_mutation,
-                    deadline,
-                )
-                .await;
-        };
-        let marks = RequestMarks::new(&request);
-        let result = async {
-            let reply =
-                self.send_log(request, |ticket| Some(build_mutation(ticket)), deadline).await?;
-            self.confirm_operations(marks, &reply.report).await?;
-            Ok::<_, Error>(reply.mutation_result)
-        };
-        match result.await {
-            Ok(Some(result)) => result,
-            Err(error) if error.is_transient() || error == Error::SessionExpired => Err(error),
-            // An earlier attempt can have executed the mutation, so its outcome is unknown.
-            _ => Err(Error::Timeout),
+        let SessionHandle { shard, id } = session;
+        loop {
+            let log = self.access_cache(shard, |cache| {
+                cache.find_replay_mark().map_or_else(|| Ok(cache.take_carried_log(id)), Err)
+            });
+            // After the access, because a fence empties the log.
+            self.check_not_fenced()?;
+            let request = match log {
+                Ok(Some(request)) => request,
+                Ok(None) => {
+                    let rank = self.get_session_rank(session);
+                    return self.cluster.call_quorum(shard, rank, build_mutation, deadline).await;
+                }
+                Err(mark) => {
+                    self.get_runtime().run_until(deadline, self.wait_for_mark(mark)).await??;
+                    continue;
+                }
+            };
+            let marks = RequestMarks::new(&request);
+            match self.send_log(request, |ticket| Some(build_mutation(ticket)), deadline).await {
+                Ok(reply) => {
+                    self.confirm_operations(marks, &reply.report).await?;
+                    return reply.mutation_result.unwrap_or(Err(Error::Timeout));
+                }
+                Err(Error::SessionExpired) => return Err(Error::SessionExpired),
+                // The mutation follows the replay, under the same sequence number.
+                Err(error) if is_refusal(&error) => {}
+                Err(error) if error.is_transient() => return Err(error),
+                // An earlier attempt can have executed the mutation, so its outcome is unknown.
+                Err(_) => return Err(Error::Timeout),
+            }
         }
     }
 
-    /// Sends a request without a mutation.
-    pub(super) async fn send_batch(self: &Arc<Self>, request: ApplyLog) {
+    /// Sends a request without a mutation, or with `preconditions` replays it.
+    pub(super) async fn send_batch(
+        self: &Arc<Self>,
+        request: ApplyLog,
+        preconditions: Option<Vec<Preconditions>>,
+    ) {
         metrics::counter!("stripefold_client_log_batches_total").increment(1);
-        let marks = RequestMarks::new(&request);
-        let result = self.send_log(request, |_| None, self.create_deadline()).await;
-        let is_timeout = result.as_ref().is_err_and(Error::is_transient);
-        self.access_cache(marks.end.shard, |cache| cache.end_batch(is_timeout));
-        if let Ok(reply) = result {
-            drop(self.confirm_operations(marks, &reply.report).await);
+        let (marks, send_time) = (RequestMarks::new(&request), self.get_runtime().now());
+        let deadline = self.create_deadline();
+        let result = match preconditions {
+            Some(preconditions) => self.replay_log(request, preconditions).await,
+            None => self.send_log(request, |_| None, deadline).await.map(|reply| reply.report),
+        };
+        let is_unanswered = result.as_ref().is_err_and(|error| !is_refusal(error));
+        self.access_cache(marks.end.shard, |cache| {
+            cache.end_batch(is_unanswered.then_some(send_time))
+        });
+        if let Ok(report) = result {
+            drop(self.confirm_operations(marks, &report).await);
         }
     }
 
-    /// Discards the log if the shard refuses it.
+    /// Starts a replay if the shard refuses the log.
     async fn send_log(
         self: &Arc<Self>,
         request: ApplyLog,
         build_mutation: impl FnOnce(Option<Ticket>) -> Option<Mutate>,
         deadline: Instant,
     ) -> Result<LogReply> {
-        let (session, end) = (request.session, RequestMarks::new(&request).end);
+        let ApplyLog { session, epoch, .. } = request;
         let build_request = |ticket| {
             let mutation = build_mutation(ticket);
             ApplyLog { mutation, ticket, observed_time: self.clock.get_latest_time(), ..request }
@@ -81,11 +102,41 @@ impl Metadata {
             .await;
         match &result {
             Err(Error::SessionExpired) => self.record_session_expiry(session),
-            Err(error) if !error.is_transient() => self.access_cache(session.shard, |cache| {
-                if cache.is_confirmed(end).is_none() {
-                    cache.discard_log(error);
-                }
-            }),
+            Err(error) if is_refusal(error) => {
+                self.access_cache(session.shard, |cache| cache.start_replay(epoch))
+            }
+            _ => {}
+        }
+        result
+    }
+
+    /// Fences the client if the shard refuses the replay.
+    async fn replay_log(
+        self: &Arc<Self>,
+        log: ApplyLog,
+        preconditions: Vec<Preconditions>,
+    ) -> Result<Effects> {
+        let (shard, deadline) = (log.session.shard, self.create_mutation_deadline());
+        let log = ApplyLog { observed_time: self.clock.get_latest_time(), ..log };
+        let request = ReplayLog { log, cache: self.get_cache_id(), preconditions };
+        // Detects a rollback, whose fence a restart must not end.
+        self.wait_for_leader(shard, deadline).await?;
+        let result = match self.cluster.get_map().is_version_active(3) {
+            true => self.cluster.call_leader(shard, &request, deadline).await,
+            false => Err(Error::Invalid("a replay needs the upgrade of all nodes".into())),
+        };
+        let end = RequestMarks::new(&request.log).end;
+        match &result {
+            _ if self.access_cache(shard, |cache| cache.is_confirmed(end)) => {}
+            Err(Error::Evicted) => self.fence_client(FenceReason::Eviction),
+            Err(error) if is_refusal(error) => {
+                let operations = &request.log.operations;
+                let inodes =
+                    Vec::from_iter(operations.iter().take(8).map(|item| item.inode.to_string()));
+                let count = operations.len();
+                tracing::error!(%shard, count, ?inodes, %error, "cannot replay changes that have returned");
+                self.fence_client(FenceReason::LostChanges);
+            }
             _ => {}
         }
         result
@@ -103,27 +154,25 @@ impl Metadata {
         Ok(())
     }
 
-    /// Returns whether the operations before `mark` are confirmed, or else lost. Fails while the shard
-    /// does not answer.
-    async fn wait_for_outcome(self: &Arc<Self>, mark: LogMark) -> Result<bool> {
-        let (changed, timeout_count) =
-            self.access_cache(mark.shard, |cache| (cache.watch_log(), cache.get_timeout_count()));
+    /// Returns once the operations before `mark` are confirmed. Fails while the shard does not answer,
+    /// but not for a request that has timed out during an earlier pause of this process.
+    async fn wait_for_mark(self: &Arc<Self>, mark: LogMark) -> Result<()> {
+        let (start_time, deadline) = (self.get_runtime().now(), self.create_mutation_deadline());
+        let changed = self.access_cache(mark.shard, |cache| cache.watch_log());
         loop {
             let change = changed.notified();
+            self.check_not_fenced()?;
             let outcome = self.access_cache(mark.shard, |cache| {
                 cache.send_operations(mark);
-                let is_timeout = cache.get_timeout_count() > timeout_count;
-                cache.is_confirmed(mark).map(Ok).or(is_timeout.then_some(Err(Error::Timeout)))
+                let timeout =
+                    cache.has_failed_batch_since(start_time).then_some(Err(Error::Timeout));
+                cache.is_confirmed(mark).then_some(Ok(())).or(timeout)
             });
             match outcome {
                 Some(result) => return result,
-                None => change.await,
+                None => self.get_runtime().run_until(deadline, change).await?,
             }
         }
-    }
-
-    async fn wait_for_mark(self: &Arc<Self>, mark: LogMark) -> Result<()> {
-        self.wait_for_outcome(mark).await?.then_some(()).ok_or_else(create_loss_error)
     }
 
     /// Returns once the operations before `marks` are confirmed.
@@ -132,22 +181,22 @@ impl Metadata {
         for mark in marks {
             self.wait_for_mark(*mark).await?;
         }
-        Ok(())
+        self.check_not_fenced()
     }
 
     pub fn start_sending(self: &Arc<Self>, mark: LogMark) {
         self.access_cache(mark.shard, |cache| cache.send_operations(mark));
     }
 
-    /// Returns once the operations that `find_mark` selects in `shard` have an outcome, so that the
-    /// shard's answer to a read includes them unless they are lost.
+    /// Returns once the operations that `find_mark` selects in `shard` are confirmed, so that the
+    /// shard's answer to a read includes them.
     pub(super) async fn drain_log(
         self: &Arc<Self>,
         shard: ShardId,
         find_mark: impl FnOnce(&ShardCache) -> Option<LogMark>,
     ) -> Result<()> {
         match self.access_cache(shard, |cache| find_mark(cache)) {
-            Some(mark) => self.wait_for_outcome(mark).await.map(drop),
+            Some(mark) => self.wait_for_mark(mark).await,
             None => Ok(()),
         }
     }
@@ -168,32 +217,24 @@ impl Metadata {
         shards.filter_map(|shard| self.access_cache(shard.id, |cache| find_mark(cache))).collect()
     }
 
+    pub fn count_replays(self: &Arc<Self>) -> u64 {
+        self.iterate_shards()
+            .map(|shard| self.access_cache(shard.id, |cache| cache.count_replays()))
+            .sum()
+    }
+
     /// The ends of the logs of all shards.
     pub fn list_end_marks(self: &Arc<Self>) -> Vec<LogMark> {
         self.list_marks(None, ShardCache::find_end_mark)
     }
 
-    /// The removals and attribute changes in other shards that a change in `shard` must not outlive.
+    /// The operations in other shards that a change in `shard` must not outlive.
     pub(super) fn list_preceding_marks(self: &Arc<Self>, shard: ShardId) -> Vec<LogMark> {
-        self.list_marks(Some(shard), ShardCache::find_ordered_mark)
+        self.list_marks(Some(shard), ShardCache::find_barrier_mark)
     }
 
-    /// Waits for `marks`. Fails if they are lost, or to report an earlier loss that concerns `ids`.
-    pub async fn sync_logs(self: &Arc<Self>, marks: &[LogMark], ids: &[InodeId]) -> Result<()> {
-        let result = self.wait_for_marks(marks).await;
-        result.and(self.cache_context.losses.report_loss(ids))
-    }
-
-    pub async fn sync_directory(self: &Arc<Self>, directory: InodeId) -> Result<()> {
-        let result = self.sync_logs(&self.list_end_marks(), &[directory]).await;
-        result.and(self.cache_context.losses.report_lost_create(directory))
-    }
-
-    pub async fn flush_create(self: &Arc<Self>, create: &DeferredCreate) -> Result<()> {
-        if !create.outcome.initialized() {
-            self.wait_for_outcome(create.mark).await?;
-        }
-        create.outcome.wait().await.clone()
+    pub async fn sync_logs(self: &Arc<Self>) -> Result<()> {
+        self.wait_for_marks(&self.list_end_marks()).await
     }
 
     pub(super) async fn reserve_inode_numbers(self: &Arc<Self>, shard: ShardId) {

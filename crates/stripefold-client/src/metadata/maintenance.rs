@@ -49,6 +49,7 @@ impl Metadata {
     }
 
     pub(super) async fn run_maintenance(self: Arc<Self>) {
+        let is_fenced = metrics::gauge!("stripefold_client_fenced");
         let cache_bytes = metrics::gauge!("stripefold_client_metadata_cache_bytes");
         loop {
             let previous_time = self.get_runtime().now();
@@ -57,10 +58,10 @@ impl Metadata {
             for shard in self.iterate_shards() {
                 self.access_cache(shard.id, ShardCache::sweep);
                 self.close_idle_session(shard.id);
-                self.reclaim_trees(shard.id);
             }
             self.advance_watermarks(previous_time);
             self.enforce_cache_size();
+            is_fenced.set(u8::from(self.find_fence().is_some()));
             cache_bytes.set(self.get_cache_bytes() as f64);
         }
     }

@@ -4,6 +4,7 @@ mod access_times;
 mod directory_attributes;
 mod effects;
 mod exposure;
+mod fence;
 mod history;
 mod leases;
 mod log;
@@ -28,8 +29,8 @@ use futures::channel::oneshot;
 use futures::future::{Shared, select};
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::clients::ClientIdentity;
-use stripefold_protocol::{CacheId, ClientId, Error, ShardId};
+use stripefold_protocol::clients::{ClientIdentity, FenceReason};
+use stripefold_protocol::{CacheId, ClientId, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
@@ -65,8 +66,7 @@ pub(crate) struct Metadata {
     materializations: previews::Materializations,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
-    /// Set once a shard has lost changes that this client has seen, or has evicted it.
-    fatal_error: OnceLock<Error>,
+    fence: OnceLock<FenceReason>,
     pub pins_outdated: Notify,
     /// The start times of the running mutations that remove a name, in ascending order.
     pub removal_times: Mutex<Vec<Instant>>,
@@ -131,7 +131,7 @@ impl Metadata {
             materializations: Default::default(),
             walks: Walks::default(),
             quotas: Default::default(),
-            fatal_error: OnceLock::new(),
+            fence: OnceLock::new(),
             pins_outdated: Notify::new(),
             removal_times: Mutex::default(),
             restoration: Mutex::new(()),
@@ -243,7 +243,9 @@ impl Metadata {
                     CacheRequest::MaintainWriteLeases => {
                         metadata.maintain_write_leases(shard).await
                     }
-                    CacheRequest::SendLog(request) => metadata.send_batch(*request).await,
+                    CacheRequest::SendLog(request, preconditions) => {
+                        metadata.send_batch(*request, preconditions).await
+                    }
                     CacheRequest::ReserveInodeNumbers => {
                         metadata.reserve_inode_numbers(shard).await
                     }

@@ -99,12 +99,7 @@ impl Metadata {
             result = self.retry_mutation(session, operation, deadline).await;
         }
         record_mutation(false);
-        match result {
-            Err(error @ Error::Unavailable(_)) => {
-                self.report_loss(shard, operation).and(Err(error))
-            }
-            result => result,
-        }
+        result
     }
 
     /// Waits for the logged operations in other shards that have to precede `operation`.
@@ -131,17 +126,6 @@ impl Metadata {
         self.wait_for_marks(&marks).await
     }
 
-    /// Fails if `operation` adds a name, which can announce the completion of lost changes.
-    fn report_loss(&self, shard: ShardId, operation: &Operation) -> Result<()> {
-        match list_changed_names(shard, operation) {
-            [source, Some((_, directory, _))] => {
-                let source_directory = source.map_or(directory, |(_, directory, _)| directory);
-                self.cache_context.losses.report_loss(&[source_directory, directory])
-            }
-            _ => Ok(()),
-        }
-    }
-
     async fn retry_mutation(
         self: &Arc<Self>,
         session: &Arc<Session>,
@@ -151,7 +135,6 @@ impl Metadata {
         let mut backoff = Backoff::FOREGROUND;
         loop {
             self.verify_session(session, deadline).await?;
-            self.report_loss(session.get_handle().shard, operation)?;
             match self.send_mutation(session, operation, deadline).await {
                 Err(Error::Conflict)
                     if !matches!(operation, Operation::Compact { .. })

@@ -28,7 +28,7 @@ impl Metadata {
     where
         R: Request<Response = Versioned<T>>,
     {
-        self.check_no_fatal_error()?;
+        self.check_not_fenced()?;
         let (deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
         let result = self.cluster.call_leader(shard, request, deadline).await;
         // A refusal has no index that would show a rollback.
@@ -146,6 +146,9 @@ impl Metadata {
 
     /// Like `get_inode`, but always asks the shard.
     pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
+        if let Some(directory) = self.fetch_directory_if_fenced(inode).await? {
+            return Ok(directory);
+        }
         let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode]).await?;
         inodes.pop().ok_or(Errno::Stale.into())
     }

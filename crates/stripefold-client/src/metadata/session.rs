@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
     CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
 };
@@ -263,12 +264,12 @@ impl Metadata {
         if self.is_stopped() {
             return Err(Error::Unavailable("the client is shut down".into()));
         }
-        self.check_no_fatal_error()?;
+        self.check_not_fenced()?;
         let (request_time, seen_index) = (self.get_runtime().now(), self.get_seen_index(shard));
         let request = OpenSession { shard, client: self.identity.lock().clone() };
         let result = self.cluster.call_leader(shard, &request, deadline).await;
         if let Err(Error::Evicted) = result {
-            self.set_fatal_error(Error::Evicted);
+            self.fence_client(FenceReason::Eviction);
         }
         let terms = result?;
         let _permit = self.session_gate.read().await;
@@ -350,9 +351,13 @@ impl Metadata {
                 && idle_time > session.terms.session_timeout
         };
         if let Some(session) = self.end_session(shard, is_idle) {
-            let (metadata, deadline) = (self.clone(), self.create_deadline());
-            self.spawn_background(async move { metadata.close_session(session, deadline).await });
+            self.start_closing_session(session);
         }
+    }
+
+    pub(super) fn start_closing_session(self: &Arc<Self>, session: SessionHandle) {
+        let (metadata, deadline) = (self.clone(), self.create_deadline());
+        self.spawn_background(async move { metadata.close_session(session, deadline).await });
     }
 
     /// Stops the client and closes its sessions, so that no other client waits for its leases.

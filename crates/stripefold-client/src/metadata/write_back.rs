@@ -6,7 +6,7 @@ use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, Rename
 use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
 
 use super::Metadata;
-use crate::cache::{DeferredCreate, Partition, ShardCache};
+use crate::cache::{Partition, ShardCache};
 
 impl Metadata {
     pub fn is_write_back_enabled(&self) -> bool {
@@ -20,9 +20,7 @@ impl Metadata {
             let has_lease = cache.has_lease(LeaseKey::Exclusive(directory));
             has_lease && (!is_excluding || cache.has_owned_trees())
         });
-        has_lease
-            && self.list_preceding_marks(shard).is_empty()
-            && !self.cache_context.losses.has_loss(directory)
+        has_lease && self.list_preceding_marks(shard).is_empty() && self.find_fence().is_none()
     }
 
     /// Creates anything but a directory. `is_excluding` if the caller relies on being the only creator.
@@ -32,7 +30,7 @@ impl Metadata {
         name: &Name,
         inode: &NewInode,
         is_excluding: bool,
-    ) -> Option<(Arc<Inode>, Option<Arc<DeferredCreate>>)> {
+    ) -> Option<Arc<Inode>> {
         let partition = self.locate_name(directory, name);
         let can_log = inode.kind != FileKind::Directory
             && inode.validate().is_ok()

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
 use stripefold_protocol::clients::*;
 use stripefold_protocol::metadata::LeaseKey;
-use stripefold_protocol::{Error, InodeId, Name, Result, SessionId};
+use stripefold_protocol::{ClientId, Error, InodeId, Name, Result, SessionId};
 
 use super::Leader;
+use crate::state::find_covering_directory;
 
 const MAX_CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLED_DIRECTORY_COUNT: usize = 65_536;
@@ -54,7 +56,27 @@ impl LoadSamples {
     }
 }
 
+/// The latest report of each fenced client, with its expiry time.
+pub type FenceReports = BTreeMap<ClientId, (Instant, ReportFence)>;
+
 impl Leader {
+    pub fn record_fence(&self, report: ReportFence) -> Result<()> {
+        report.client.check_lengths()?;
+        let term = self.cluster.get_settings().get_effective_lease_term();
+        let (mut reports, now) = (self.fence_reports.lock(), self.runtime.now());
+        reports.retain(|id, (expiry_time, _)| *id != report.client.id && now < *expiry_time);
+        if reports.len() < MAX_ROW_COUNT {
+            reports.insert(report.client.id, (now + term, report));
+        }
+        Ok(())
+    }
+
+    pub fn list_fenced_clients(&self) -> Vec<ReportFence> {
+        let (reports, now) = (self.fence_reports.lock(), self.runtime.now());
+        let current = reports.values().filter(|(expiry_time, _)| now < *expiry_time);
+        current.map(|(_, report)| report.clone()).collect()
+    }
+
     pub async fn list_sessions(&self, after: SessionId) -> Result<Vec<SessionReport>> {
         self.confirm_leadership().await?;
         let mut timers = self.timers.lock();
@@ -77,13 +99,16 @@ impl Leader {
         }))
     }
 
-    pub async fn list_blockers(&self, inode: InodeId) -> Result<Vec<Blocker>> {
-        self.confirm_leadership().await?;
+    pub async fn list_blockers(self: &Arc<Self>, inode: InodeId) -> Result<Vec<Blocker>> {
+        // A moved file stays under the lease of its first directory, which need not be on its path.
+        let file = self.query(move |reader| reader.read_inode(inode)).await?.value;
+        let moved_file = file.as_ref().filter(|file| file.is_relinked);
+        let directory = moved_file.and_then(find_covering_directory).unwrap_or(inode);
         let waiters = self.lock_queues.lock().list_waiters(inode);
         let mut timers = self.timers.lock();
         Ok(self.read(|reader| {
             let (state, now) = (reader.state, self.runtime.now());
-            let mut rows = reader.list_blockers(inode);
+            let mut rows = reader.list_blockers(inode, directory);
             for key in [LeaseKey::Contents(inode), LeaseKey::Attributes(inode)] {
                 for (id, revocation) in state.leases.list_key_revocations(key, Default::default()) {
                     if timers.is_revocation_incomplete(state, id, revocation, now) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{ApplyLog, LogReply};
+use stripefold_protocol::metadata::{ApplyLog, Effects, LeaseKey, LogReply, ReplayLog};
 use stripefold_protocol::{Error, Result};
 
 use super::Leader;
@@ -10,6 +10,24 @@ use super::early_replies::preview_log;
 use crate::state::{Command, Reply};
 
 impl Leader {
+    pub async fn replay_log(self: &Arc<Self>, owner: u64, request: ReplayLog) -> Result<Effects> {
+        let ReplayLog { ref log, cache, ref preconditions } = request;
+        if log.mutation.is_some() || preconditions.len() != log.operations.len() {
+            return Err(Error::Invalid(
+                "a replay needs one item of preconditions per operation, and no mutation".into(),
+            ));
+        }
+        let output = self.propose_after(log.observed_time, Command::ReplayLog { owner, request });
+        let Reply::Log(report, _) = output.await?.reply else { return Err(Error::Busy) };
+        // From the report, because an earlier attempt can have applied the operations.
+        let name_keys = report.entries.iter().map(|change| LeaseKey::Contents(change.directory));
+        let inode_keys = report.inodes.iter().flat_map(|inode| {
+            inode.get_lease_key().into_iter().chain([LeaseKey::Contents(inode.id)])
+        });
+        self.wait_for_revocations(&Vec::from_iter(name_keys.chain(inode_keys)), cache).await?;
+        Ok(report)
+    }
+
     pub async fn apply_log(
         self: &Arc<Self>,
         owner: u64,

@@ -113,6 +113,7 @@ pub struct Leader {
     /// Also signals the end of a recall.
     entry_unlocked: Notify,
     lock_queues: Mutex<LockQueues>,
+    fence_reports: Mutex<clients::FenceReports>,
     pub load_samples: clients::LoadSamples,
     name_search_lock: tokio::sync::Mutex<()>,
 }
@@ -157,6 +158,7 @@ impl Leader {
             recalls: Mutex::default(),
             entry_unlocked: Notify::new(),
             lock_queues: Mutex::default(),
+            fence_reports: Mutex::default(),
             load_samples: Default::default(),
             name_search_lock: Default::default(),
         });

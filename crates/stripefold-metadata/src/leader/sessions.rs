@@ -447,13 +447,18 @@ impl Leader {
             if timer.is_expired || silence > timeout {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
-                commands.push(Command::CloseSession { session });
+                commands.push(match self.cluster.get_map().is_version_active(3) {
+                    true => Command::ExpireSession(session),
+                    false => Command::CloseSession { session },
+                });
             } else if !timer.is_lapsed && silence > timer.lease_term {
                 timer.is_lapsed = true;
                 timer.lapse_count += 1;
                 commands.push(Command::SetLapsed { session, is_lapsed: true });
             }
         }
+        commands
+            .extend(state.find_expired_owner().map(|session| Command::CloseSession { session }));
         if !acknowledged.is_empty() {
             acknowledged.truncate(MAX_FORGOTTEN_REVOCATION_COUNT);
             commands.push(Command::ForgetRevocations(acknowledged));

@@ -32,11 +32,16 @@ impl Applier<'_> {
 }
 
 impl Reader<'_> {
-    /// The blockers of `inode` that are replicated.
-    pub fn list_blockers(&self, inode: InodeId) -> Vec<(SessionId, BlockerKind)> {
+    /// The blockers of `inode` that are replicated. The write lease of `directory` covers it.
+    pub fn list_blockers(
+        &self,
+        inode: InodeId,
+        directory: InodeId,
+    ) -> Vec<(SessionId, BlockerKind)> {
         let owner =
-            self.find_tree_owner(inode).map(|owner| (owner.session, BlockerKind::OwnedTree));
-        let writer = self.find_exclusive_holder(inode).map(|(id, _)| (id, BlockerKind::WriteLease));
+            self.find_tree_owner(directory).map(|owner| (owner.session, BlockerKind::OwnedTree));
+        let writer =
+            self.find_exclusive_holder(directory).map(|(id, _)| (id, BlockerKind::WriteLease));
         owner.into_iter().chain(writer).chain(self.state.list_lock_blockers(inode)).collect()
     }
 

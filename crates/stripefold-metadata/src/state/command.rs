@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{
-    ApplyLog, Effects, FileAccess, Grant, LeaseKey, LockGrant, Mutate, Revocation,
+    ApplyLog, Effects, FileAccess, Grant, LeaseKey, LockGrant, Mutate, ReplayLog, Revocation,
 };
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
@@ -107,6 +107,12 @@ pub enum Command {
     /// The number of a snapshot, and the index of the charge that all shards have applied.
     ConfirmSnapshotCharge(u64, u64),
     ChargeHolds(super::ImageCharge),
+    /// Like `CloseSession`, but the client can still replay its operation log.
+    ExpireSession(SessionId),
+    ReplayLog {
+        owner: u64,
+        request: ReplayLog,
+    },
     EvictClient(stripefold_protocol::ClientId),
     ChangeBackup(u64, super::BackupChange),
     Rewrite(u64, super::RewriteChange),

@@ -21,6 +21,7 @@ stripefold_golden::define_golden_tests!(
     garbage_stripe: Stripe,
     hidden_extents: ExtentRange,
     session: (SessionId, Session),
+    expired_log: (SessionId, replay::ExpiredLog),
     session_client: (SessionId, ClientIdentity),
     lease: ((LeaseKey, SessionId), leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),

@@ -68,6 +68,7 @@ pub enum Prefix {
     Copies = 135,
     SessionClients = 190,
     EvictedClients = 191,
+    ExpiredLogs = 221,
     Backups = 180,
     BackupStripes = 181,
     Recovery = 182,

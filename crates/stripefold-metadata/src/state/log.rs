@@ -6,18 +6,30 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ApplyLog, Effects, EntryChange, LeaseKey, LoggedChange, LoggedOperation, ReservedFile,
 };
-use stripefold_protocol::{CacheId, Errno, Error, InodeId, Name, Result, SessionId};
+use stripefold_protocol::{CacheId, Errno, Error, InodeId, Name, Result, SessionId, Timestamp};
 
 use super::directories::{NameState, PartitionStatus, is_directory};
 use super::{Applier, Reader, Reply, collect_reads, separate_fatal_error};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct LogState {
-    epoch: u64,
+    pub epoch: u64,
     /// The position of the next operation.
     next_position: u64,
-    /// That operation was refused, so no later one of this epoch is applied.
-    is_refused: bool,
+    /// Only a replay applies further operations of this epoch.
+    pub is_refused: bool,
+}
+
+impl LogState {
+    /// Fails if `request` is from an earlier epoch or leaves a gap.
+    pub fn admit_request(&mut self, &ApplyLog { epoch, start, .. }: &ApplyLog) -> Result<()> {
+        if epoch > self.epoch {
+            *self = Self { epoch, next_position: start, is_refused: false };
+        }
+        (epoch == self.epoch && start <= self.next_position)
+            .then_some(())
+            .ok_or(Errno::Stale.into())
+    }
 }
 
 impl Applier<'_> {
@@ -27,69 +39,66 @@ impl Applier<'_> {
         is_disk_full: bool,
         request: ApplyLog,
     ) -> Result<Reply> {
-        let ApplyLog { session: handle, epoch, start, operations, report_start, .. } = request;
-        let mut session = self.state.authorize_session(handle.id, owner)?;
-        let log = &mut session.log;
-        if epoch > log.epoch {
-            *log = LogState { epoch, next_position: start, is_refused: false };
-        }
-        if epoch < log.epoch || start > log.next_position {
+        let id = request.session.id;
+        let mut session = self.state.authorize_session(id, owner)?;
+        session.log.admit_request(&request)?;
+        if session.log.is_refused {
             return Err(Errno::Stale.into());
         }
-        let time = self.time;
-        for operation in operations.iter().skip((log.next_position - start) as usize) {
-            if log.is_refused {
-                break;
+        let result = self.apply_new_operations(&mut session.log, &request, |applier, index| {
+            let operation = &request.operations[index];
+            for directory in applier.get_reader().list_logged_directories(operation)? {
+                applier.cache = applier.get_reader().find_writer(directory, id, operation)?;
             }
-            let result = separate_fatal_error(self.apply_logged_operation(handle.id, operation))?;
-            // The reply need not wait for revocations, since no other cache holds these leases.
-            self.lease_keys.clear();
-            self.effects = Effects::default();
-            (self.time, self.entry_time) = (time, time);
-            match result {
-                Ok(()) => log.next_position = log.next_position.saturating_add(1),
-                // A transaction of this client has been answered before it has unlocked its names.
-                Err(Error::Conflict) => break,
-                Err(_) => log.is_refused = true,
-            }
-        }
-        let (is_applied, is_refused) =
-            (log.next_position - start >= operations.len() as u64, log.is_refused);
-        self.state.sessions.insert(self.store, handle.id, session);
-        if !is_applied {
-            return Err(if is_refused { Errno::Stale.into() } else { Error::Busy });
-        }
-        let mutation = request.mutation.map(|request| self.mutate(owner, is_disk_full, request));
+            applier.apply_logged_operation(operation, operation.time)
+        })?;
+        session.log.is_refused = result == Err(Errno::Stale.into());
+        self.state.sessions.insert(self.store, id, session);
+        result?;
+        let ApplyLog { start, operations, report_start, mutation, .. } = request;
+        let mutation = mutation.map(|request| self.mutate(owner, is_disk_full, request));
         let progress = mutation.map(separate_fatal_error).transpose()?;
         let reported = operations.get(report_start.saturating_sub(start) as usize..);
         Ok(Reply::Log(self.get_reader().report_operations(reported.unwrap_or_default())?, progress))
     }
 
-    fn apply_logged_operation(
+    /// Calls `apply` with the index of each operation that `log` lacks. The inner result is `Busy` if
+    /// one has to wait, and `Stale` if one is refused.
+    pub(super) fn apply_new_operations(
         &mut self,
-        session: SessionId,
-        operation: &LoggedOperation,
-    ) -> Result<()> {
-        let LoggedOperation { grant_index, time, inode: id, change } = operation.clone();
-        let is_create = matches!(change, LoggedChange::Create { .. });
-        self.entry_time = time.min(self.time);
-        self.time = self.entry_time;
-        let mut directories: Vec<_> =
-            operation.list_names().map(|(directory, _)| directory).collect();
-        for id in operation.list_inodes().filter(|_| !is_create) {
-            let inode = self.get_reader().get_inode(id)?.inode;
-            directories.push(inode.get_lease_key().ok_or(Errno::Stale)?.get_directory());
-            // A concurrent mutation must not make the ctime go back.
-            self.time = self.time.max(inode.ctime);
+        log: &mut LogState,
+        request: &ApplyLog,
+        apply: impl Fn(&mut Self, usize) -> Result<()>,
+    ) -> Result<Result<()>> {
+        let time = self.time;
+        for index in (log.next_position - request.start) as usize..request.operations.len() {
+            let result = separate_fatal_error(apply(self, index))?;
+            // No other cache has a lease to wait for, except in a replay, whose leader finds the keys.
+            self.lease_keys.clear();
+            self.effects = Effects::default();
+            (self.time, self.entry_time) = (time, time);
+            match result {
+                Ok(()) => log.next_position = log.next_position.saturating_add(1),
+                // A transaction can be answered before it has unlocked its names.
+                Err(Error::Conflict) => return Ok(Err(Error::Busy)),
+                Err(_) => return Ok(Err(Errno::Stale.into())),
+            }
         }
-        for directory in directories {
-            let find_writer = |key| self.get_reader().find_writer(key, session, grant_index);
-            self.cache = match find_writer(LeaseKey::Exclusive(directory)) {
-                Err(_) if matches!(change, LoggedChange::Remove { .. }) => {
-                    find_writer(LeaseKey::for_removal(directory, id))?
-                }
-                result => result?,
-            };
+        Ok(Ok(()))
+    }
+
+    /// `entry_time` dates the change of its directories.
+    pub(super) fn apply_logged_operation(
+        &mut self,
+        operation: &LoggedOperation,
+        entry_time: Timestamp,
+    ) -> Result<()> {
+        let LoggedOperation { time, inode: id, change, .. } = operation.clone();
+        let (time, entry_time) = (time.min(self.time), entry_time.min(self.time));
+        (self.time, self.entry_time) = (time, entry_time);
+        for id in list_existing_inodes(operation) {
+            // A concurrent mutation must not make the ctime go back.
+            self.time = self.time.max(self.get_reader().get_inode(id)?.inode.ctime);
         }
         match change {
             LoggedChange::Create { directory, name, inode } => {
@@ -97,6 +106,7 @@ impl Applier<'_> {
                 let (state, mut inode) = self.prepare_reserved_file(file)?;
                 // The client knows the empty file by this version.
                 inode.data_version = 0;
+                self.entry_time = entry_time;
                 let entry = self.insert_inode(inode);
                 self.write_name(state, Some(entry), false)
             }
@@ -105,7 +115,7 @@ impl Applier<'_> {
             }
             LoggedChange::SetAttributes(attributes) => {
                 let mut record = self.get_reader().get_inode(id)?;
-                attributes.with_time(self.entry_time, false).apply_to(&mut record.inode);
+                attributes.with_time(time, false).apply_to(&mut record.inode);
                 self.update_inode(record);
                 Ok(())
             }
@@ -146,7 +156,26 @@ impl Applier<'_> {
     }
 }
 
+pub(super) fn list_existing_inodes(operation: &LoggedOperation) -> impl Iterator<Item = InodeId> {
+    operation.list_inodes().filter(|_| !matches!(operation.change, LoggedChange::Create { .. }))
+}
+
 impl Reader<'_> {
+    /// The directories whose write leases `operation` needs.
+    pub(super) fn list_logged_directories(
+        &self,
+        operation: &LoggedOperation,
+    ) -> Result<Vec<InodeId>> {
+        let covering_directories = list_existing_inodes(operation).map(|id| {
+            Ok(self.get_inode(id)?.inode.get_lease_key().ok_or(Errno::Stale)?.get_directory())
+        });
+        operation
+            .list_names()
+            .map(|(directory, _)| Ok(directory))
+            .chain(covering_directories)
+            .collect()
+    }
+
     /// Fails unless the name refers to the `expected` inode.
     fn read_logged_name(
         &self,
@@ -159,20 +188,27 @@ impl Reader<'_> {
         is_expected.then_some(state).ok_or(Errno::Stale.into())
     }
 
-    /// The cache for which `session` has held the write lease `key` since `grant_index`.
-    fn find_writer(&self, key: LeaseKey, session: SessionId, grant_index: u64) -> Result<CacheId> {
-        // A delayed request can have acquired the lease again after its end.
-        let start_index = self.state.leases.find_start_index(key, session);
-        match self.find_write_holder(key) {
-            Some((holder, cache)) if holder == session && start_index <= Some(grant_index) => {
-                Ok(cache)
-            }
-            _ => Err(Errno::Stale.into()),
-        }
+    /// The cache for which `session` has held the write lease of `directory` since `operation`.
+    pub(super) fn find_writer(
+        &self,
+        directory: InodeId,
+        session: SessionId,
+        operation: &LoggedOperation,
+    ) -> Result<CacheId> {
+        let removal_key = matches!(operation.change, LoggedChange::Remove { .. })
+            .then(|| LeaseKey::for_removal(directory, operation.inode));
+        let cache =
+            [LeaseKey::Exclusive(directory)].into_iter().chain(removal_key).find_map(|key| {
+                // A delayed request can have acquired the lease again after its end.
+                let start_index = self.state.leases.find_start_index(key, session);
+                let (holder, cache) = self.find_write_holder(key)?;
+                (holder == session && start_index <= Some(operation.grant_index)).then_some(cache)
+            });
+        cache.ok_or(Errno::Stale.into())
     }
 
     /// Reads instead of recording effects, because any of several requests can apply an operation.
-    fn report_operations(&self, operations: &[LoggedOperation]) -> Result<Effects> {
+    pub(super) fn report_operations(&self, operations: &[LoggedOperation]) -> Result<Effects> {
         let mut report = Effects::default();
         let mut ids: BTreeSet<_> =
             operations.iter().flat_map(LoggedOperation::list_inodes).collect();

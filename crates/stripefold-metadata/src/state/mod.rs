@@ -31,6 +31,7 @@ mod queries;
 mod reference_scan;
 mod removal;
 pub mod repair;
+mod replay;
 mod rewrite;
 mod sessions;
 mod shared_extents;
@@ -134,6 +135,7 @@ pub struct ShardState {
     pub sessions: Table<SessionId, Session>,
     /// Separate from `sessions`, whose rows each mutation rewrites.
     pub session_clients: Table<SessionId, ClientIdentity>,
+    expired_logs: Table<SessionId, replay::ExpiredLog>,
     /// The log index of each eviction.
     evicted_clients: Table<ClientId, u64>,
     /// The committed stripe sequences at or above their session's watermark. Refusing a second
@@ -144,7 +146,7 @@ pub struct ShardState {
     pub leases: Leases,
     lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
     pub owned_trees: Table<InodeId, ownership::Owner>,
-    /// The root of the tree for each write lease that its owner holds, or held when its session ended.
+    /// The root of the tree for each write lease that its owner holds.
     pub owned_leases: Table<InodeId, InodeId>,
     fences: Table<InodeId, removal::Fence>,
     pins: Table<(InodeId, SessionId), ()>,
@@ -216,6 +218,7 @@ impl ShardState {
             header,
             sessions,
             session_clients,
+            expired_logs,
             evicted_clients,
             recent_stripes,
             miscounted_stripe_count,
@@ -246,6 +249,7 @@ impl ShardState {
         }
         sessions.observe_change(key, value)?;
         session_clients.observe_change(key, value)?;
+        expired_logs.observe_change(key, value)?;
         evicted_clients.observe_change(key, value)?;
         recent_stripes.observe_change(key, value)?;
         miscounted_stripe_count.observe_change(key, value)?;
@@ -314,6 +318,7 @@ impl StateMachine for ShardState {
                 .unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
             session_clients: Table::load(Prefix::SessionClients, store)?,
+            expired_logs: Table::load(Prefix::ExpiredLogs, store)?,
             evicted_clients: Table::load(Prefix::EvictedClients, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
@@ -406,6 +411,8 @@ impl<'a> Applier<'a> {
             }
             Command::EvictClient(client) => self.evict_client(client),
             Command::CloseSession { session } => self.close_session(session)?,
+            Command::ExpireSession(session) => self.expire_session(session)?,
+            Command::ReplayLog { owner, request } => return self.replay_log(owner, request),
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
             Command::GrantLeases { session, cache, keys } => {
                 return self.grant_leases(session, cache, keys).map(Reply::Grants);

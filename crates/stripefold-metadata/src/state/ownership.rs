@@ -1,20 +1,29 @@
-//! Owned trees, whose write leases do not time out. Their owner can therefore log the calls that
-//! exclude others: while it is silent, other clients are refused instead of served.
+//! Owned trees, whose write leases last as long as the session. Their owner can therefore log the calls
+//! that exclude others: while it is silent, other clients are refused instead of served.
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::OwnershipChange;
 use stripefold_protocol::{CacheId, Errno, FileKind, InodeId, Result, SessionId};
 
 use super::cycle_checks::MAX_DIRECTORY_DEPTH;
-use super::{Applier, Reader};
+use super::{Applier, Reader, ShardState};
 
-/// Bounds the memory that the trees of dead owners take.
 const MAX_OWNED_TREE_COUNT: usize = 65_536;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Owner {
-    pub(super) session: SessionId,
+    pub session: SessionId,
     cache: CacheId,
+}
+
+impl ShardState {
+    /// An owner whose session release 0.2.0 has closed without removing its trees.
+    pub fn find_expired_owner(&self) -> Option<SessionId> {
+        self.owned_trees
+            .values()
+            .map(|owner| owner.session)
+            .find(|id| !self.sessions.contains_key(id))
+    }
 }
 
 impl Reader<'_> {
@@ -79,9 +88,7 @@ impl Applier<'_> {
         let is_permitted = match change {
             OwnershipChange::Own | OwnershipChange::Release => other_owner.is_none(),
             OwnershipChange::TakeOver => other_owner.is_none() || is_root,
-            OwnershipChange::Reclaim(previous) => {
-                is_root && other_owner.is_none_or(|owner| owner == previous)
-            }
+            OwnershipChange::Reclaim(_) => false,
         };
         if !is_permitted {
             return Err(Errno::Busy.into());

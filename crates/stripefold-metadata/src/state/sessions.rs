@@ -75,6 +75,9 @@ impl Applier<'_> {
     }
 
     pub(super) fn close_session(&mut self, id: SessionId) -> Result<()> {
+        for root in self.state.owned_trees.find_keys(|_, owner| owner.session == id) {
+            self.remove_tree(root);
+        }
         let Some(session) = self.state.sessions.remove(self.store, id) else { return Ok(()) };
         self.state.session_clients.remove(self.store, id);
         self.delete_results(id, session, u64::MAX);

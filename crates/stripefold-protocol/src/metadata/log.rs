@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttributeChanges, Effects, Mutate, NewInode, SessionHandle};
 use crate::acknowledgement::Ticket;
-use crate::{InodeId, Name, Result, Role, Timestamp, define_request};
+use crate::{CacheId, InodeId, Name, Result, Role, Timestamp, define_request};
 
 /// The limit of operations that a client has not seen applied, per shard.
 pub const MAX_LOG_LENGTH: usize = 512;
@@ -12,12 +12,12 @@ pub const MAX_LOG_LENGTH: usize = 512;
 /// Applies those of `operations` that are new, and then `mutation`, in one log entry.
 ///
 /// Each request repeats all operations that its client has not seen applied, so requests can overtake
-/// each other. An operation whose lease has ended is refused, and so is the rest of its epoch. The
-/// request then fails with `Stale`, and it does not execute `mutation`.
+/// each other. An operation whose lease has ended is refused, and ends the epoch. Its requests
+/// then fail with `Stale` and do not execute `mutation`, and the client sends [`ReplayLog`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ApplyLog {
     pub session: SessionHandle,
-    /// Counts from 1. The client raises it when it gives operations up, which fences them.
+    /// Counts from 1. The client raises it after a replay, which fences its earlier requests.
     pub epoch: u64,
     /// The position of the first operation.
     pub start: u64,
@@ -30,6 +30,22 @@ pub struct ApplyLog {
     pub ticket: Option<Ticket>,
 }
 define_request!(250, ApplyLog => LogReply, Role::ANY);
+
+/// Ends the epoch of `log`, and applies its new operations although their leases or their session
+/// have ended. Returns [`LogReply::report`]. Fails for good, with `Stale`, at the first operation whose
+/// names or inodes another client has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplayLog {
+    /// Without a mutation.
+    pub log: ApplyLog,
+    pub cache: CacheId,
+    /// One item per operation.
+    pub preconditions: Vec<Preconditions>,
+}
+define_request!(1080, ReplayLog => Effects, Role::ANY);
+
+/// The inodes on which an operation depends, each with the ctime that the client knew before it.
+pub type Preconditions = [Option<(InodeId, Timestamp)>; 2];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogReply {

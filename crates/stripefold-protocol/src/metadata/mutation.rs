@@ -162,7 +162,7 @@ pub enum OwnershipChange {
     Release,
     /// Replaces any owner of the directory. The write leases of that owner can then time out.
     TakeOver,
-    /// Replaces this expired session of the same client.
+    /// Mounts of release 0.2.0 send it after their session has expired. It is refused.
     Reclaim(SessionId),
 }
 

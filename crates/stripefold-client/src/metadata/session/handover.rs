@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::SessionTerms;
 use stripefold_protocol::{CacheId, ClientId, InodeId, Result, ShardId, Timestamp};
 use tokio::sync::OwnedRwLockWriteGuard;
 
 use super::{Sequences, Session, SessionState};
-use crate::cache::{SavedCache, SavedLosses};
+use crate::cache::SavedCache;
 use crate::metadata::Metadata;
 use crate::page_cache::KernelFile;
 
@@ -28,6 +29,19 @@ pub(crate) struct SavedMetadata {
     latest_time: Timestamp,
     losses: SavedLosses,
     kernel_files: Vec<(InodeId, KernelFile)>,
+}
+
+/// The lost changes that a process of release 0.2.0, which has no fence, has yet to report.
+#[derive(Default, Serialize, Deserialize)]
+struct SavedLosses {
+    records: LossRecords,
+    create_ids: Vec<InodeId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LossRecords {
+    is_unreported: bool,
+    ids: Vec<InodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +102,7 @@ impl Session {
 
 impl Metadata {
     pub async fn pause_mutations(&self) -> Result<MutationPause> {
-        self.check_no_fatal_error()?;
+        self.check_restartable()?;
         let _session_gate = self.session_gate.clone().write_owned().await;
         let sessions =
             self.iterate_sessions().inspect(|session| session.state.lock().is_paused = true);
@@ -110,14 +124,20 @@ impl Metadata {
                 && mutations.pending.is_empty()
                 && mutations.logged_watermark >= mutations.abandoned_end
         };
-        let cache = self.iterate_sessions().all(is_settled).then(|| self.get_cache_id());
-        let client = self.identity.lock().id;
+        // A restart ends a fence, and the shards refuse the id of an evicted client.
+        let (client, cache) = match self.find_fence() {
+            Some(_) => (ClientId(self.get_runtime().generate_u64()), None),
+            None => {
+                let cache = self.iterate_sessions().all(is_settled).then(|| self.get_cache_id());
+                (self.identity.lock().id, cache)
+            }
+        };
         SavedMetadata {
             client,
             cache,
             shards: shards.collect(),
             latest_time: self.clock.get_latest_time(),
-            losses: self.cache_context.losses.save_state(),
+            losses: SavedLosses::default(),
             kernel_files: self.page_cache.save_state(),
         }
     }
@@ -126,7 +146,6 @@ impl Metadata {
         self.identity.lock().id = saved.client;
         saved.cache.inspect(|cache| self.cache_id.store(cache.0, Ordering::SeqCst));
         self.clock.observe_time(saved.latest_time);
-        self.cache_context.losses.restore_state(saved.losses);
         self.page_cache.restore_state(saved.kernel_files);
         for SavedShard { id, seen_index, session, cache: saved_cache } in saved.shards {
             self.observe_index(id, seen_index);
@@ -143,6 +162,9 @@ impl Metadata {
                 *slot.current.lock() = session;
             });
             handle.into_iter().for_each(|handle| self.start_renewing(handle));
+        }
+        if saved.losses.records.is_unreported {
+            self.fence_client(FenceReason::LostChanges);
         }
     }
 

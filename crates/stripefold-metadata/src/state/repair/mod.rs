@@ -23,6 +23,7 @@ use super::{GarbageQueue, Header, KeyChanges};
 const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::Sessions,
     Prefix::SessionClients,
+    Prefix::ExpiredLogs,
     Prefix::MutationResult,
     Prefix::RecentStripes,
     Prefix::Leases,

@@ -1,0 +1,76 @@
+//! A client whose programs have seen a state that the cluster does not have refuses all further
+//! calls, so that none of them saves or publishes a result.
+
+use std::sync::Arc;
+
+use stripefold_protocol::clients::{FenceReason, ReportFence};
+use stripefold_protocol::metadata::GetInodes;
+use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
+
+use super::Metadata;
+use crate::cache::ShardCache;
+
+const REPORTS_PER_TERM: u32 = 4;
+
+impl Metadata {
+    pub fn find_fence(&self) -> Option<FenceReason> {
+        self.fence.get().copied()
+    }
+
+    pub fn check_not_fenced(&self) -> Result<()> {
+        match self.find_fence() {
+            None => Ok(()),
+            Some(FenceReason::Eviction) => Err(Error::Evicted),
+            Some(reason) => Err(Error::Unavailable(format!("the mount is fenced: {reason}"))),
+        }
+    }
+
+    /// Fails if the inode numbers that the kernel holds can name other files.
+    pub(super) fn check_restartable(&self) -> Result<()> {
+        match self.find_fence() {
+            Some(FenceReason::Rollback { .. }) => self.check_not_fenced(),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn fence_client(self: &Arc<Self>, reason: FenceReason) {
+        if self.fence.set(reason).is_err() {
+            return;
+        }
+        tracing::error!("the mount is fenced: {reason}");
+        for shard in self.iterate_shards() {
+            self.access_cache(shard.id, ShardCache::discard_log);
+            // After a rollback, the id can belong to a session of another client.
+            if let Some(session) = self.end_session(shard.id, |_, _| true)
+                && self.check_restartable().is_ok()
+            {
+                self.start_closing_session(session);
+            }
+        }
+        self.spawn_background(self.clone().report_fence(reason));
+    }
+
+    async fn report_fence(self: Arc<Self>, reason: FenceReason) {
+        let report = ReportFence { client: self.identity.lock().clone(), reason };
+        loop {
+            if self.cluster.get_map().is_version_active(3) {
+                let shard = InodeId::ROOT.get_shard();
+                drop(self.cluster.call_leader(shard, &report, self.create_deadline()).await);
+            }
+            let term = self.cluster.get_settings().get_effective_lease_term();
+            self.get_runtime().sleep(term / REPORTS_PER_TERM).await;
+        }
+    }
+
+    /// Returns `None` unless the client is fenced. It then still shows the attributes of directories,
+    /// because `restart-mount` has to open one.
+    pub async fn fetch_directory_if_fenced(&self, id: InodeId) -> Result<Option<Arc<Inode>>> {
+        let Err(error) = self.check_not_fenced() else { return Ok(None) };
+        self.check_restartable()?;
+        let (shard, deadline) = (id.get_shard(), self.create_deadline());
+        let request = GetInodes { shard, inodes: vec![id], cache: self.get_cache_id() };
+        let mut reply = Box::pin(self.cluster.call_leader(shard, &request, deadline)).await?;
+        let inode = reply.value.pop().flatten().filter(|inode| inode.kind == FileKind::Directory);
+        inode.map(|inode| Some(Arc::new(inode))).ok_or(error)
+    }
+}

@@ -1,0 +1,126 @@
+//! Applies an operation log whose leases or session have ended, unless another client's change conflicts.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{LoggedOperation, Preconditions, ReplayLog};
+use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Timestamp};
+
+use super::log::{LogState, list_existing_inodes};
+use super::{Applier, Reader, Reply};
+
+/// Beyond this count the session that has expired first is forgotten.
+const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
+
+/// What remains of an expired session, so that its replay applies no operation twice (I6).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ExpiredLog {
+    owner: u64,
+    client: ClientId,
+    log: LogState,
+    expiry_index: u64,
+}
+
+impl Reader<'_> {
+    /// The ctime of `id`, or for a split directory the time of the last change in this shard.
+    fn get_change_time(&self, id: InodeId) -> Result<Timestamp> {
+        match self.find_partition(id)?.filter(|partition| !partition.shards.is_empty()) {
+            Some(partition) => Ok(partition.change_time),
+            None => Ok(self.get_inode(id)?.inode.ctime),
+        }
+    }
+
+    /// The log of the live session `id`, as if that expired now.
+    fn describe_live_log(&self, id: SessionId) -> Option<ExpiredLog> {
+        let (session, client) =
+            (self.state.sessions.get(&id)?, self.state.session_clients.get(&id)?);
+        Some(ExpiredLog {
+            owner: session.owner,
+            client: client.id,
+            log: session.log,
+            expiry_index: self.index,
+        })
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn expire_session(&mut self, id: SessionId) -> Result<()> {
+        let (record, logs) =
+            (self.get_reader().describe_live_log(id), &mut self.state.expired_logs);
+        record.inspect(|record| logs.insert(self.store, id, *record));
+        if logs.len() > MAX_EXPIRED_LOG_COUNT
+            && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
+        {
+            logs.remove(self.store, oldest);
+        }
+        self.close_session(id)
+    }
+
+    pub(super) fn replay_log(&mut self, owner: u64, request: ReplayLog) -> Result<Reply> {
+        let ReplayLog { log: request, cache, preconditions } = request;
+        let id = request.session.id;
+        let mut record = (self.get_reader().describe_live_log(id))
+            .or_else(|| self.state.expired_logs.get(&id).copied())
+            .filter(|record| record.owner == owner && id.0 >= self.state.timeline_start)
+            .ok_or(Error::SessionExpired)?;
+        if self.state.evicted_clients.contains_key(&record.client) {
+            return Err(Error::Evicted);
+        }
+        record.log.admit_request(&request)?;
+        // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
+        record.log.is_refused = true;
+        let result = self.apply_new_operations(&mut record.log, &request, |applier, index| {
+            applier.cache = cache;
+            applier.replay_operation(id, &request.operations[index], preconditions[index])
+        })?;
+        if result == Err(Errno::Stale.into()) {
+            // A delayed copy of the request must not succeed after the client has given up.
+            record.log.epoch = u64::MAX;
+        }
+        match self.state.sessions.get(&id).copied() {
+            Some(mut session) => {
+                session.log = record.log;
+                self.state.sessions.insert(self.store, id, session);
+            }
+            None => self.state.expired_logs.insert(self.store, id, record),
+        }
+        result?;
+        Ok(Reply::Log(self.get_reader().report_operations(&request.operations)?, None))
+    }
+
+    fn replay_operation(
+        &mut self,
+        session: SessionId,
+        operation: &LoggedOperation,
+        preconditions: Preconditions,
+    ) -> Result<()> {
+        let reader = self.get_reader();
+        let mut unleased_directories = reader.list_logged_directories(operation)?;
+        unleased_directories.retain(|id| reader.find_writer(*id, session, operation).is_err());
+        if unleased_directories.is_empty() {
+            return self.apply_logged_operation(operation, operation.time);
+        }
+        for directory in unleased_directories {
+            self.state.captures.check_not_frozen(directory)?;
+            self.get_reader().check_no_fence(directory)?;
+            match self.check_no_exclusive_lease(directory, Some(self.cache)) {
+                // The silent owner either returns or loses its session.
+                Err(Error::Posix(Errno::Busy)) => return Err(Error::Conflict),
+                result => result?,
+            }
+        }
+        list_existing_inodes(operation)
+            .try_for_each(|id| self.state.captures.check_not_frozen(id))?;
+        for (id, ctime) in preconditions.into_iter().flatten() {
+            if self.get_reader().get_change_time(id)? > ctime {
+                return Err(Errno::Stale.into());
+            }
+        }
+        // A directory that another client has changed meanwhile must look changed again.
+        let mut entry_time = operation.time;
+        for (directory, _) in operation.list_names() {
+            if self.get_reader().get_change_time(directory)? > operation.time {
+                entry_time = self.time;
+            }
+        }
+        self.apply_logged_operation(operation, entry_time)
+    }
+}

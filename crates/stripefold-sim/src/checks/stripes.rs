@@ -66,13 +66,18 @@ pub async fn audit_fragments(cluster: &SimulatedCluster) -> anyhow::Result<Fragm
         let slots: Vec<_> = stripe.iterate_slots().map(|slot| &group.slots[slot]).collect();
         let holders: BTreeSet<_> = slots.iter().map(|slot| slot.holder).collect();
         assert!(holders.len() == slots.len(), "[redundancy] a node holds two slots of {group:?}");
+        let mut checks = Vec::new();
         for (index, slot) in slots.into_iter().enumerate() {
             let node = &map.nodes[&slot.holder];
             if !slot.is_complete || !node.is_up || silent_nodes.contains(&node.id) {
                 audit.unverified_count += 1;
                 continue;
             }
-            match verify_fragment(cluster, &node.address, stripe, index as u8).await {
+            let check = verify_fragment(cluster, &node.address, stripe, index as u8);
+            checks.push(async move { (index, node, check.await) });
+        }
+        for (index, node, result) in futures::future::join_all(checks).await {
+            match result {
                 Ok(()) => {}
                 Err(error @ (Error::FragmentNotFound | Error::Corrupt(_))) => {
                     let (id, group, name) = (stripe.id, stripe.group, &node.name);

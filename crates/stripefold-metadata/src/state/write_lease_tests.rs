@@ -1,4 +1,4 @@
-//! Write leases that release 0.2.0 has stored.
+//! Write leases and owners that release 0.2.0 has stored.
 
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
@@ -44,4 +44,16 @@ fn stored_removal_lease_stays_in_force_and_no_new_one_is_granted() {
     };
     cluster.apply(SHARD, Command::ApplyLog { owner: OWNER, is_disk_full: false, request });
     assert_eq!(cluster.get_inode(inode).unwrap().link_count, 0);
+}
+
+#[test]
+fn stored_owner_without_a_session_is_found_and_removed() {
+    let (cluster, name) = (&mut TestCluster::new(1, 100), Name::new(b"file").unwrap());
+    store_row(cluster, Prefix::OwnedTrees, InodeId::ROOT, (SessionId(1), CacheId(9)));
+    store_row(cluster, Prefix::OwnedLeases, InodeId::ROOT, InodeId::ROOT);
+    assert_eq!(create_file(cluster, 0, &name), Err(Errno::Busy.into()));
+    let session = cluster.get_reader(SHARD).state.find_expired_owner().unwrap();
+    cluster.apply(SHARD, Command::CloseSession { session });
+    create_file(cluster, 0, &name).unwrap();
+    assert!(cluster.get_reader(SHARD).state.owned_leases.is_empty());
 }

@@ -1,6 +1,6 @@
 //! One mount fills a new directory, and so creates files under an exclusive lease, while other
 //! mounts look up, list, create and remove there. A file whose close succeeds must have been visible
-//! since its create returned, and must be the only such file of its name.
+//! since its create returned, unless that was replayed, and must be the only such file of its name.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{RenameMode, XattrCondition};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result};
 
-use super::{Workload, generate_content, generate_length};
+use super::{Author, Workload, generate_content, generate_length};
 use crate::mount::OpenHandle;
 use crate::{Location, SimulatedMount, create_location};
 
@@ -29,7 +29,9 @@ struct History {
 
 struct CreatedFile {
     inode: InodeId,
+    author: Author,
     create_time: Duration,
+    close_time: Duration,
     /// The content, once the close has succeeded.
     content: Option<Vec<u8>>,
     /// A call that started after `create_time` found no file or another one.
@@ -40,9 +42,11 @@ impl History {
     /// Records that a call from `start` found `inode` at `location`.
     fn record_observation(&mut self, location: &Location, inode: Option<InodeId>, start: Duration) {
         for file in self.files.get_mut(location).into_iter().flatten() {
-            file.is_denied |= file.create_time < start && inode != Some(file.inode);
+            let is_denied = file.create_time < start && inode != Some(file.inode);
+            file.is_denied |= is_denied;
+            let precedes_replay = start <= file.close_time && file.author.has_lost_lease();
             assert!(
-                !file.is_denied || file.content.is_none(),
+                !is_denied || file.content.is_none() || precedes_replay,
                 "[close-to-open] {location:x?} is {inode:x?} from {start:?}, expected {}",
                 file.inode
             );
@@ -61,7 +65,13 @@ impl History {
         }
     }
 
-    fn record_close(&mut self, location: &Location, inode: InodeId, content: Vec<u8>) {
+    fn record_close(
+        &mut self,
+        location: &Location,
+        inode: InodeId,
+        content: Vec<u8>,
+        time: Duration,
+    ) {
         for file in self.files.get_mut(location).into_iter().flatten() {
             assert!(
                 file.content.is_none(),
@@ -69,10 +79,10 @@ impl History {
             );
             if file.inode == inode {
                 assert!(
-                    !file.is_denied,
+                    !file.is_denied || file.author.has_lost_lease(),
                     "[close-to-open] {location:x?} was hidden while it was open"
                 );
-                file.content = Some(content.clone());
+                (file.content, file.close_time) = (Some(content.clone()), time);
             }
         }
     }
@@ -109,6 +119,7 @@ impl Exclusive {
         } else {
             location.clone()
         };
+        let author = Author::new(mount);
         let file = match mount.create_file(&first_location).await {
             Err(Error::Posix(Errno::Exists | Errno::NotFound)) => return Ok(()),
             result => result?,
@@ -122,13 +133,20 @@ impl Exclusive {
             }
         }
         let (inode, create_time) = (file.inode, world.now());
-        let created = CreatedFile { inode, create_time, content: None, is_denied: false };
+        let created = CreatedFile {
+            inode,
+            author,
+            create_time,
+            close_time: Duration::MAX,
+            content: None,
+            is_denied: false,
+        };
         self.history.lock().files.entry(location.clone()).or_default().push(created);
         let length = if world.generate_bool(0.3) { 0 } else { generate_length(world, 12) };
         let content = generate_content(inode.0, length);
         let result = self.use_open_file(mount, &file, location, &content).await;
         file.close().await.and(result)?;
-        self.history.lock().record_close(location, inode, content);
+        self.history.lock().record_close(location, inode, content, world.now());
         Ok(())
     }
 

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
+use stripefold_client::Client;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::{InodeId, Result};
 use stripefold_sim_platform::World;
@@ -121,6 +122,24 @@ pub fn generate_content(seed: u64, length: usize) -> Vec<u8> {
 fn generate_length(world: &World, max_exponent: u32) -> usize {
     let exponent = world.generate_in_range(4..=max_exponent);
     world.generate_in_range(1..=1 << exponent)
+}
+
+/// The state of a mount before a change that it can write back.
+#[derive(Clone)]
+struct Author {
+    client: Client,
+    replay_count: u64,
+}
+
+impl Author {
+    fn new(mount: &SimulatedMount) -> Self {
+        Self { client: mount.client.clone(), replay_count: mount.client.count_replays() }
+    }
+
+    /// True if a write lease has ended since with unconfirmed changes, which others can then miss.
+    fn has_lost_lease(&self) -> bool {
+        self.client.count_replays() > self.replay_count
+    }
 }
 
 /// Objects that pass from writer to writer.

@@ -1,15 +1,17 @@
 //! One mount owns a tree and claims names there, while other mounts claim the same names and take
-//! the tree over when they are refused. Without a takeover a name never has two winners, and even
-//! with one it never has two whose claims are saved.
+//! the tree over when they are refused. While the ownership lasts a name never has two winners, and it
+//! never has two that go on to publish. No tree stays busy after its owner's session.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefold_client::Inspector;
 use stripefold_platform::BoxFuture;
+use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result};
+use stripefold_protocol::{ClientId, Errno, Error, FileKind, InodeId, Result};
 
 use super::Workload;
 use crate::{Location, SimulatedMount, create_location};
@@ -22,56 +24,78 @@ pub(super) struct OwnedTrees {
 #[derive(Default)]
 struct Job {
     tree: InodeId,
+    first_owner: ClientId,
     /// The name that the owner has claimed last. No claimed name is ever removed.
     latest: Option<Location>,
-    /// The inode of each successful claim, and whether an `fsync` has confirmed it.
-    winners: BTreeMap<Location, BTreeMap<InodeId, bool>>,
-    /// The winners that a later lookup has not found.
-    denied_inodes: BTreeSet<InodeId>,
+    /// The directory in which winners publish.
+    output_directory: InodeId,
+    winners: BTreeMap<Location, BTreeMap<InodeId, Winner>>,
     /// A takeover has started.
     is_taken_over: bool,
 }
 
-impl Job {
-    fn record_winner(&mut self, location: &Location, inode: InodeId, is_saved: bool) {
-        let winners = self.winners.entry(location.clone()).or_default();
-        winners.insert(inode, is_saved);
-        let saved_count = winners.values().filter(|is_saved| **is_saved).count();
-        assert!(
-            saved_count <= 1 && (winners.len() == 1 || self.is_taken_over),
-            "[exactly once] {location:x?} has the winners {winners:x?}"
-        );
-        self.check_denials();
-    }
+#[derive(Clone, Copy, Debug)]
+struct Winner {
+    client: ClientId,
+    /// An `fsync` or a `mkdir` has succeeded after the claim.
+    has_published: bool,
+}
 
-    fn check_denials(&self) {
-        for (location, winners) in &self.winners {
-            for (inode, is_saved) in winners {
-                assert!(
-                    !self.denied_inodes.contains(inode) || self.is_taken_over && !is_saved,
-                    "[close-to-open] {location:x?} was not {inode} after its claim had returned"
-                );
-            }
-        }
+async fn find_owner(mount: &SimulatedMount, tree: InodeId) -> Result<Option<ClientId>> {
+    let cluster = mount.client.get_cluster();
+    let inspector = Inspector::new(cluster, cluster.get_settings().request_timeout);
+    let blockers = inspector.list_blockers(&inspector.peek_inode(tree).await?).await?;
+    let owner = blockers.into_iter().find(|blocker| blocker.kind == BlockerKind::OwnedTree);
+    Ok(owner.map(|owner| owner.session.expect("[availability] an owner has a session").client.id))
+}
+
+/// Checks a call that has found or created `inode` at `location`, and that started after the claims
+/// of `winners` had returned.
+async fn check_winners(
+    mount: &SimulatedMount,
+    job: &Mutex<Job>,
+    location: &Location,
+    inode: Option<InodeId>,
+    winners: BTreeMap<InodeId, Winner>,
+) -> Result<()> {
+    for (denied_inode, winner) in winners.into_iter().filter(|(id, _)| Some(*id) != inode) {
+        let tree = job.lock().tree;
+        let (owner, job) = (find_owner(mount, tree).await?, job.lock());
+        let is_former_owner = winner.client == job.first_owner && owner != Some(winner.client);
+        assert!(
+            !winner.has_published && (is_former_owner || job.is_taken_over),
+            "[exactly once] {location:x?} was {inode:x?} after the claim of {denied_inode} had returned"
+        );
     }
+    Ok(())
 }
 
 async fn verify_name(mount: &SimulatedMount, job: &Mutex<Job>, location: &Location) -> Result<()> {
-    let winners = job.lock().winners.get(location).cloned().unwrap_or_default();
-    let inode = mount.lookup(location).await?;
-    let mut job = job.lock();
-    job.denied_inodes.extend(winners.into_keys().filter(|winner| Some(*winner) != inode));
-    job.check_denials();
-    Ok(())
+    let winners = job.lock().list_winners(location);
+    check_winners(mount, job, location, mount.lookup(location).await?, winners).await
+}
+
+impl Job {
+    fn list_winners(&self, location: &Location) -> BTreeMap<InodeId, Winner> {
+        self.winners.get(location).cloned().unwrap_or_default()
+    }
+
+    fn record_winner(&mut self, location: &Location, inode: InodeId, winner: Winner) {
+        let winners = self.winners.entry(location.clone()).or_default();
+        winners.insert(inode, winner);
+        let publisher_count = winners.values().filter(|winner| winner.has_published).count();
+        assert!(publisher_count <= 1, "[exactly once] {location:x?} has the winners {winners:x?}");
+    }
 }
 
 fn generate_name(mount: &SimulatedMount) -> String {
     format!("{:x}", mount.world.generate_in_range(0..u64::MAX))
 }
 
-/// Creates `location` with one of the calls that exclude others, and then saves it.
+/// Creates `location` with one of the calls that exclude others, and then publishes.
 async fn claim_name(mount: &SimulatedMount, job: &Mutex<Job>, location: &Location) -> Result<()> {
     let world = &mount.world;
+    let winners = job.lock().list_winners(location);
     let claim = async {
         match world.generate_in_range(0..3) {
             0 => mount.create_exclusively(location).await.map(|file| (file.inode, Some(file))),
@@ -87,11 +111,17 @@ async fn claim_name(mount: &SimulatedMount, job: &Mutex<Job>, location: &Locatio
         Err(Error::Posix(Errno::Exists)) => return Ok(()),
         result => result?,
     };
-    job.lock().record_winner(location, inode, false);
+    let client = mount.client.get_id();
+    job.lock().record_winner(location, inode, Winner { client, has_published: false });
+    check_winners(mount, job, location, Some(inode), winners).await?;
     let max_delay = Duration::from_millis(*world.choose_item(&[0, 30, 150]));
     world.sleep(world.generate_duration(Duration::ZERO..=max_delay)).await;
-    mount.client.sync_directory(inode).await?;
-    job.lock().record_winner(location, inode, true);
+    let output_directory = job.lock().output_directory;
+    match world.generate_bool(0.5) {
+        true => mount.client.sync_directory(inode).await?,
+        false => _ = mount.make_directory(output_directory, generate_name(mount)).await?,
+    }
+    job.lock().record_winner(location, inode, Winner { client, has_published: true });
     Ok(())
 }
 
@@ -112,7 +142,12 @@ impl OwnedTrees {
 
     async fn run_job(&self, mount: &SimulatedMount) -> Result<()> {
         let tree = mount.make_directory(self.root, generate_name(mount)).await?;
-        let job = Arc::new(Mutex::new(Job { tree, ..Job::default() }));
+        let job = Arc::new(Mutex::new(Job {
+            tree,
+            first_owner: mount.client.get_id(),
+            output_directory: self.root,
+            ..Job::default()
+        }));
         self.jobs.lock().push(job.clone());
         mount.client.change_ownership(tree, OwnershipChange::Own).await?;
         let directories = [tree, mount.make_directory(tree, "subdirectory").await?];
@@ -166,14 +201,21 @@ impl Workload for OwnedTrees {
     fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let jobs = self.jobs.lock().clone();
+            let session_timeout = mount.client.get_cluster().get_settings().session_timeout;
+            let deadline = mount.world.now() + 2 * session_timeout;
             for job in jobs {
-                match take_over(mount, &job).await {
-                    Err(Error::Posix(Errno::Busy)) => {}
-                    result => result?,
-                }
                 let locations: Vec<_> = job.lock().winners.keys().cloned().collect();
                 for location in locations {
-                    verify_name(mount, &job, &location).await?;
+                    while let Err(error) = verify_name(mount, &job, &location).await {
+                        if error != Errno::Busy.into() {
+                            return Err(error);
+                        }
+                        assert!(
+                            mount.world.now() < deadline,
+                            "[availability] {location:x?} stays busy"
+                        );
+                        mount.world.sleep(Duration::from_secs(1)).await;
+                    }
                 }
             }
             Ok(())

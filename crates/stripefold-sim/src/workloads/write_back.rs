@@ -1,7 +1,8 @@
 //! One mount removes and changes the files of its own tree, and then announces that with a new name,
-//! while other mounts read the tree. A change that has returned is either visible to every later
-//! call or lost for good. What is lost is a suffix, and it is never announced.
+//! while other mounts read the tree. A change that has returned is visible to every later call, unless
+//! its lease has ended. What is lost is a suffix, and its mount announces no job afterwards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result};
 
-use super::Workload;
+use super::{Author, Workload};
 use crate::{Location, SimulatedMount, create_location};
 
 const CHANGED_UID: u32 = 7;
@@ -23,11 +24,14 @@ pub(super) struct WriteBack {
 }
 
 struct Job {
+    author: Author,
     /// In call order.
     changes: Vec<Change>,
     done_location: Location,
-    /// A call has made or found the name at `done_location`.
-    is_announced: bool,
+    /// When the call started that announces the job.
+    announcement_start: Option<Duration>,
+    /// When a call first made or found the name at `done_location`.
+    announcement_time: Option<Duration>,
     /// Readers leave it alone unless it stalls, so that it has unconfirmed changes when a fault starts.
     is_private: bool,
     /// When its last change returned, unless a reader has found it stalled since.
@@ -45,18 +49,6 @@ struct Change {
     times: Option<(Duration, Duration)>,
     /// When the first call ended that started after the return and did not see the change.
     denial_time: Option<Duration>,
-}
-
-impl Job {
-    fn check_announcement(&self) {
-        let denied = self.changes.iter().find(|change| change.denial_time.is_some());
-        if let Some(Change { location, .. }) = denied.filter(|_| self.is_announced) {
-            panic!(
-                "[close-to-open] {:x?} is saved without the change of {location:x?}",
-                self.done_location
-            );
-        }
-    }
 }
 
 impl WriteBack {
@@ -106,7 +98,9 @@ impl WriteBack {
         let job = Job {
             changes: changes.clone(),
             done_location: done_location.clone(),
-            is_announced: false,
+            author: Author::new(mount),
+            announcement_start: None,
+            announcement_time: None,
             is_private,
             change_time: None,
         };
@@ -146,14 +140,13 @@ impl WriteBack {
             (job.changes[index].times, job.change_time) =
                 (Some((start, world.now())), Some(world.now()));
         }
+        job.lock().announcement_start = Some(world.now());
         match world.generate_in_range(0..3) {
             0 => drop(mount.write_file(&done_location, b"done").await?),
             1 => drop(mount.make_node(&done_location, FileKind::Directory).await?),
             _ => client.sync_directory(directory).await?,
         }
-        let mut job = job.lock();
-        job.is_announced = true;
-        job.check_announcement();
+        job.lock().announcement_time = Some(world.now());
         Ok(())
     }
 
@@ -172,15 +165,21 @@ impl WriteBack {
             }
         };
         let mut job = job.lock();
-        let change = &mut job.changes[index];
-        assert!(
-            !is_visible || change.denial_time.is_none_or(|time| time >= start),
-            "[close-to-open] the change of {location:x?} was missing after its return, and appeared later"
-        );
-        if !is_visible && change.times.is_some_and(|(_, end)| end < start) {
+        let Job { author, changes, announcement_time, done_location, .. } = &mut *job;
+        let change = &mut changes[index];
+        let precedes_call = |time: Option<Duration>| time.is_some_and(|time| time < start);
+        if is_visible {
+            assert!(
+                !precedes_call(change.denial_time) || author.has_lost_lease(),
+                "[close-to-open] the change of {location:x?} was missing after its return, and appeared without a replay"
+            );
+        } else if precedes_call(change.times.map(|(_, end)| end)) {
+            assert!(
+                !precedes_call(*announcement_time),
+                "[close-to-open] {done_location:x?} is saved without the change of {location:x?}"
+            );
             change.denial_time.get_or_insert(world.now());
         }
-        job.check_announcement();
         Ok(is_visible)
     }
 
@@ -191,7 +190,7 @@ impl WriteBack {
         let recent_jobs: Vec<_> = self.jobs.lock().iter().rev().take(16).cloned().collect();
         let stalled_job = recent_jobs.iter().find(|job| {
             let mut job = job.lock();
-            !job.is_announced
+            job.announcement_time.is_none()
                 && job.change_time.take_if(|time| world.now() - *time > STALL_DURATION).is_some()
         });
         let mut shared_jobs = recent_jobs.iter().filter(|job| !job.lock().is_private);
@@ -219,18 +218,28 @@ impl Workload for WriteBack {
     fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let jobs = self.jobs.lock().clone();
+            // The start of each mount's last announcement that has taken effect.
+            let mut announcement_starts = BTreeMap::new();
+            for job in &jobs {
+                let done_location = job.lock().done_location.clone();
+                let done_time = mount.lookup(&done_location).await?.map(|_| mount.world.now());
+                let mut job = job.lock();
+                job.announcement_time = job.announcement_time.or(done_time);
+                let start = announcement_starts.entry(job.author.client.get_id()).or_default();
+                *start = job.announcement_time.and(job.announcement_start).max(*start);
+            }
             for job in jobs {
-                let (changes, done_location) = {
-                    let job = job.lock();
-                    (job.changes.clone(), job.done_location.clone())
-                };
-                let is_announced = mount.lookup(&done_location).await?.is_some();
-                job.lock().is_announced |= is_announced;
+                let changes = job.lock().changes.clone();
+                let announcement_start = announcement_starts[&job.lock().author.client.get_id()];
                 // A change that returned at the instant at which a lost one did is in the same log.
                 let mut loss_time = None;
                 for (index, Change { location, times, .. }) in changes.iter().enumerate() {
                     let Some((start, end)) = *times else { break };
                     let is_visible = Self::verify_change(mount, &job, index).await?;
+                    assert!(
+                        is_visible || announcement_start <= Some(end),
+                        "[close-to-open] the change of {location:x?} is undone, and its mount has saved a later job"
+                    );
                     assert!(
                         !is_visible || loss_time != Some(end),
                         "[close-to-open] the change of {location:x?} is saved without its predecessor"

@@ -1,6 +1,6 @@
 //! Listing and evicting clients.
 
-use stripefold_client::{Inspector, create_loss_error};
+use stripefold_client::Inspector;
 use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{LockClass, LockMode, OpenSession, OwnershipChange};
 use stripefold_protocol::{ClientId, Errno, Error, NodeKind};
@@ -8,7 +8,7 @@ use stripefold_protocol::{ClientId, Errno, Error, NodeKind};
 use crate::locks::{open_on_both, set_lock};
 use crate::*;
 
-fn create_inspector(cluster: &SimulatedCluster) -> Inspector<'_> {
+pub fn create_inspector(cluster: &SimulatedCluster) -> Inspector<'_> {
     Inspector::new(cluster.get_admin(), cluster.get_settings().request_timeout)
 }
 
@@ -70,7 +70,9 @@ fn directory_sync_reports_a_create_that_was_lost_earlier() {
         assert_eq!(create_inspector(cluster).evict_client(a.client.get_id()).await, []);
         cluster.get_world().get_network().reconnect_machine(&a.machine);
         scenario.sleep(PROPAGATION_DELAY).await;
-        assert_eq!(a.client.sync_directory(tree).await, Err(create_loss_error()));
+        assert_eq!(a.client.sync_directory(tree).await, Err(Error::Evicted));
+        let next = restarts::restart_mount(scenario, a).await;
+        next.write_file(&create_location(ROOT, "later"), b"data").await.unwrap();
     });
 }
 

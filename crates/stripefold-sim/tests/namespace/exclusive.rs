@@ -49,18 +49,16 @@ fn deferred_file_prevents_rmdir() {
 }
 
 #[test]
-fn close_fails_after_the_lease_has_timed_out() {
+fn close_fails_if_another_mount_has_created_the_name() {
     run_exclusive_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let (_, location, file) = defer_create(scenario, "directory").await;
         cluster.get_world().get_network().isolate_machine(&a.machine);
         let (result, delay) = scenario.measure_duration(b.write_file(&location, b"b")).await;
         assert!(result.is_ok() && delay < LEASE_TERM * 11 / 10, "{result:?} after {delay:?}");
-        // The name is absent again, but both mounts have been told that they created it.
-        b.unlink(&location).await.unwrap();
         cluster.get_world().get_network().heal_partitions();
         assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
-        assert_eq!(a.lookup(&location).await.unwrap(), None);
+        assert_eq!(b.lookup(&location).await.unwrap(), result.ok());
     });
 }
 

@@ -19,6 +19,7 @@ mod pins;
 mod previews;
 mod quotas;
 mod races;
+mod replays;
 mod restarts;
 mod scopes;
 mod sessions;

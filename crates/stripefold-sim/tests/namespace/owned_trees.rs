@@ -4,9 +4,9 @@ use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_sim::OpenHandle;
 
+use crate::evictions::create_inspector;
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
 use crate::*;
-
-const AFTER_SESSION_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Returns a tree that `a` owns, and a name in a subdirectory of it.
 async fn own_tree(scenario: &Scenario) -> (InodeId, Location) {
@@ -91,31 +91,77 @@ fn takeover_fences_a_silent_owner() {
         let inode = b.write_file(&location, b"b").await.unwrap();
         heal_network(scenario).await;
         assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
-        assert_eq!(a.lookup(&location).await.unwrap(), Some(inode));
+        assert_fenced(a.make_directory(ROOT, "done").await);
+        assert_eq!(b.lookup(&location).await.unwrap(), Some(inode));
     });
 }
 
 #[test]
-fn owner_reclaims_its_tree_after_its_session_unless_it_has_lost_a_change() {
-    for has_lost_change in [false, true] {
-        run_default_scenario(async |scenario| {
-            let Scenario { cluster, a, b } = scenario;
+fn ownership_ends_with_the_session_of_a_dead_owner() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (tree, log) = own_tree(scenario).await;
+        let (source, result) = (create_location(tree, "result"), create_location(ROOT, "result"));
+        a.write_file(&log, b"saved").await.unwrap();
+        let moved_inode = a.write_file(&source, b"saved").await.unwrap();
+        a.rename(&source, &result, RenameMode::Replace).await.unwrap();
+        a.machine.kill();
+        assert_eq!(b.lookup(&log).await, Err(Errno::Busy.into()));
+        assert_eq!(b.lookup(&result).await, Err(Errno::Busy.into()));
+        for id in [tree, log.0, moved_inode] {
+            let inspector = create_inspector(cluster);
+            let blockers = inspector.list_blockers(&inspector.peek_inode(id).await.unwrap()).await;
+            assert_eq!(blockers.unwrap()[0].session.as_ref().unwrap().client.id, a.client.get_id());
+        }
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        for location in [log, result] {
+            let inode = b.lookup(&location).await.expect("[availability] the owner is gone");
+            assert_eq!(b.read_file(inode.unwrap()).await.unwrap(), "saved");
+        }
+        b.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    });
+}
+
+#[test]
+fn former_owner_keeps_its_claim_unless_another_mount_has_won_it_meanwhile() {
+    for has_second_winner in [false, true] {
+        run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
             let (tree, location) = own_tree(scenario).await;
-            cluster.get_world().get_network().isolate_machine(&a.machine);
-            let _file = has_lost_change.then(|| create_while_cut_off(scenario, &location));
+            let file = create_while_cut_off(scenario, &location);
+            let target = create_location(tree, "target");
+            a.rename(&location, &target, RenameMode::NoReplace).now_or_never().unwrap().unwrap();
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
-            assert_create_fails(b, &location, Errno::Busy).await;
-            heal_network(scenario).await;
-            if has_lost_change {
-                assert_create_fails(b, &location, Errno::Busy).await;
-                b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
-            } else {
-                let result = b.client.change_ownership(tree, OwnershipChange::Own).await;
-                assert_eq!(result, Err(Errno::Busy.into()));
+            assert_eq!(b.lookup(&location).await, Ok(None));
+            if has_second_winner {
+                b.create_exclusively(&location).await.unwrap();
+                b.unlink(&location).await.unwrap();
             }
-            b.create_exclusively(&location).await.unwrap();
+            heal_network(scenario).await;
+            let result = a.make_directory(ROOT, "done").await;
+            assert_eq!(result.is_err(), has_second_winner, "[exactly once] {result:?}");
+            assert_eq!(b.lookup(&target).await, Ok((!has_second_winner).then_some(file.inode)));
         });
     }
+}
+
+#[test]
+fn change_in_another_shard_waits_for_a_logged_claim() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let mut directories = Vec::new();
+        for index in 0..8 {
+            directories.push(b.make_directory(ROOT, index.to_string()).await.unwrap());
+        }
+        let (tree, location) = own_tree(scenario).await;
+        let other = directories.into_iter().find(|id| id.get_shard() != tree.get_shard()).unwrap();
+        let file = a.create_exclusively(&location).now_or_never().unwrap().unwrap();
+        a.make_node(&create_location(other, "done"), FileKind::Symlink).await.unwrap();
+        a.machine.kill();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(
+            b.lookup(&location).await,
+            Ok(Some(file.inode)),
+            "[exactly once] a claim is lost"
+        );
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::*;
 
 const ROUND_COUNT: u8 = 12;
 
-async fn restart_mount(scenario: &Scenario, mount: &SimulatedMount) -> SimulatedMount {
+pub async fn restart_mount(scenario: &Scenario, mount: &SimulatedMount) -> SimulatedMount {
     let world = scenario.cluster.get_world();
     let _returns = mount.client.pause_lock_returns().await;
     mount.client.commit_changes().await.unwrap();

@@ -8,18 +8,21 @@ use crate::*;
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// Returns a new directory whose write lease `mount` holds, and its files.
-async fn create_leased_directory(mount: &SimulatedMount, name: &str) -> (InodeId, Vec<Location>) {
+pub async fn create_leased_directory(
+    mount: &SimulatedMount,
+    name: &str,
+) -> (InodeId, Vec<Location>) {
     let top = mount.make_directory(ROOT, name).await.unwrap();
     let directory = mount.make_directory(top, "private").await.unwrap();
     (directory, create_files(mount, directory, "file", 3).await)
 }
 
-fn unlink_locally(mount: &SimulatedMount, location: &Location) {
+pub fn unlink_locally(mount: &SimulatedMount, location: &Location) {
     let removal = mount.remove_without_sync(location, FileKind::Regular).now_or_never();
     removal.expect("an unlink without a message").unwrap();
 }
 
-fn create_mode_change(mode: u16) -> AttributeChanges {
+pub fn create_mode_change(mode: u16) -> AttributeChanges {
     AttributeChanges { mode: Some(mode), ..AttributeChanges::default() }
 }
 
@@ -121,31 +124,6 @@ fn hard_links_and_disabled_leases_keep_calls_durable() {
             assert_eq!(b.get_attributes(inode).await.unwrap().mode, 0o600);
         });
     }
-}
-
-#[test]
-fn lost_suffix_is_never_applied_and_is_reported() {
-    run_default_scenario(async |Scenario { cluster, a, b }| {
-        let (directory, files) = create_leased_directory(a, "tree").await;
-        let other = a.make_directory(directory, "other").await.unwrap();
-        let other_file = create_files(a, other, "file", 1).await.remove(0);
-        cluster.get_world().get_network().isolate_machine(&a.machine);
-        unlink_locally(a, &files[0]);
-        unlink_locally(a, &other_file);
-        let inode = b.lookup(&files[0]).await.unwrap();
-        assert!(inode.is_some());
-        cluster.get_world().get_network().heal_partitions();
-        assert_eq!(a.lookup(&files[0]).await.unwrap(), inode);
-        // The lease of `other` has not ended, but its change follows the lost one.
-        assert!(b.lookup(&other_file).await.unwrap().is_some());
-        let done = create_location(directory, "done");
-        let result = a.write_file(&done, b"done").await.map_err(|error| error.to_errno());
-        assert_eq!(result, Err(Errno::Io), "[close-to-open] a file is saved after lost removals");
-        assert_eq!(b.lookup(&done).await.unwrap(), None);
-        assert_eq!(a.client.sync_directory(other).await.unwrap_err().to_errno(), Errno::Io);
-        a.unlink(&other_file).await.unwrap();
-        a.write_file(&done, b"done").await.unwrap();
-    });
 }
 
 #[test]

@@ -32,3 +32,4 @@ mod tree_clone;
 mod tree_import;
 mod tree_removal;
 mod usage;
+mod write_back;

@@ -1,0 +1,146 @@
+//! Logged changes whose lease has ended: they are replayed, or else the mount is fenced.
+
+use stripefold_protocol::clients::FenceReason;
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{Errno, NodeKind, Result};
+
+use crate::evictions::create_inspector;
+use crate::write_back::{create_leased_directory, create_mode_change, unlink_locally};
+use crate::*;
+
+pub const AFTER_SESSION_TIMEOUT: Duration = Duration::from_secs(40);
+
+fn restrict_mode_locally(mount: &SimulatedMount, inode: InodeId) {
+    let change = mount.client.set_attributes(inode, None, create_mode_change(0o600));
+    change.now_or_never().expect("a chmod without a message").unwrap();
+}
+
+#[track_caller]
+pub fn assert_fenced<T>(result: Result<T>) {
+    let errno = result.err().map(|error| error.to_errno());
+    assert_eq!(errno, Some(Errno::Io), "[close-to-open] a call follows lost changes");
+}
+
+#[test]
+fn log_is_replayed_once_after_other_mounts_have_read_and_changed_other_names() {
+    for duration in [Duration::ZERO, AFTER_SESSION_TIMEOUT] {
+        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let (directory, files) = create_leased_directory(a, "tree").await;
+            let inode = a.lookup(&files[1]).await.unwrap().unwrap();
+            // Lets the reservation of inode numbers arrive.
+            scenario.sleep(Duration::from_millis(50)).await;
+            // The shard applies the first unlink, and its reply is lost.
+            let network = cluster.get_world().get_network();
+            for node in cluster.get_nodes(NodeKind::Metadata) {
+                network.block_link(&node.machine, &a.machine);
+            }
+            unlink_locally(a, &files[2]);
+            scenario.sleep(Duration::from_millis(20)).await;
+            network.isolate_machine(&a.machine);
+            unlink_locally(a, &files[0]);
+            restrict_mode_locally(a, inode);
+            let file = a.create_file(&files[2]).now_or_never().unwrap().unwrap();
+            restrict_mode_locally(a, file.inode);
+
+            assert!(b.lookup(&files[0]).await.unwrap().is_some());
+            assert_eq!(b.lookup(&files[2]).await, Ok(None));
+            b.write_file(&create_location(directory, "other"), b"b").await.unwrap();
+            scenario.sleep(duration).await;
+            scenario.warm_name(&b.client, &files[0]).await.unwrap();
+            let previous = b.client.get_attributes(directory).await.unwrap().inode;
+            network.heal_partitions();
+            scenario.sleep(duration.min(LEASE_TERM)).await;
+
+            a.make_directory(ROOT, "done").await.unwrap();
+            assert_eq!(b.lookup(&files[0]).await, Ok(None), "[close-to-open] an unlink is undone");
+            assert_eq!(b.lookup(&files[2]).await, Ok(Some(file.inode)));
+            for inode in [inode, file.inode] {
+                assert_eq!(b.get_attributes(inode).await.unwrap().mode, 0o600);
+            }
+            assert!(b.client.get_attributes(directory).await.unwrap().inode.mtime > previous.mtime);
+            file.close().await.unwrap();
+
+            // The shard accepts the next epoch without a replay.
+            scenario.sleep(LEASE_TERM).await;
+            a.list_directory(directory).await.unwrap();
+            for index in 0..8 {
+                a.write_file(&create_location(directory, index.to_string()), b"a").await.unwrap();
+            }
+            unlink_locally(a, &create_location(directory, "7"));
+            a.client.sync_all().await.unwrap();
+            assert_eq!((a.client.count_replays(), a.client.find_fence()), (1, None));
+        });
+    }
+}
+
+/// `a` logs a `chmod` of the first file and an unlink of the others, and `b` then runs `conflict`.
+fn check_conflict(conflict: impl AsyncFn(&SimulatedMount, &[Location], InodeId) -> Result<()>) {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let log = a.create_exclusively(&create_location(ROOT, "log")).await.unwrap();
+        let (directory, files) = create_leased_directory(a, "tree").await;
+        let inode = a.lookup(&files[0]).await.unwrap().unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        restrict_mode_locally(a, inode);
+        files[1..].iter().for_each(|file| unlink_locally(a, file));
+        conflict(b, &files, inode).await.unwrap();
+        cluster.get_world().get_network().heal_partitions();
+        let done = create_location(ROOT, "done");
+        for _ in 0..3 {
+            assert_fenced(a.write_file(&done, b"done").await);
+            assert_fenced(
+                a.rename(&create_location(ROOT, "log"), &done, RenameMode::Replace).await,
+            );
+            assert_fenced(a.client.write(log.handle, 0, b"done").await);
+            assert_fenced(a.client.fsync(log.handle).await);
+            assert_fenced(a.client.sync_directory(ROOT).await);
+            assert_fenced(a.list_directory(directory).await);
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        }
+        assert_eq!(a.client.find_fence(), Some(FenceReason::LostChanges));
+        assert_eq!(b.lookup(&done).await, Ok(None));
+        assert_eq!(create_inspector(cluster).describe_fenced_clients().await.unwrap().len(), 1);
+
+        a.client.get_attributes(ROOT).await.unwrap();
+        let next = restarts::restart_mount(scenario, a).await;
+        assert_fenced(next.client.write(log.handle, 0, b"done").await);
+        // This unlink has no conflict, but follows a lost change.
+        assert!(next.lookup(&files[2]).await.unwrap().is_some());
+        next.write_file(&done, b"done").await.unwrap();
+    });
+}
+
+#[test]
+fn conflicting_change_fences_the_mount_until_a_restart() {
+    let other = &create_location(ROOT, "other");
+    check_conflict(async |b, files, _| b.rename(&files[1], other, RenameMode::Replace).await);
+    check_conflict(async |b, files, _| {
+        b.unlink(&files[1]).await?;
+        b.write_file(&files[1], b"b").await.map(drop)
+    });
+    check_conflict(async |b, files, _| {
+        let file = b.open_for_writing(b.lookup(&files[1]).await?.unwrap()).await?;
+        b.client.write(file.handle, 0, b"b").await?;
+        file.close().await
+    });
+    check_conflict(async |b, _, inode| {
+        b.client.set_attributes(inode, None, create_mode_change(0o400)).await.map(drop)
+    });
+}
+
+#[test]
+fn chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
+        a.client.write(file.handle, 0, b"public").await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        restrict_mode_locally(a, file.inode);
+        a.client.fsync(file.handle).await.unwrap_err();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        cluster.get_world().get_network().heal_partitions();
+        scenario.sleep(LEASE_TERM).await;
+        let next_file = a.open_for_writing(file.inode).await.unwrap();
+        a.client.write(next_file.handle, 0, b"secret").await.unwrap();
+        next_file.close().await.unwrap();
+        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
+    });
+}

@@ -1,0 +1,78 @@
+//! Changes that have returned, and that a paused mount has not saved.
+
+use std::fs::{self, Permissions};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use super::support::*;
+use crate::harness::{TestCluster, run_command, wait_until};
+
+const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
+
+fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
+    run_command(&mut cluster.create_command(arguments))
+}
+
+/// Leaves the first mount paused, without a session, and with an unsent `chmod` of `secret` and unlink
+/// of `stale`. Returns their directory on both mounts.
+fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join(name));
+    fs::create_dir(&a).unwrap();
+    run_stripefold(cluster, &["tree", "own", a.to_str().unwrap()]);
+    for name in ["first", "stale", "secret"] {
+        save_file(a.join(name), name).unwrap();
+    }
+    // This path needs no lease of the parent.
+    let directory = fs::File::open(&a).unwrap();
+    let leased = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+    let count_logged = || cluster.read_metric("mount-0", "stripefold_client_logged_changes");
+    wait_until("mount-0 has the write lease", || {
+        let count = count_logged();
+        for name in ["first", "stale", "secret"] {
+            fs::set_permissions(leased.join(name), Permissions::from_mode(0o644)).unwrap();
+        }
+        directory.metadata().unwrap();
+        count_logged() == count + 3.0
+    });
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    // The later changes wait for the reply to this one.
+    fs::remove_file(leased.join("first")).unwrap();
+    fs::set_permissions(leased.join("secret"), Permissions::from_mode(0o600)).unwrap();
+    fs::remove_file(leased.join("stale")).unwrap();
+    cluster.pause_process("mount-0");
+    METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
+    let blockers = run_stripefold(cluster, &["admin", "list-blockers", name]);
+    assert!(blockers.contains("ago) owns the tree"), "{blockers}");
+    wait_until("the ownership ends with the session", || b.join("stale").exists());
+    [a, b]
+}
+
+#[test]
+fn paused_mount_replays_its_changes_or_is_fenced_until_a_restart_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let [a, b] = pause_with_unsent_changes(cluster, "replayed");
+    run_stripefold(cluster, &["admin", "fsck"]);
+    run_stripefold(cluster, &["snapshot", "create", b.to_str().unwrap(), "backup"]);
+    cluster.resume_process("mount-0");
+    run_script(&a, "set -e; echo -n . >> secret; cat * > ../temporary; mv ../temporary ../result");
+    assert_eq!(fs::read_to_string(b.with_file_name("result")).unwrap(), "secret.");
+    assert_eq!(b.join("secret").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    let [a, b] = pause_with_unsent_changes(cluster, "conflicting");
+    save_file(b.join("stale"), "new").unwrap();
+    cluster.resume_process("mount-0");
+    for _ in 0..3 {
+        assert_errno(save_file(a.with_file_name("done"), ""), libc::EIO);
+        assert_errno(fs::read(a.join("stale")), libc::EIO);
+    }
+    assert!(!b.with_file_name("done").exists());
+    let is_reported = || run_stripefold(cluster, &["status"]).contains("is fenced");
+    wait_until("status and the metric show the fence", || {
+        is_reported() && cluster.read_metric("mount-0", "stripefold_client_fenced") == 1.0
+    });
+    run_stripefold(cluster, &["restart-mount", a.parent().unwrap().to_str().unwrap()]);
+    assert_eq!(fs::read_to_string(a.join("stale")).unwrap(), "new");
+    save_file(a.with_file_name("done"), "").unwrap();
+    wait_until("status shows no fence", || !is_reported());
+}

@@ -20,7 +20,7 @@ pub enum TreeCommand {
     Own { path: PathBuf },
     /// End this mount's ownership of a directory
     Release { path: PathBuf },
-    /// Own a directory in place of another mount, whose unsaved changes there are lost if it is silent
+    /// Own a directory in place of another mount, without waiting for the end of that mount's session
     TakeOver { path: PathBuf },
     /// Create a tree on a mount at once, from local files or a tar archive
     Import {

@@ -212,10 +212,6 @@ impl Pass<'_> {
                     continue;
                 }
                 Err(Error::Posix(Errno::NotFound | Errno::Stale)) => break,
-                Err(Error::Posix(Errno::Busy)) => anyhow::bail!(
-                    "cannot list \"{path}/\", because the owner of its tree is silent; run \
-                     `stripefold tree take-over` on that tree"
-                ),
                 Err(error) => {
                     return Err(error).with_context(|| format!("cannot list \"{path}/\""));
                 }

@@ -263,13 +263,27 @@ impl OnlineCommand {
     }
 }
 
+/// Waits for a silent owner of a tree to return or to lose its session.
 async fn call_leader<R: Request>(
     cluster: &ClusterClient,
     group: impl Into<RaftGroupId>,
     request: &R,
 ) -> stripefold_protocol::Result<R::Response> {
-    let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
-    cluster.call_leader(group, request, deadline).await
+    const BUSY_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+    let (group, runtime, settings) = (group.into(), cluster.get_runtime(), cluster.get_settings());
+    let busy_deadline = runtime.now() + 2 * settings.session_timeout;
+    loop {
+        let deadline = runtime.now() + settings.request_timeout;
+        match cluster.call_leader(group, request, deadline).await {
+            Err(error)
+                if error.to_errno() == stripefold_protocol::Errno::Busy
+                    && runtime.now() < busy_deadline =>
+            {
+                runtime.sleep(BUSY_RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Drawn on standard error, and only if that is a terminal.

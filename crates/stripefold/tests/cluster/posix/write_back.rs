@@ -44,7 +44,9 @@ fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] 
     METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
     let blockers = run_stripefold(cluster, &["admin", "list-blockers", name]);
     assert!(blockers.contains("ago) owns the tree"), "{blockers}");
-    wait_until("the ownership ends with the session", || b.join("stale").exists());
+    // It waits for the end of the session.
+    run_stripefold(cluster, &["admin", "fsck"]);
+    assert!(b.join("stale").exists());
     [a, b]
 }
 
@@ -52,7 +54,6 @@ fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] 
 fn paused_mount_replays_its_changes_or_is_fenced_until_a_restart_needs_linux_6_9() {
     let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
     let [a, b] = pause_with_unsent_changes(cluster, "replayed");
-    run_stripefold(cluster, &["admin", "fsck"]);
     run_stripefold(cluster, &["snapshot", "create", b.to_str().unwrap(), "backup"]);
     cluster.resume_process("mount-0");
     run_script(&a, "set -e; echo -n . >> secret; cat * > ../temporary; mv ../temporary ../result");

@@ -93,6 +93,7 @@ units, `/etc/fstab`, automount and a reboot ran under systemd 252 in one Debian 
 | `miscounted-hold` | `references` | 10 of 10 |
 | `pack-changed-extent` | `wrong bytes` | 5 of 16 |
 | `repeat-usage-batch` | `usage` | 10 of 13 |
+| `uncharged-snapshot` | `usage` | 7 of 12 |
 | `return-locks-before-commit` | `wrong bytes` | 8 of 10 |
 | `skip-attribute-recall` | `close-to-open` | 5 of 62 |
 | `skip-checksum` | `wrong bytes` | 7 of 10 |

@@ -175,7 +175,7 @@ impl Leader {
         if shard == InodeId::ROOT.get_shard() {
             let context = capture_context::NodeContext::new(node);
             leader.spawn(leader.clone().charge_snapshots(context.clone()));
-            leader.spawn(leader.clone().run_snapshot_schedules(context));
+            leader.start_snapshot_schedules(context);
         }
         leader
     }

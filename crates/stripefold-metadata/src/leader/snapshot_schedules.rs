@@ -28,7 +28,15 @@ impl Leader {
         self.schedule_failures.lock().len()
     }
 
-    pub(super) async fn run_snapshot_schedules(self: Arc<Self>, context: NodeContext) {
+    /// On a shared thread, a large capture would delay Raft's heartbeats beyond the election timeout.
+    pub(super) fn start_snapshot_schedules(self: &Arc<Self>, context: NodeContext) {
+        let leader = self.clone();
+        self.runtime.spawn_thread("schedules", async move {
+            drop(leader.run_while_leading(leader.run_snapshot_schedules(context)).await);
+        });
+    }
+
+    async fn run_snapshot_schedules(&self, context: NodeContext) {
         let mut retry_times = BTreeMap::new();
         loop {
             self.runtime.sleep(CHECK_INTERVAL).await;

@@ -109,11 +109,13 @@ impl From<Errno> for Error {
     }
 }
 
+/// True also if a quota of the local file system is exhausted. Both end when space is freed.
+pub fn is_disk_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+}
+
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
-        match error.kind() {
-            std::io::ErrorKind::StorageFull => Errno::NoSpace.into(),
-            _ => Self::Disk(error.to_string()),
-        }
+        if is_disk_full(&error) { Errno::NoSpace.into() } else { Self::Disk(error.to_string()) }
     }
 }

@@ -1,12 +1,12 @@
 //! How a host divides its disk between the log, the store and reserves.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_platform::DiskSpace;
-use stripefold_protocol::{Result, Settings};
+use stripefold_protocol::{Result, Settings, is_disk_full};
 
 use crate::lifecycle::Lifecycle;
 use crate::node::Node;
@@ -120,7 +120,6 @@ impl Lifecycle {
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let mut result = operation();
-        let is_disk_full = |error: &io::Error| error.kind() == ErrorKind::StorageFull;
         if result.as_ref().is_err_and(is_disk_full) {
             tracing::warn!("the disk of the state store is full; waiting for space");
         }

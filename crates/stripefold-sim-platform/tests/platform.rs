@@ -172,7 +172,9 @@ fn disk_fills_up_flips_bits_and_rolls_back() {
         let control = machine.get_disk();
         control.set_capacity(100);
         let file = machine.start(Role::Node).disk.open_file("log").unwrap();
-        assert_eq!(file.allocate(101).unwrap_err().kind(), ErrorKind::StorageFull);
+        let mut kinds = [101; 2].map(|length| file.allocate(length).unwrap_err().kind());
+        kinds.sort();
+        assert_eq!(kinds, [ErrorKind::StorageFull, ErrorKind::QuotaExceeded]);
         file.write_at(0, &[vec![0xff; 100].into()]).unwrap();
         let snapshot = control.create_snapshot();
         let count_zeros = |bytes: Bytes| bytes.iter().map(|byte| byte.count_zeros()).sum::<u32>();

@@ -191,7 +191,7 @@ impl SegmentLog {
     async fn write_buffers(&mut self, buffers: &[Bytes]) -> Result<()> {
         let offset = self.active.end_offset.into();
         match self.active.file.write_at(offset, buffers) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            Err(error) if stripefold_protocol::is_disk_full(&error) => {
                 // Records of the partial write must not reappear behind later ones.
                 self.active.prewritten_length = 0;
                 let file = &self.active.file;

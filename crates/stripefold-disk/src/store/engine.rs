@@ -12,7 +12,7 @@ use lsm_tree::compaction::CompactionStrategy;
 use lsm_tree::{AbstractTree, AnyTree, SequenceNumberCounter};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use stripefold_platform::{DiskSpace, WriteBatch};
-use stripefold_protocol::decode;
+use stripefold_protocol::{decode, is_disk_full};
 
 use super::journal::{Journal, run_operation};
 use super::tree::{self, GARBAGE_WATERMARK, POSITION_KEY, TREE_DIRECTORY, convert_error};
@@ -243,7 +243,7 @@ impl Engine {
         Ok(tree.current_version().id() != version_id)
     }
 
-    /// Runs `change` and publishes its result. Any error but `StorageFull` ends the store's use.
+    /// Runs `change` and publishes its result. Any error but a full disk ends the store's use.
     pub fn change_tables(&self, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.check_failure()?;
         let guard = self.table_writes.read();
@@ -254,7 +254,7 @@ impl Engine {
             self.announce_change();
         }
         let Err(error) = result else { return Ok(()) };
-        if error.kind() != ErrorKind::StorageFull {
+        if !is_disk_full(&error) {
             self.fail(error);
         } else if let Err(error) = self.remove_partial_tables() {
             self.fail(error);

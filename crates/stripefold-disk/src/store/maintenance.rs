@@ -1,11 +1,12 @@
 //! The background threads: flushes, compactions, the return of deleted space, and the scrub.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use lsm_tree::SeqNo;
 use lsm_tree::compaction::Leveled;
+use stripefold_protocol::is_disk_full;
 
 use super::engine::{Engine, Job};
 
@@ -46,10 +47,6 @@ pub fn run_jobs(engine: &Engine, job: Job) {
             Err(error) => engine.fail(error),
         }
     }
-}
-
-fn is_disk_full(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::StorageFull
 }
 
 struct Compactor<'a> {

@@ -152,7 +152,9 @@ impl FileHandle {
         let growth = required_length.saturating_sub(self.get_length()?);
         let state = self.disk.begin_operation()?;
         if growth > 0 && growth > state.get_space().available_bytes {
-            return Err(ErrorKind::StorageFull.into());
+            // A quota of the local file system has to be handled like a full disk.
+            let kinds = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
+            return Err(kinds[state.operation_count as usize % kinds.len()].into());
         }
         let operation_number = state.operation_count;
         drop(state);

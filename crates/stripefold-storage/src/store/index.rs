@@ -270,9 +270,11 @@ impl Index {
             }
         }
         if !batch.is_empty() {
-            self.store.write(batch).map_err(|error| match error.kind() {
-                io::ErrorKind::StorageFull => error.into(),
-                _ => self.fail(convert_store_error(error)),
+            self.store.write(batch).map_err(|error| {
+                match stripefold_protocol::is_disk_full(&error) {
+                    true => error.into(),
+                    false => self.fail(convert_store_error(error)),
+                }
             })?;
         }
         self.state.lock().flushing = Arc::default();

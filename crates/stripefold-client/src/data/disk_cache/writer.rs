@@ -154,7 +154,7 @@ impl Writer {
         let Err(error) = result else { return };
         metrics::counter!("stripefold_client_disk_cache_errors_total").increment(1);
         // On a disk that is smaller than the capacity, the oldest blocks make room as usual.
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        if stripefold_protocol::is_disk_full(&error) {
             drop(self.remove_oldest_segment());
         } else if !was_failing {
             tracing::warn!(%error, "cannot write to the disk cache");

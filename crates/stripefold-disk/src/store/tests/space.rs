@@ -205,3 +205,12 @@ fn full_disk_loses_nothing_and_leaves_the_store_usable_needs_root() {
         assert_content(&store, &expected, KEY_COUNT);
     }
 }
+
+#[test]
+fn exhausted_quota_leaves_the_store_usable() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(&directory.path().join("store")).unwrap();
+    let result = store.engine.change_tables(|| Err(rustix::io::Errno::DQUOT.into()));
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::StorageFull);
+    store.write(vec![(format_key(0), None)]).unwrap();
+}

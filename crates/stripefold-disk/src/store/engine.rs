@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lsm_tree::compaction::CompactionStrategy;
+use lsm_tree::compaction::{Choice, CompactionStrategy};
 use lsm_tree::{AbstractTree, AnyTree, SequenceNumberCounter};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use stripefold_platform::{DiskSpace, WriteBatch};
@@ -27,6 +27,9 @@ const WRITE_LIMIT: Backlog = Backlog { memtable_count: 3, run_count: 30 };
 const BULK_WRITE_LIMIT: Backlog = Backlog { memtable_count: 2, run_count: 16 };
 /// While space is short, the upper levels hold at most this share of the tables, or one table.
 const UPPER_LEVEL_DIVISOR: u64 = 16;
+/// The upper levels of a small store hold at most this share of the disk. A drain can have to rewrite
+/// them at once, in whatever space another program has left.
+const UPPER_LEVEL_CAPACITY_DIVISOR: u64 = 16;
 /// The longest sleep of a thread that waits for a change.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -110,16 +113,20 @@ impl Engine {
         measure_space(&self.tree_path).map_err(convert_error)
     }
 
-    /// True if writes have taken the space of a compaction, and one can return it. A store that
+    /// True if the upper levels are too large for the disk or for its free space. A store that
     /// exceeds a single compaction is exempt: it would stall its writes for many of them.
     pub fn needs_drain(&self) -> io::Result<bool> {
         let (view, table_bytes) = (self.get_view(), self.get_table_bytes());
         let disk_bytes = view.get_disk_bytes();
-        let unflushed_bytes = view.measure_sealed_memtables();
-        Ok(disk_bytes <= MAX_COMPACTION_TABLE_COUNT * table_bytes
-            && view.get_upper_level_bytes() + unflushed_bytes
-                > table_bytes.max(disk_bytes / UPPER_LEVEL_DIVISOR)
-            && self.measure_disk_space()?.available_bytes < self.get_reserve_bytes())
+        let upper_bytes = view.get_upper_level_bytes() + view.measure_sealed_memtables();
+        if disk_bytes > MAX_COMPACTION_TABLE_COUNT * table_bytes
+            || upper_bytes <= table_bytes.max(disk_bytes / UPPER_LEVEL_DIVISOR)
+        {
+            return Ok(false);
+        }
+        let space = self.measure_disk_space()?;
+        Ok(space.available_bytes < self.get_reserve_bytes()
+            || upper_bytes > space.capacity_bytes / UPPER_LEVEL_CAPACITY_DIVISOR)
     }
 
     pub fn write_batch(&self, batch: WriteBatch) -> io::Result<()> {
@@ -233,6 +240,15 @@ impl Engine {
         self.rotate_memtable(&mut journal)?;
         drop(journal);
         self.flush_memtables()
+    }
+
+    /// The size of the tables that `strategy` would rewrite.
+    pub fn measure_merge(&self, strategy: &impl CompactionStrategy) -> u64 {
+        let version = self.tree.current_version();
+        let choice = strategy.choose(&version, self.tree.tree_config(), &Default::default());
+        let Choice::Merge(input) = choice else { return 0 };
+        let tables = version.iter_tables().filter(|table| input.table_ids.contains(&table.id()));
+        tables.map(|table| table.metadata.file_size).sum()
     }
 
     /// Returns false if `strategy` found nothing to do.

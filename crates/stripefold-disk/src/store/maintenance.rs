@@ -27,7 +27,7 @@ pub fn run_jobs(engine: &Engine, job: Job) {
     let mut compactor = Compactor {
         engine,
         is_reclaiming: false,
-        divided_bytes: u64::MAX,
+        divided_sizes: None,
         estimated_state: None,
         next_estimate: now,
         next_scrub: now,
@@ -52,8 +52,8 @@ pub fn run_jobs(engine: &Engine, job: Job) {
 struct Compactor<'a> {
     engine: &'a Engine,
     is_reclaiming: bool,
-    /// The size of the upper levels at the last division since the estimate.
-    divided_bytes: u64,
+    /// The sizes of the upper levels and of all tables at the last division since the estimate.
+    divided_sizes: Option<(u64, u64)>,
     /// The sequence number, and whether space was low, at the last estimate.
     estimated_state: Option<(SeqNo, bool)>,
     next_estimate: Instant,
@@ -65,6 +65,8 @@ impl Compactor<'_> {
         let normal = Leveled::default().with_table_target_size(self.engine.get_table_bytes());
         // Without room in any level but the last, each step takes tables towards that level.
         let draining = normal.clone().with_l0_threshold(0);
+        // Before the drain, which can lack the space until the tombstones are flushed.
+        self.plan_reclamation()?;
         if self.engine.needs_drain()? {
             let result = self.drain_levels(draining.clone());
             let has_progress = matches!(result, Ok(true));
@@ -77,7 +79,6 @@ impl Compactor<'_> {
         } else {
             self.engine.is_drain_stalled.store(false, Ordering::Relaxed);
         }
-        self.plan_reclamation()?;
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
             self.is_reclaiming = self.drain_levels(draining)?;
@@ -102,28 +103,36 @@ impl Compactor<'_> {
     /// Takes one step towards the last level, or divides the tables for which that step is too large.
     /// Returns false if neither is possible.
     fn drain_levels(&mut self, strategy: Leveled) -> io::Result<bool> {
+        // A merge that fills the disk also fails the concurrent writes.
+        if self.engine.is_merge_too_large(&strategy)? && self.divide_tables()? {
+            return Ok(true);
+        }
         match self.engine.compact_tables(strategy) {
             Ok(true) => Ok(true),
             Err(error) if !is_disk_full(&error) => Err(error),
-            result => {
-                if self.engine.pull_next_level()? || self.divide_tables()? {
-                    Ok(true)
-                } else {
-                    result
-                }
-            }
+            _ if self.divide_tables()? => Ok(true),
+            result => result,
         }
     }
 
     /// Returns false once a division no longer helps.
     fn divide_tables(&mut self) -> io::Result<bool> {
+        if self.engine.pull_next_level()? {
+            return Ok(true);
+        }
         let upper_bytes = self.engine.get_view().get_upper_level_bytes();
         if upper_bytes == 0 {
-            self.divided_bytes = u64::MAX;
+            self.divided_sizes = None;
             return Ok(false);
         }
-        let previous_bytes = std::mem::replace(&mut self.divided_bytes, upper_bytes);
-        Ok(upper_bytes < previous_bytes && self.engine.divide_wide_tables()?)
+        let disk_bytes = self.engine.get_view().get_disk_bytes();
+        let previous_sizes = self.divided_sizes.replace((upper_bytes, disk_bytes));
+        let has_changed =
+            previous_sizes.is_none_or(|(previous_upper_bytes, previous_disk_bytes)| {
+                upper_bytes < previous_upper_bytes
+                    || disk_bytes > previous_disk_bytes + self.engine.memtable_bytes / 2
+            });
+        Ok(has_changed && self.engine.divide_wide_tables()?)
     }
 
     /// A deletion frees space only when its tombstone meets the value. Leveled compaction alone
@@ -153,7 +162,7 @@ impl Compactor<'_> {
             }
         };
         if self.is_reclaiming {
-            self.divided_bytes = u64::MAX;
+            self.divided_sizes = None;
             // The tombstones can still be in memory. If they cannot be flushed yet, the next
             // estimate tries again.
             if view.get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT {

@@ -17,8 +17,21 @@ const WIDE_LEVEL: u8 = LAST_LEVEL - 1;
 /// The mean number of tables in the last level that a part spans, if the disk has space for them.
 /// At least two thirds of the parts then span less than 50.
 const TARGET_SPAN: u64 = 16;
+/// A merge should take at most this share of the free space.
+const MERGE_SPACE_DIVISOR: u64 = 4;
+/// No division gives a merge of less than one table and the two that it overlaps.
+const MIN_MERGE_TABLE_COUNT: u64 = 3;
 
 impl Engine {
+    pub fn is_merge_too_large(&self, strategy: &Leveled) -> io::Result<bool> {
+        Ok(self.measure_merge(strategy) > self.get_max_merge_bytes()?)
+    }
+
+    fn get_max_merge_bytes(&self) -> io::Result<u64> {
+        let share_bytes = self.measure_disk_space()?.available_bytes / MERGE_SPACE_DIVISOR;
+        Ok(share_bytes.max(MIN_MERGE_TABLE_COUNT * self.get_table_bytes()))
+    }
+
     /// Empties the nearest level above the wide tables into theirs. Returns false if only level 0
     /// is left, or the disk lacks the space. No other compaction may run.
     pub fn pull_next_level(&self) -> io::Result<bool> {
@@ -40,8 +53,8 @@ impl Engine {
         {
             return Ok(false);
         }
-        let available_bytes = self.measure_disk_space()?.available_bytes;
-        let span_bytes = (TARGET_SPAN * self.get_table_bytes()).min(available_bytes / 4);
+        let span_bytes =
+            (TARGET_SPAN * self.get_table_bytes()).min(self.get_max_merge_bytes()? / 2);
         let part_bytes = u128::from(upper_bytes) * u128::from(span_bytes)
             / u128::from(self.measure_level(LAST_LEVEL).max(1));
         let part_bytes = part_bytes.clamp(1, self.get_table_bytes().into()) as u64;

@@ -92,11 +92,13 @@ fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space_needs
     const KEY_COUNT: u32 = 6000;
     let disk = SmallDisk::mount();
     let random = &mut StdRng::seed_from_u64(9);
-    // A merge of level 0 cannot be divided, so none may be pending when the filler takes the reserve.
-    let batch = (0..KEY_COUNT).map(|number| (format_key(number), generate_value(random, 1000)));
-    let memtable_bytes = choose_memtable_bytes(measure_space(disk.0.path()).unwrap());
-    drop(create_compacted_engine(&disk.0.path().join("store"), memtable_bytes, batch.collect()));
     let store = disk.open_store();
+    for start in (0..KEY_COUNT).step_by(200) {
+        let keys = (start..start + 200).map(format_key);
+        store.write(keys.map(|key| (key, generate_value(random, 1000))).collect()).unwrap();
+    }
+    let is_flushed = || store.engine.get_view().get_backlog().memtable_count == 0;
+    wait_until(|| is_flushed() && disk.get_available_bytes() > 9 << 20);
     let filler = vec![0; disk.get_available_bytes() as usize - (3 << 20)];
     std::fs::write(disk.0.path().join("filler"), filler).unwrap();
     let deleted_numbers = (0..KEY_COUNT).step_by(4);

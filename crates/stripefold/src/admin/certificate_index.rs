@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -105,7 +106,11 @@ pub fn append_to_index(config_directory: &Path, entries: &[IndexEntry]) -> Resul
         );
     }
     let append = || {
-        let mut file = File::options().create(true).append(true).open(&path)?;
+        let mut file = File::options().create(true).read(true).append(true).open(&path)?;
+        // An editor can have removed the final newline.
+        let mut last_byte = *b"\n";
+        file.read_at(&mut last_byte, file.metadata()?.len().saturating_sub(1))?;
+        let text = if last_byte == *b"\n" { text } else { format!("\n{text}") };
         file.write_all(text.as_bytes())?;
         file.sync_all()
     };

@@ -1,6 +1,5 @@
 //! The commands that use `ca.pem`: they issue and renew certificates, and rotate the authority.
 
-use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -11,6 +10,7 @@ use stripefold_protocol::{FileKind, InodeId, Role, Scope};
 use stripefold_rpc::pki::{CertificateAuthority, RotationStep, generate_certificate_id};
 
 use super::certificate_index::{INDEX_FILE_NAME, IndexEntry, Terms, append_to_index, read_index};
+use super::certificate_renewal::renew_certificates;
 use super::inspect::resolve_path;
 use super::reader::ClusterReader;
 use crate::config::{AUTHORITY_FILE_NAME, ClusterOptions, read_credentials, read_text};
@@ -166,52 +166,10 @@ fn issue_with_terms(
     Ok(credentials.get_identity().certificate_id)
 }
 
-fn read_authority(config_directory: &Path) -> Result<CertificateAuthority> {
+pub(super) fn read_authority(config_directory: &Path) -> Result<CertificateAuthority> {
     let path = config_directory.join(AUTHORITY_FILE_NAME);
     CertificateAuthority::from_pem(&read_text(&path)?)
         .with_context(|| format!("{} is not a certificate authority", path.display()))
-}
-
-fn renew_certificates(
-    options: &ClusterOptions,
-    selectors: &[String],
-    output_directory: &Path,
-    expiry_time: Option<SystemTime>,
-) -> Result<()> {
-    let authority = read_authority(&options.config_directory)?;
-    let (index, now) = (read_index(&options.config_directory)?, SystemTime::now());
-    let mut entries = Vec::new();
-    for text in selectors {
-        let entry = find_entry(&index, text)?
-            .with_context(|| format!("{INDEX_FILE_NAME} lists no certificate {text:?}"))?;
-        let is_usable = expiry_time.is_some() || !entry.expires_before(now);
-        ensure!(is_usable, "certificate {text:?} has expired; pass --valid-for");
-        entries.push(entry.clone());
-    }
-    if selectors.is_empty() {
-        entries.extend(index.iter().filter(|entry| !entry.expires_before(now)).cloned());
-    }
-    let mut name_counts = HashMap::<&str, usize>::new();
-    index.iter().for_each(|entry| *name_counts.entry(&entry.name).or_default() += 1);
-    fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
-    for entry in &mut entries {
-        entry.terms.expiry_time = expiry_time.or(entry.terms.expiry_time);
-        let IndexEntry { id, name, terms, .. } = &*entry;
-        let credentials = authority.sign_identity(entry.get_identity(), name, terms.expiry_time)?;
-        let mut file_name = format!("{name}.pem");
-        let is_file_name = file_name.len() <= 255 && !name.contains('/');
-        if name_counts[&**name] > 1 || !is_file_name || file_name == AUTHORITY_FILE_NAME {
-            file_name = format!("{id:016x}.pem");
-            print_line!("Certificate {name:?} is in {file_name}");
-        }
-        replace_private_file(output_directory, &file_name, credentials.get_pem())?;
-    }
-    if expiry_time.is_some() {
-        append_to_index(&options.config_directory, &entries)?;
-    }
-    print_line!("Renewed {} certificates in {}", entries.len(), output_directory.display());
-    Ok(())
 }
 
 fn rotate_authority(options: &ClusterOptions, step: StepArgument) -> Result<()> {
@@ -241,7 +199,11 @@ fn rotate_authority(options: &ClusterOptions, step: StepArgument) -> Result<()> 
     Ok(())
 }
 
-fn replace_private_file(directory: &Path, file_name: &str, contents: &str) -> Result<()> {
+pub(super) fn replace_private_file(
+    directory: &Path,
+    file_name: &str,
+    contents: &str,
+) -> Result<()> {
     let path = directory.join(file_name);
     let replace = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
@@ -257,7 +219,10 @@ fn parse_id(text: &str) -> Option<u64> {
     u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16)
 }
 
-fn find_entry<'a>(index: &'a [IndexEntry], text: &str) -> Result<Option<&'a IndexEntry>> {
+pub(super) fn find_entry<'a>(
+    index: &'a [IndexEntry],
+    text: &str,
+) -> Result<Option<&'a IndexEntry>> {
     let id = parse_id(text);
     let mut matches =
         index.iter().filter(|entry| id == Some(entry.id) || entry.name.eq_ignore_ascii_case(text));

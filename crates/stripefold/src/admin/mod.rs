@@ -2,6 +2,7 @@
 
 mod backup;
 pub mod certificate_index;
+mod certificate_renewal;
 pub mod certificates;
 mod clients;
 mod fsck;

@@ -135,3 +135,38 @@ fn an_expiring_certificate_is_reported_refused_and_renewed() {
     renew("client", "1year");
     wait_until("the mount works again", || write_file().is_ok());
 }
+
+#[test]
+fn renewal_leaves_no_revoked_expired_or_ambiguous_file() {
+    let cluster = TestCluster::configure().with_storage_nodes(3).with_mounts(0).start();
+    let run_line = |line: &str| run_admin(&cluster, &Vec::from_iter(line.split(' ')));
+    let find_id = |name: &str| {
+        let credentials = read_credentials(&get_config_path(&cluster, name));
+        Some(credentials.ok()?.get_identity().certificate_id)
+    };
+    let renewal = ["renew-certificates", "--output-dir", "renewed", "--valid-for", "1year"];
+    let index_path = get_config_path(&cluster, "certificates.txt");
+    let names = ["reissued", "revoked", "expired", "ambiguous"];
+    for name in names {
+        // Some editors save a file without its final newline.
+        fs::write(&index_path, fs::read_to_string(&index_path).unwrap().trim_end()).unwrap();
+        run_line(&format!("issue-certificate {name} --output {name}.pem"));
+    }
+    run_admin(&cluster, &renewal);
+    run_line("renew-certificates expired --output-dir renewed --valid-for 1s");
+    run_line("revoke-certificate revoked");
+    run_line("revoke-certificate reissued");
+    run_line("issue-certificate reissued --output reissued-2.pem");
+    run_line("issue-certificate ambiguous --output ambiguous-2.pem");
+    wait_until("the expiry", || run_line("list-certificates").contains("expired  expired"));
+
+    let mut command = create_admin_command(&cluster, &renewal);
+    assert!(run_failing_command(&mut command).contains("2 certificates are named \"ambiguous\""));
+    assert!(run_failing_command(command.arg("revoked")).contains("is revoked"));
+    run_line("revoke-certificate ambiguous-2.pem");
+    run_admin(&cluster, &renewal);
+    assert_eq!(
+        names.map(|name| find_id(&format!("renewed/{name}.pem"))),
+        [find_id("reissued-2.pem"), None, None, find_id("ambiguous.pem")]
+    );
+}

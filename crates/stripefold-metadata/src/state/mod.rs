@@ -347,8 +347,8 @@ impl StateMachine for ShardState {
     }
 
     fn apply(&mut self, index: u64, entry: &Bytes, store: &mut GroupStore) -> Result<()> {
-        match version_1::decode_command(entry) {
-            Some(command) => self.execute_command(index, command?, store, true).map(drop),
+        match entry.strip_prefix(&[version_1::COMMAND_VERSION]) {
+            Some(command) => self.replay_command(index, command, store),
             None => store.apply_write_set(entry, |key, value| self.observe_change(key, value)),
         }
     }

@@ -130,12 +130,12 @@ impl Applier<'_> {
         has_new_entry: bool,
     ) {
         let configuration = self.state.header.configuration;
-        if has_new_entry {
+        let can_split = partition.shards.is_empty() && partition.status == PartitionStatus::Open;
+        if has_new_entry && (can_split || !self.is_format_1) {
             partition.activity.record_entry(self.cache, self.time);
             self.effects.is_directory_contended = partition.activity.is_contended(self.time);
         }
-        if has_new_entry && partition.shards.is_empty() && partition.status == PartitionStatus::Open
-        {
+        if has_new_entry && can_split {
             let is_hot =
                 partition.activity.is_hot(configuration.directory_split_entries, self.is_congested);
             // After a recall, the next new entry starts the split.
@@ -270,7 +270,7 @@ impl Applier<'_> {
 }
 
 /// Returns false if the summary is not newer than the known one.
-fn merge_summary(record: &mut InodeRecord, summary: PartitionSummary) -> bool {
+pub(super) fn merge_summary(record: &mut InodeRecord, summary: PartitionSummary) -> bool {
     let Some(known) = record.summaries.get_mut(usize::from(summary.shard.0)) else { return false };
     if summary.change_count <= known.change_count || record.inode.link_count == 0 {
         return false;

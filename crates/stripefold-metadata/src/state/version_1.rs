@@ -1,30 +1,29 @@
 //! The records and commands of a shard in disk format 1, and their conversion.
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use stripefold_protocol::version_1::{
     Error, Extent, ExtentData, FileKind, Stripe, Timestamp, upgrade, upgrade_bytes,
 };
-use stripefold_protocol::{CacheId, decode, define_frozen_types, encode};
-use stripefold_raft::Upgrade;
+use stripefold_protocol::{CacheId, InodeId, decode, define_frozen_types, encode};
+use stripefold_raft::{GroupStore, Upgrade};
 
-use super::keys::Prefix;
+use super::ShardState;
+use super::keys::{Prefix, build_inode_key};
+use super::splits::merge_summary;
+use super::stripes::decode_stripe_count;
 
 /// The first byte of a log entry that holds a command of format 1 instead of a write set.
-const COMMAND_VERSION: u8 = 1;
+pub const COMMAND_VERSION: u8 = 1;
 
 pub const UPGRADE: Upgrade =
     Upgrade { command: |command| Ok([&[COMMAND_VERSION], command].concat()), value: upgrade_value };
 
-/// Every replica executes these commands itself. Returns `None` for a write set.
-pub fn decode_command(entry: &[u8]) -> Option<stripefold_protocol::Result<super::TimedCommand>> {
-    entry.strip_prefix(&[COMMAND_VERSION]).map(upgrade_command)
-}
-
 /// The prefix of format 1's locks, which ended with the mounts that held them.
 const LOCKS_PREFIX: u8 = 35;
 
-fn upgrade_command(command: &[u8]) -> stripefold_protocol::Result<super::TimedCommand> {
-    let mut entry: LogEntry = decode(command)?;
+fn upgrade_command(mut entry: LogEntry) -> stripefold_protocol::Result<super::TimedCommand> {
     if let Command::Mutate { request, .. } = &mut entry.command
         && let Operation::SetLock { .. } = request.operation
     {
@@ -33,35 +32,124 @@ fn upgrade_command(command: &[u8]) -> stripefold_protocol::Result<super::TimedCo
     upgrade::<LogEntry, _>(&encode(&entry))
 }
 
-fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
+type Conversion = fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>;
+
+/// Returns the conversions of the value of `key` from format 1 and to it. The values without any are
+/// integers and byte strings.
+fn find_conversions(key: &[u8]) -> Option<[Conversion; 2]> {
     use super::{directories, extents, inodes, leases, sessions};
-    type Conversion = fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>;
-    type CurrentStripe = stripefold_protocol::Stripe;
-    const CONVERSIONS: &[(Prefix, Conversion)] = &[
-        (Prefix::Header, upgrade_bytes::<Header, super::Header>),
-        (Prefix::Inode, upgrade_bytes::<InodeRecord, inodes::InodeRecord>),
-        (Prefix::Partition, upgrade_bytes::<Partition, directories::Partition>),
-        (Prefix::Entry, upgrade_bytes::<EntryRecord, directories::EntryRecord>),
-        (Prefix::Extent, upgrade_bytes::<VersionedExtent, extents::VersionedExtent>),
-        (Prefix::MutationResult, upgrade_bytes::<Progress, super::Progress>),
-        (Prefix::RetainedStripes, upgrade_bytes::<Stripe, CurrentStripe>),
-        (Prefix::DeletableStripes, upgrade_bytes::<Stripe, CurrentStripe>),
-        (Prefix::HiddenExtents, upgrade_bytes::<ExtentRange, super::ExtentRange>),
-        (Prefix::Sessions, upgrade_bytes::<Session, sessions::Session>),
-        (Prefix::Leases, upgrade_bytes::<Holder, leases::Holder>),
-        (Prefix::Revocations, upgrade_bytes::<u64, CacheId>),
-        (Prefix::Transactions, upgrade_bytes::<Transaction, super::Transaction>),
-        (Prefix::StepResults, upgrade_bytes::<Outcome, super::Outcome>),
-        (Prefix::DirtyPartitions, upgrade_bytes::<PartitionSummary, super::PartitionSummary>),
+    const fn convert<Old, New>() -> [Conversion; 2]
+    where
+        Old: Serialize + DeserializeOwned,
+        New: Serialize + DeserializeOwned,
+    {
+        [upgrade_bytes::<Old, New>, upgrade_bytes::<New, Old>]
+    }
+    const CONVERSIONS: &[(Prefix, [Conversion; 2])] = &[
+        (Prefix::Header, convert::<Header, super::Header>()),
+        (Prefix::Inode, convert::<InodeRecord, inodes::InodeRecord>()),
+        (Prefix::Partition, convert::<Partition, directories::Partition>()),
+        (Prefix::Entry, convert::<EntryRecord, directories::EntryRecord>()),
+        (Prefix::Extent, convert::<VersionedExtent, extents::VersionedExtent>()),
+        (Prefix::MutationResult, convert::<Progress, super::Progress>()),
+        (Prefix::RetainedStripes, convert::<Stripe, stripefold_protocol::Stripe>()),
+        (Prefix::DeletableStripes, convert::<Stripe, stripefold_protocol::Stripe>()),
+        (Prefix::HiddenExtents, convert::<ExtentRange, super::ExtentRange>()),
+        (Prefix::Sessions, convert::<Session, sessions::Session>()),
+        (Prefix::Leases, convert::<Holder, leases::Holder>()),
+        (Prefix::Revocations, convert::<u64, CacheId>()),
+        (Prefix::Transactions, convert::<Transaction, super::Transaction>()),
+        (Prefix::StepResults, convert::<Outcome, super::Outcome>()),
+        (Prefix::DirtyPartitions, convert::<PartitionSummary, super::PartitionSummary>()),
     ];
+    let (_, conversions) =
+        CONVERSIONS.iter().find(|(prefix, _)| key.starts_with(&[*prefix as u8]))?;
+    Some(*conversions)
+}
+
+fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
     if key.first() == Some(&(Prefix::Stripe as u8)) {
         return Ok(Some(super::stripes::encode_count(key, decode(value)?)));
     }
-    // The other values are integers and byte strings.
-    match CONVERSIONS.iter().find(|(prefix, _)| key.first() == Some(&(*prefix as u8))) {
-        Some((_, convert)) => convert(value).map(Some),
+    if key.first() == Some(&(Prefix::MutationResult as u8))
+        && let Progress::Finished(_) = decode(value)?
+    {
+        // Its mount has ended, so the record only keeps a logged retry from taking effect again.
+        let outcome = Outcome { result: Err(Error::SessionExpired), lease_keys: Vec::new() };
+        let value = encode(&Progress::Finished(outcome));
+        return upgrade_bytes::<Progress, super::Progress>(&value).map(Some);
+    }
+    match find_conversions(key) {
+        Some([upgrade, _]) => upgrade(value).map(Some),
         None => Ok((key.first() != Some(&LOCKS_PREFIX)).then(|| value.to_vec())),
     }
+}
+
+/// Resets the fields of `value` that format 1 lacks. Returns `None` if it lacks the whole table.
+fn restrict_to_format_1(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
+    if !matches!(key.first(), Some(1..=12 | 20 | 32..=42)) {
+        return Ok(None);
+    }
+    let old_value = match find_conversions(key) {
+        Some([_, downgrade]) => downgrade(value)?,
+        None if key[0] == Prefix::Stripe as u8 => match decode_stripe_count(key, value)? {
+            (Some(count), _) => encode(&count),
+            (None, _) => return Ok(Some(value.to_vec())),
+        },
+        None => value.to_vec(),
+    };
+    upgrade_value(key, &old_value)
+}
+
+impl ShardState {
+    /// Another replica can have executed `command` before its upgrade, and converted the result. To
+    /// reach the same state, this one keeps only what format 1 can store.
+    pub(super) fn replay_command(
+        &mut self,
+        index: u64,
+        command: &[u8],
+        store: &mut GroupStore,
+    ) -> stripefold_protocol::Result<()> {
+        let entry: LogEntry = decode(command)?;
+        if let Command::MergeSummaries(summaries) = &entry.command {
+            for (directory, summary) in summaries {
+                merge_summary_time(store, InodeId(*directory), summary)?;
+            }
+        }
+        let command = upgrade_command(entry)?;
+        let (result, write_set) =
+            store.record_write_set(|store| self.execute_command(index, command, store, true));
+        result?;
+        GroupStore::new_in_memory().apply_write_set(&write_set, |key, value| {
+            let Some(value) = value else { return Ok(()) };
+            // A value with a later variant stays, and the comparison of replicas decides on it.
+            let Ok(value) = restrict_to_format_1(key, value) else { return Ok(()) };
+            self.observe_change(key, value.as_deref())?;
+            match value {
+                Some(value) => store.put(key.to_vec(), value),
+                None => store.delete(key.to_vec()),
+            }
+            Ok(())
+        })
+    }
+}
+
+/// In format 1, the summaries of its partitions advanced the times of a split directory.
+fn merge_summary_time(
+    store: &mut GroupStore,
+    directory: InodeId,
+    summary: &PartitionSummary,
+) -> stripefold_protocol::Result<()> {
+    let key = build_inode_key(directory);
+    let Some(value) = store.get(&key)? else { return Ok(()) };
+    let mut record: super::inodes::InodeRecord = decode(&value)?;
+    if merge_summary(&mut record.clone(), upgrade::<PartitionSummary, _>(&encode(summary))?) {
+        let inode = &mut record.inode;
+        inode.mtime.0 = summary.time.max(inode.mtime.min(inode.ctime).0 + 1);
+        inode.ctime.0 = inode.mtime.0.max(inode.ctime.0 + 1);
+        store.put(key, encode(&record));
+    }
+    Ok(())
 }
 
 type Name = Bytes;
@@ -84,7 +172,7 @@ define_frozen_types! {
     }
     struct InodeRecord {
         inode: Inode, generations: Vec<(u64, u64)>, hole_version: u64,
-        summaries: Vec<PartitionSummary>, entry_time: Timestamp,
+        summaries: Vec<PartitionSummary>, #[serde(default)] entry_time: Timestamp,
     }
     struct VersionedExtent { extent: Extent, version: u64 }
     struct ExtentRange { inode: u64, generation: u64, start: u64, end: u64 }
@@ -100,7 +188,7 @@ define_frozen_types! {
         locked_entry_count: u32, change_count: u64, activity: Activity,
     }
     struct PartitionSummary {
-        shard: u16, change_count: u64, time: Timestamp, subdirectory_count: u32,
+        shard: u16, change_count: u64, #[serde(default)] time: Timestamp, subdirectory_count: u32,
     }
 
     struct Session {
@@ -242,9 +330,7 @@ fn every_value_and_command_of_format_1_is_convertible() {
     let select = |prefix: Prefix| {
         move |value: &[u8]| upgrade_value(&[prefix as u8], value).map(Option::unwrap)
     };
-    check_upgrade::<LogEntry, _>(|command| {
-        decode_command(&(UPGRADE.command)(command)?).unwrap().map(|_| Vec::new())
-    });
+    check_upgrade::<LogEntry, _>(|command| upgrade_command(decode(command)?).map(|_| Vec::new()));
     check_upgrade::<Header, _>(select(Prefix::Header));
     check_upgrade::<InodeRecord, _>(select(Prefix::Inode));
     check_upgrade::<Partition, _>(select(Prefix::Partition));
@@ -258,4 +344,39 @@ fn every_value_and_command_of_format_1_is_convertible() {
     check_upgrade::<Transaction, _>(select(Prefix::Transactions));
     check_upgrade::<Outcome, _>(select(Prefix::StepResults));
     check_upgrade::<PartitionSummary, _>(select(Prefix::DirtyPartitions));
+}
+
+/// 0.1.0 has recorded the whole log and the final store of each shard. See journal/formats.md.
+#[test]
+fn replay_of_a_log_of_format_1_reaches_the_converted_store() {
+    use std::collections::BTreeSet;
+
+    use stripefold_raft::StateMachine;
+    type RecordedShard = (Vec<(u64, Bytes)>, Vec<(Vec<u8>, Bytes)>);
+    let shards: Vec<RecordedShard> = decode(
+        &std::fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/golden/log-1/shards.bin")).unwrap(),
+    )
+    .unwrap();
+    let (mut expected, mut replayed) = (BTreeSet::new(), BTreeSet::new());
+    for (shard, (commands, pairs)) in (0..).zip(shards) {
+        let store = &mut GroupStore::new_in_memory();
+        let mut state =
+            ShardState::load(stripefold_protocol::ShardId(shard).into(), 0, store).unwrap();
+        for (index, command) in commands {
+            state.apply(index, &(UPGRADE.command)(&command).unwrap().into(), store).unwrap();
+        }
+        let mut insert_pair = |key: &[u8], value: &[u8]| {
+            replayed.insert((shard, key.to_vec(), value.to_vec()));
+            std::ops::ControlFlow::Continue(())
+        };
+        store.scan(&[], &[u8::MAX], &mut insert_pair).unwrap();
+        for (key, value) in pairs {
+            expected.extend(upgrade_value(&key, &value).unwrap().map(|value| (shard, key, value)));
+        }
+    }
+    for record in expected.symmetric_difference(&replayed) {
+        let origin = if expected.contains(record) { "expected" } else { "replayed" };
+        eprintln!("{origin}: {record:02x?}");
+    }
+    assert!(expected.len() > 500 && expected == replayed);
 }

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -91,6 +92,11 @@ impl RaftHost {
 
     pub fn add_routes(&self, router: &mut Router) {
         transport::add_routes(&self.0.node, router);
+    }
+
+    /// Call it once every node understands protocol version 3.
+    pub fn activate_version_3(&self) {
+        self.0.node.is_version_3_active.store(true, Ordering::Relaxed);
     }
 
     /// Replaces the addresses of the metadata nodes. May include this node.
@@ -262,6 +268,7 @@ async fn recover_node(
         peers: Default::default(),
         timer_wakeup: Notify::new(),
         commit_advanced: Notify::new(),
+        is_version_3_active: Default::default(),
         request_token: Arc::default(),
         snapshot_admission: Default::default(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),

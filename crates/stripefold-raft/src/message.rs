@@ -39,6 +39,13 @@ define_request!(300, DeliverMessages => Envelope<Vec<Message>>, Role::NODE);
 pub(crate) type DeliverHeartbeats = Envelope<Vec<Heartbeat>>;
 define_request!(301, DeliverHeartbeats => Envelope<Vec<HeartbeatAnswer>>, Role::NODE);
 
+/// Replaces the body of [`DeliverHeartbeats`] from protocol version 3 on. Most answers are equal, so
+/// the response has each run of them once, with its length.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HeartbeatBatch(pub Vec<Heartbeat>);
+type DeliverHeartbeatBatch = Envelope<HeartbeatBatch>;
+define_request!(1020, DeliverHeartbeatBatch => Envelope<Vec<(HeartbeatAnswer, usize)>>, Role::NODE);
+
 pub(crate) type DeliverSnapshotChunk = Envelope<SnapshotChunk>;
 define_request!(302, DeliverSnapshotChunk => Envelope<SnapshotAnswer>, Role::NODE);
 
@@ -49,7 +56,7 @@ pub(crate) struct Heartbeat {
     pub commit_index: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum HeartbeatAnswer {
     /// The follower grants no vote for `lease_milliseconds`.
     Following {

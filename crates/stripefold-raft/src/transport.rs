@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::group::GroupCore;
 use crate::log_writer::BatchNumber;
-use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, Message};
+use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, HeartbeatBatch, Message};
 use crate::node::{Node, Timing};
 use crate::replica::{Answers, HeartbeatOutcome};
 use crate::round_trips::RoundTrips;
@@ -223,6 +224,22 @@ impl Peer {
         }
     }
 
+    async fn deliver_heartbeats(
+        &self,
+        node: &Node,
+        heartbeats: Vec<Heartbeat>,
+        timeout: Duration,
+    ) -> Result<Vec<HeartbeatAnswer>> {
+        if !node.is_version_3_active.load(Ordering::Relaxed) {
+            return self.exchange(node, heartbeats, timeout).await;
+        }
+        let heartbeat_count = heartbeats.len();
+        let runs: Vec<_> = self.exchange(node, HeartbeatBatch(heartbeats), timeout).await?;
+        let answers =
+            runs.into_iter().flat_map(|(answer, count)| std::iter::repeat_n(answer, count));
+        Ok(answers.take(heartbeat_count).collect())
+    }
+
     async fn exchange_heartbeats(
         self: &Arc<Self>,
         node: &Arc<Node>,
@@ -246,7 +263,7 @@ impl Peer {
         self.round_trips.lock().record_start(now);
         let Timing { election_timeout, max_election_timeout, .. } = node.timing;
         let timeout = if node.is_congested() { max_election_timeout } else { election_timeout };
-        let result = self.exchange(node, heartbeats, timeout).await;
+        let result = self.deliver_heartbeats(node, heartbeats, timeout).await;
         self.round_trips.lock().record_end(now, result.is_ok().then(|| node.runtime.now()));
         match result {
             Ok(answers) => {
@@ -339,6 +356,7 @@ fn add_route<T: Send + 'static, U: Send + 'static, F: Future<Output = Result<U>>
 pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     add_route(node, router, receive_messages);
     add_route(node, router, receive_heartbeats);
+    add_route(node, router, receive_heartbeat_batch);
     add_route(node, router, snapshot::receive_chunk);
     add_route(node, router, comparison::receive_message);
     let node = Arc::downgrade(node);
@@ -396,4 +414,13 @@ async fn receive_heartbeats(
         None => HeartbeatAnswer::Ignored,
     };
     Ok(heartbeats.into_iter().map(answer_heartbeat).collect())
+}
+
+async fn receive_heartbeat_batch(
+    node: Arc<Node>,
+    sender: NodeId,
+    batch: HeartbeatBatch,
+) -> Result<Vec<(HeartbeatAnswer, usize)>> {
+    let answers = receive_heartbeats(node, sender, batch.0).await?;
+    Ok(answers.chunk_by(PartialEq::eq).map(|run| (run[0], run.len())).collect())
 }

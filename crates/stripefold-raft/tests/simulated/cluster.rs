@@ -109,6 +109,7 @@ impl Cluster {
             self.processes[index].lock().groups.insert(id, group);
         }
         let indexes = 0..self.machines.len();
+        host.activate_version_3();
         host.set_peers(indexes.map(|index| (get_node_id(index), format_address(index))).collect());
         let _server =
             Server::start(runtime, network, CLUSTER_ID, &format_address(index), router).await?;

@@ -145,7 +145,7 @@ fn idle_groups_cost_no_syncs_and_little_traffic() {
         assert_eq!(measure().0, sync_count);
         // The limit is per second, so that a shorter default heartbeat interval cannot raise it.
         let bytes_per_second = (measure().1 - sent_bytes) / 10;
-        assert!(bytes_per_second < 25_000, "{bytes_per_second} bytes per second");
+        assert!(bytes_per_second < 20_000, "{bytes_per_second} bytes per second");
     });
 }
 

@@ -64,6 +64,51 @@ fn writers_that_never_pause_cannot_starve_a_capture() {
     });
 }
 
+/// The first request runs on two leaders, and the reply of the old one arrives first.
+#[test]
+fn capture_does_not_combine_the_pages_of_two_leaders() {
+    let configure = |settings: &mut Settings| settings.exclusive_leases = false;
+    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
+        let find_leader = |id: InodeId| cluster.find_leader(id.get_shard()).unwrap().machine;
+        let source = a.make_directory(ROOT, "source").await.unwrap();
+        let (old_leader, creator) = (find_leader(source), cluster.add_mount("creator").await);
+        let make_directory =
+            async |index: u32| creator.make_directory(source, &index.to_string()).await.unwrap();
+        let has_other_leader = |id: &InodeId| find_leader(*id).get_name() != old_leader.get_name();
+        let subdirectory = join_all((0..20).map(&make_directory))
+            .await
+            .into_iter()
+            .find(has_other_leader)
+            .unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Metadata).into_iter().map(|node| node.machine);
+        let others = Vec::from_iter(nodes.filter(|node| node.get_name() != old_leader.get_name()));
+        let locations = [source, subdirectory].map(|directory| create_location(directory, "file"));
+        let writer = b.client.begin_image(subdirectory.get_shard()).await.unwrap();
+        let network = a.world.get_network();
+        network.block_link(&old_leader, &b.machine);
+        others.iter().for_each(|node| network.block_link(&b.machine, node));
+        let change_leader = async {
+            scenario.sleep(Duration::from_millis(10)).await;
+            network.partition_machines(std::slice::from_ref(&old_leader), &others);
+            for location in &locations {
+                a.make_node(location, FileKind::Regular).await.unwrap();
+            }
+            others.iter().for_each(|node| network.block_link(node, &b.machine));
+            others.iter().for_each(|node| network.unblock_link(&b.machine, node));
+            scenario.sleep(PROPAGATION_DELAY).await;
+            network.unblock_link(&old_leader, &b.machine);
+            scenario.sleep(Duration::from_millis(10)).await;
+            network.heal_partitions();
+        };
+        let capture = b.client.capture_tree(source, USER, &writer, &drop);
+        let tree = join(capture, change_leader).await.0.unwrap();
+        // The subdirectory is read after both changes, so the capture must have the first one too.
+        let writer = b.client.begin_image(subdirectory.get_shard()).await.unwrap();
+        let expected = b.client.capture_tree(source, USER, &writer, &drop).await.unwrap();
+        assert_eq!(tree.directory.inode_count, expected.directory.inode_count);
+    });
+}
+
 #[test]
 fn snapshot_contains_the_unsent_operations_of_any_mount() {
     run_default_scenario(async |Scenario { a, b, .. }| {

@@ -91,3 +91,32 @@ fn kernel_caches_nothing_after_the_announcement_of_a_suspend_needs_root() {
     rustix::fs::getxattr(&mountpoint, "system.stripefold.suspend", &mut [0; 1]).unwrap();
     warm_caches(|| assert!(!is_cached()));
 }
+
+/// The kernel has the source in its cache, and the LOOKUP of the target then finds the same inode.
+#[test]
+fn exchange_whose_lookup_waits_through_a_pause_of_the_mount_is_not_lost_needs_root() {
+    require_root();
+    let cluster =
+        TestCluster::configure().with_storage_nodes(3).with_setting("lease_term=8s").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("directory"));
+    let exchange_names = |directory: &std::path::Path| {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        let [source, target] = ["source", "target"].map(|name| directory.join(name));
+        renameat_with(CWD, source, CWD, target, RenameFlags::EXCHANGE).unwrap();
+    };
+    fs::create_dir(&b).unwrap();
+    run_script(&b, "echo 1 > source; echo 2 > target");
+    thread::sleep(Duration::from_millis(500));
+    warm_caches(|| assert!(a.join("source").exists()));
+    // The sweep after the pause forgets a name that is two sweeps old.
+    thread::sleep(Duration::from_millis(4100));
+    assert!(a.join("source").exists());
+    cluster.pause_process("mount-0");
+    let exchange_during_pause = || {
+        exchange_names(&b);
+        thread::sleep(Duration::from_secs(2));
+        cluster.resume_process("mount-0");
+    };
+    run_concurrently(|| exchange_names(&a), exchange_during_pause);
+    assert_eq!(run_script(&b, "cat source target"), "1\n2");
+}

@@ -39,16 +39,21 @@ async fn fill_cluster(mount: &SimulatedMount, prefix: &str) -> Vec<(InodeId, Vec
     }
 }
 
+async fn fill_cluster_from_many_mounts(fixture: &Fixture) -> Vec<(InodeId, Vec<u8>)> {
+    let mut mounts = Vec::new();
+    for index in 0..24 {
+        mounts.push(fixture.cluster.add_mount(&format!("mount-{index}")).await);
+    }
+    let fills = mounts.iter().map(|mount| fill_cluster(mount, mount.machine.get_name()));
+    let files = join_all(fills).await.concat();
+    assert!(fixture.take_count("stripefold_client_reserve_writes_total") > 0);
+    files
+}
+
 #[test]
 fn every_successful_write_is_committed_when_many_mounts_fill_the_cluster() {
     run_test(2, limit_capacity, async |fixture| {
-        let mut mounts = Vec::new();
-        for index in 0..24 {
-            mounts.push(fixture.cluster.add_mount(&format!("mount-{index}")).await);
-        }
-        let fills = mounts.iter().map(|mount| fill_cluster(mount, mount.machine.get_name()));
-        let mut files = join_all(fills).await.concat();
-        assert!(fixture.take_count("stripefold_client_reserve_writes_total") > 0);
+        let mut files = fill_cluster_from_many_mounts(fixture).await;
         // Each new mount would use the reserve again if it started with an open window.
         for index in 0..30 {
             let mount = fixture.cluster.add_mount(&format!("late-{index}")).await;
@@ -218,5 +223,10 @@ fn grants_and_reclamation_need_no_controller() {
         }
         let new_count = fill_cluster(&mount, "second").await.len();
         assert!(new_count > file_count / 4 * 3, "{new_count} files fit, and {file_count} at first");
+        // Unlike a single writer, many writers need the reserve on every seed.
+        for index in 0..new_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("second-{index}"))).await.unwrap();
+        }
+        fill_cluster_from_many_mounts(fixture).await;
     });
 }

@@ -11,6 +11,7 @@ use stripefold_protocol::*;
 use super::{list_extents, scan_inodes};
 use crate::SimulatedCluster;
 
+/// Per MiB of the stripe: on a slow link, a read can share the rate with an abandoned repair request.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -50,7 +51,8 @@ async fn verify_fragment(
 ) -> Result<()> {
     let request = ReadFragment::new(*stripe, fragment_index, 0..stripe.get_block_count());
     let rpc = cluster.get_admin().get_rpc();
-    let (_, payload) = rpc.call_with_payload(address, &request, Vec::new(), READ_TIMEOUT).await?;
+    let timeout = READ_TIMEOUT * stripe.length.div_ceil(1 << 20);
+    let (_, payload) = rpc.call_with_payload(address, &request, Vec::new(), timeout).await?;
     FragmentBlocks::parse_whole(stripe, fragment_index, payload)?.verify()
 }
 

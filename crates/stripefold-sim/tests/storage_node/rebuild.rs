@@ -193,10 +193,6 @@ fn slow_receiver_does_not_limit_a_rebuild() {
             println!("{rate} bytes per second and survivor");
             // A receiver that decoded for itself would need k = 8 times the restored bytes.
             assert!(rate > LINK_RATE / 3 / 7);
-            // On the limited links one audit takes longer than `TIMEOUT`, and it can time out
-            // behind the answer to a hedged request.
-            let network = fixture.cluster.get_world().get_network();
-            fixture.nodes.iter().for_each(|node| network.set_link_rate(&node.machine, 1 << 30));
             fixture.wait_for_redundancy().await;
         },
     );

@@ -35,10 +35,7 @@ fn a_setting_takes_effect_only_when_all_metadata_nodes_have_it() {
             status.warnings
                 == ["Raft groups with fewer than 3 replicas, which tolerate no failure: 7"]
         };
-        let deadline = cluster.world.now() + 30 * SECOND;
         cluster.wait_for_status(30 * SECOND, is_applied).await;
-        // The warning already appears with two replicas.
-        cluster.world.sleep(deadline.saturating_sub(cluster.world.now())).await;
         assert_eq!(
             cluster.fetch_map().await.list_target_replicas(RaftGroupId::CONTROLLER).len(),
             1

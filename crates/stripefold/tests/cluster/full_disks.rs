@@ -149,7 +149,7 @@ fn check_full_metadata_disks(
     let files = fill_directory(&cluster, "first", &create_file);
     assert_no_metadata_node_exited(&cluster);
     wait_for_warning(&cluster, "the disk of metadata node \"metadata-2\" is almost full");
-    cluster.local.kill_processes(&METADATA_NODES).unwrap();
+    cluster.local.kill_all().unwrap();
     cluster.start_stopped_processes();
     cluster.wait_for_health(Health::Ok);
     check_files(&cluster, &files, 1000);

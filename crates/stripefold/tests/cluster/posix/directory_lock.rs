@@ -6,15 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::support::*;
-use crate::harness::{ClusterBuilder, TestCluster, wait_until};
+use crate::harness::{TestCluster, wait_until};
 
-/// Less than every entry timeout of [`configure_long_timeouts`].
-const ENTRY_TIMEOUT: Duration = Duration::from_secs(200);
-
-/// No load on the machine can be mistaken for a wait for these timeouts.
-fn configure_long_timeouts() -> ClusterBuilder {
-    TestCluster::configure().with_setting("lease_term=300s").with_setting("session_timeout=300s")
-}
+/// Less than every entry timeout with `lease_term=30s`.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[test]
 fn pending_rename_does_not_hide_a_file_that_was_closed_below_its_target() {
@@ -109,19 +104,19 @@ const CHANGES: [(&str, Action); 8] = [
 
 #[test]
 fn concurrent_changes_of_a_stable_directory_do_not_wait_for_entry_timeouts() {
-    let cluster = configure_long_timeouts().start();
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
     check_concurrent_actions(&cluster, &CHANGES);
 }
 
 #[test]
 fn concurrent_changes_of_a_stable_split_directory_do_not_wait_for_entry_timeouts() {
-    let builder = configure_long_timeouts();
+    let builder = TestCluster::configure().with_setting("lease_term=30s");
     check_concurrent_actions(&builder.with_setting("directory_split_entries=4").start(), &CHANGES);
 }
 
 #[test]
 fn lookup_of_a_new_subdirectory_does_not_block_its_own_invalidation() {
-    let cluster = configure_long_timeouts().start();
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
     let make_or_list: Action = |directory, mount| match mount {
         "a" => fs::create_dir(directory.join("new")).unwrap(),
         _ => while !list_names(directory).contains(&"new".to_owned()) {},
@@ -132,7 +127,7 @@ fn lookup_of_a_new_subdirectory_does_not_block_its_own_invalidation() {
 #[test]
 fn racing_creates_of_two_users_in_a_stable_directory_check_the_mode_needs_root() {
     require_root();
-    let cluster = configure_long_timeouts().start();
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
     // The loser of the race opens the winner's file, as a member of its supplementary group.
     let append: Action = |directory, mount| {
         let uid = if mount == "a" { 1001 } else { 1002 };

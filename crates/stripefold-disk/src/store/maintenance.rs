@@ -81,12 +81,13 @@ impl Compactor<'_> {
         }
         let is_behind = self.engine.get_view().get_backlog().run_count > MAX_RECLAMATION_RUN_COUNT;
         if self.is_reclaiming && !is_behind {
-            self.is_reclaiming = self.drain_levels(draining)?;
+            let result = self.drain_levels(draining);
+            self.is_reclaiming = matches!(result, Ok(true));
             if !self.is_reclaiming && self.engine.get_view().get_upper_level_bytes() > 0 {
                 // The missing disk space can return without a write to the store.
                 self.estimated_state = None;
             }
-            return Ok(());
+            return result.map(drop);
         }
         match self.engine.compact_tables(normal) {
             Ok(true) => Ok(()),

@@ -22,6 +22,25 @@ checksums that cover their position. A test cuts the power at each of over 100 d
 Wrong guess: that the old log could be drained before the upgrade. Version 1 writes no checkpoint at a stop, and a follower can be
 behind, so commands of version 1 must be executable by version 2. They stay in the log under their own version byte.
 
+## Replicas that are behind at the upgrade
+
+One replica converts the result of a command that another executes after its upgrade. The second one also filled the new fields and
+tables, so the comparison of replicas found and replaced it.
+
+| Option | Result |
+|---|---|
+| A check of `is_format_1` at each new field | The earlier state. Each new feature has to remember it |
+| A snapshot for each follower that lacks entries of format 1 | Not built. Replicas still replay their own logs from different checkpoints |
+| **Convert each value that an old command writes to format 1 and back, and drop the keys of later tables** | Covers future fields too. The flag is needed only for changed decisions |
+
+`golden/log-1/shards.bin` of the metadata crate has the 1,951 commands and the final stores of three shards of 0.1.0. Three mounts
+ran a script of most file system calls, with splits, locks and a paused mount, and then random calls. A temporary print in the
+migration exported the data. A test replays the log and compares every byte. Two longer logs of about 6,000 commands were equal too.
+
+Three differences remained after the conversion, and are now removed: the activity of split partitions, the times of a split
+directory, and the stored replies for mounts that no longer exist. By reading, the times of a split directory can still differ if its
+attributes were set while a partition had an unreported change. The comparison then replaces that replica.
+
 ## The crashed fixture
 
 A fixture needs tables, but must stay small. 30 rounds of 200 extended attributes with 60,000 equal bytes make each node flush and compact,

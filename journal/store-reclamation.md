@@ -29,13 +29,22 @@ The largest step rewrites the level above the wide tables. Its delay of writes i
 ## Wrong guesses
 
 - The limit of 64 tables looked sufficient, because wide tables are at most a fiftieth of the store. But it also counted the levels that they blocked.
-- A stall of the test with 3 MiB free (2 of 12 loaded runs) looked like the same defect. There the compaction thread had not run yet when the test's
-  filler took the reserve, and level 0 exceeded the free space. The library merges level 0 only as a whole, so that limit remains. The test now starts from a compacted store.
 
-## An unmerged attempt at that stall
+## Another program takes the reserve
 
-The compacted start makes the test weaker: its original workload stalled in 41 of 300 loaded runs. Two changes lowered that to 4 of 1,000:
-dividing a table without requiring twice its size in free space, and flushing the tombstones after a failed drain. We did not merge them,
-because another space test then failed with `StorageFull` in 2 of 120 runs, for an unknown reason.
+A test writes 6 MB to a disk of 16 MiB, leaves 3 MiB free, and deletes a quarter of the keys. It stalled in 41 of 300 loaded runs:
+the compaction thread was behind, and the library merges level 0 only as a whole.
 
-The remaining stalls need a merge of only the oldest runs of level 0. In `lsm-tree` 3.1.14, such a strategy needs the private types `Version` and `CompactionState`.
+| Option | Result |
+|---|---|
+| Start the test from a compacted store | A weaker test. Reverted |
+| Divide without twice the size in free space, and flush the tombstones after a failed drain | 4 of 1,000 stalled, and another test got `StorageFull` in 2 of 120 runs. Not merged |
+| A strategy that merges only the oldest runs | It needs the private types `Version` and `CompactionState` of `lsm-tree` 3.1.14, and so a fork |
+| **Keep the upper levels of a small store below 1/16 of the disk. Flush the tombstones before a drain. Divide before a merge of over a quarter of the free space** | No stall in 300 loaded runs. In one, the test's filler itself got `ENOSPC` |
+| **Also divide again after the store has grown** | 0 of 400 failed |
+
+The library's strategy can be asked for its choice without naming those types, which gives the size of a merge in advance.
+The parts of the chosen option were not measured separately. A store of over 64 tables is exempt, so disks from 64 GiB on see no new limit.
+
+A merge that no division can shrink is still tried, and can fill the disk for a moment. With less free space than twice the upper
+levels, deleted space can still stay unavailable until the other program returns some.

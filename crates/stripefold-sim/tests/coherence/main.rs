@@ -36,14 +36,11 @@ fn run_seeds(default_count: u64, plan: Plan) -> Vec<Statistics> {
 }
 
 #[test]
-fn healthy_mounts_rarely_wait_for_a_timeout_and_answer_from_the_kernel() {
+fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
     let counters = CounterTotals::default();
-    let runs = metrics::with_local_recorder(&counters, || run_seeds(6, HEALTHY));
-    // In about 1 run of 70, a repeated rename meets a revocation of a directory that was not in use.
-    let stall_count = runs.iter().filter(|run| run.longest_call > LEASE_TERM / 4).count();
-    assert!(stall_count <= 1 + runs.len() / 10, "[stall] {stall_count} runs waited for a timeout");
-    for Statistics { longest_call, stat_count, cached_stat_count } in runs {
-        assert!(longest_call < LEASE_TERM * 5 / 4, "[stall] a call took {longest_call:?}");
+    for statistics in metrics::with_local_recorder(&counters, || run_seeds(6, HEALTHY)) {
+        let Statistics { longest_call, stat_count, cached_stat_count } = statistics;
+        assert!(longest_call < LEASE_TERM / 4, "[stall] a call took {longest_call:?}");
         assert!(
             cached_stat_count > stat_count / 10,
             "{cached_stat_count} of {stat_count} were cached"

@@ -52,7 +52,7 @@ Three things keep a count above the holds of existing snapshots, or fail to:
 
 - A removed file keeps its references for `garbage_retention`, so a loop of write, snapshot and remove would be free for 60 s. Hence the second total, of all held stripes, which only refuses snapshots. It leaves out packs, or 1,000 small files could count as 4 GiB.
 - A clone refers to the stripes of other shards without counting them. So an image with a second pin retains nothing.
-- A snapshot's own materialized files count in their shard. The first version missed that, and its test passed on the default seed and failed on 13 of the next 22.
+- A snapshot's own materialized files count in their shard. The first version missed that, and its test passed on the default seed and failed on 13 of the next 22. The second missed the files that were materialized before the upgrade, which the simulator found.
 
 A clone or import still keeps its whole image while one of its files remains, and only that file is charged.
 

@@ -68,6 +68,15 @@ pub struct ChargeHolds {
 }
 define_request!(1044, ChargeHolds => bool, Role::NODE);
 
+/// Counts the next extents that version 2 has materialized for a snapshot, from the inode and offset
+/// `start` up to the inode `root`. Returns the next `start`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountSnapshotExtents {
+    pub start: (InodeId, u64),
+    pub root: InodeId,
+}
+define_request!(1046, CountSnapshotExtents => Option<(InodeId, u64)>, Role::NODE);
+
 /// Like [`stripefold_protocol::metadata::KeepAlive`] for one session, so that it can follow the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewNodeSession {

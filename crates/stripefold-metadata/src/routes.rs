@@ -17,8 +17,8 @@ use stripefold_rpc::Router;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{
-    ChargeHolds, ExecuteStep, GetMetadataSpace, GetUsageIdleTime, PushSummaries, PushUsage,
-    RenewNodeSession,
+    ChargeHolds, CountSnapshotExtents, ExecuteStep, GetMetadataSpace, GetUsageIdleTime,
+    PushSummaries, PushUsage, RenewNodeSession,
 };
 use crate::scope_routes::grant_permitted_leases;
 use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads, list_page};
@@ -173,6 +173,10 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &ChargeHolds| request.shard,
         |leader, _, request| leader.charge_holds(request.charge),
+    );
+    routes.add(
+        |request: &CountSnapshotExtents| request.root.get_shard(),
+        |leader, _, request| leader.count_snapshot_extents(request),
     );
 }
 

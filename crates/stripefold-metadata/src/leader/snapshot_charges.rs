@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefold_capture::{CaptureContext, resolve_path_prefix};
 use stripefold_protocol::image::FindImageTree;
-use stripefold_protocol::{Errno, Error, Result, ShardId, UserCredentials};
+use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, UserCredentials};
 
 use super::Leader;
 use super::capture_context::NodeContext;
-use crate::requests::ChargeHolds;
+use crate::requests::{ChargeHolds, CountSnapshotExtents};
 use crate::state::{Command, ImageCharge};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,7 +51,18 @@ impl Leader {
         });
         let Some((source, directory)) = found.await?.value else { return Ok(()) };
         let tree = context.query_shard(directory.get_shard(), FindImageTree { directory }).await?;
-        let (image, mut inodes) = (tree.ok_or(Errno::Stale)?.image, Vec::new());
+        let (tree, mut inodes) = (tree.ok_or(Errno::Stale)?, Vec::new());
+        // The ids of a lazy directory's descendants precede its own.
+        let mut next_start =
+            Some((InodeId(directory.0.saturating_sub(tree.directory.inode_count)), 0));
+        while let Some(start) = next_start {
+            let (request, deadline) = (
+                CountSnapshotExtents { start, root: directory },
+                self.runtime.now() + CHARGE_TIMEOUT,
+            );
+            next_start =
+                self.cluster.call_leader(directory.get_shard(), &request, deadline).await?;
+        }
         match resolve_path_prefix(context, &source, &UserCredentials::ROOT, &mut inodes).await {
             // The remaining ancestors of a removed source are charged.
             Err(Error::Posix(Errno::NotFound | Errno::NotDirectory)) => {}
@@ -61,7 +72,7 @@ impl Leader {
             .filter(|(depth, inode)| *depth <= MAX_UNLIMITED_DEPTH || inode.quota.is_some())
             .map(|(_, inode)| inode.id)
             .collect();
-        self.propose(Command::BeginSnapshotCharge(number, image, directories)).await.map(drop)
+        self.propose(Command::BeginSnapshotCharge(number, tree.image, directories)).await.map(drop)
     }
 
     async fn distribute_charge(self: &Arc<Self>, number: u64, charge: ImageCharge) -> Result<()> {
@@ -77,6 +88,22 @@ impl Leader {
         join_all(Vec::from_iter(pushes)).await.into_iter().collect::<Result<()>>()?;
         self.record_delivered_decrease();
         self.propose(Command::ConfirmSnapshotCharge(number, charge.index)).await.map(drop)
+    }
+
+    pub async fn count_snapshot_extents(
+        self: Arc<Self>,
+        CountSnapshotExtents { start, root }: CountSnapshotExtents,
+    ) -> Result<Option<(InodeId, u64)>> {
+        // Until then this leader materializes further extents without counting them.
+        if !self.cluster.get_map().is_version_active(3) {
+            return Err(Error::Busy);
+        }
+        let page =
+            self.query_in_pool(move |reader| reader.list_local_extents(start, root)).await?.value;
+        if !page.extents.is_empty() {
+            self.propose(Command::CountSnapshotExtents(page.extents)).await?;
+        }
+        Ok(page.next_start)
     }
 
     pub async fn charge_holds(self: Arc<Self>, charge: ImageCharge) -> Result<bool> {

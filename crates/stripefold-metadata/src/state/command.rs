@@ -107,6 +107,7 @@ pub enum Command {
     /// The number of a snapshot, and the index of the charge that all shards have applied.
     ConfirmSnapshotCharge(u64, u64),
     ChargeHolds(super::ImageCharge),
+    CountSnapshotExtents(Vec<(InodeId, stripefold_protocol::Extent)>),
     /// Like `CloseSession`, but the client can still replay its operation log.
     ExpireSession(SessionId),
     ReplayLog {

@@ -443,6 +443,7 @@ impl<'a> Applier<'a> {
             Command::ConfirmSnapshotCharge(number, index) => {
                 self.confirm_snapshot_charge(number, index)
             }
+            Command::CountSnapshotExtents(extents) => self.count_snapshot_extents(extents)?,
             Command::ChargeHolds(charge) => self.charge_holds(charge)?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::RecordAccesses(accesses) => self.record_accesses(accesses)?,

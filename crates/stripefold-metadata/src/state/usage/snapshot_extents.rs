@@ -3,13 +3,51 @@
 //!
 //! Each counted extent has a key, because its inode can be purged first, and version 2 counted none.
 
-use stripefold_protocol::{Extent, ExtentData, InodeId, Result, StripeId, encode};
+use stripefold_protocol::{Extent, ExtentData, InodeId, Result, ShardId, StripeId, encode};
 
 use crate::state::images::{build_encoded_end, build_encoded_key};
-use crate::state::keys::Prefix;
+use crate::state::inodes::InodeRecord;
+use crate::state::keys::{Prefix, build_inode_key};
 use crate::state::{Applier, Reader};
 
+/// The inodes and extents that one page reads.
+const PAGE_LENGTH: usize = 1024;
+
+#[derive(Default)]
+pub struct SnapshotExtentPage {
+    pub extents: Vec<(InodeId, Extent)>,
+    pub next_start: Option<(InodeId, u64)>,
+}
+
+fn is_in_shard(extent: &Extent, shard: ShardId) -> bool {
+    matches!(extent.data, ExtentData::Stripe { stripe, .. } if stripe.id.shard == shard)
+}
+
 impl Reader<'_> {
+    /// The extents with stripes of this shard, from the inode and offset `start` up to the inode `end`.
+    pub fn list_local_extents(
+        &self,
+        start: (InodeId, u64),
+        end: InodeId,
+    ) -> Result<SnapshotExtentPage> {
+        let (mut page, mut read_count) = (SnapshotExtentPage::default(), 0);
+        let [start_key, end_key] = [start.0.min(end), end].map(build_inode_key);
+        self.store.scan_records(&start_key, &end_key, |_, record: InodeRecord| {
+            let id = record.inode.id;
+            let mut offset = if id == start.0 { start.1 } else { 0 };
+            read_count += 1;
+            self.scan_extents(&record, offset, u64::MAX, |row| {
+                (offset, read_count) = (row.extent.get_end(), read_count + 1);
+                page.extents
+                    .extend(is_in_shard(&row.extent, self.state.id).then_some((id, row.extent)));
+                read_count < PAGE_LENGTH
+            })?;
+            page.next_start = (read_count >= PAGE_LENGTH).then_some((id, offset));
+            Ok(page.next_start.is_none())
+        })?;
+        Ok(page)
+    }
+
     pub(super) fn read_snapshot_extent_bytes(&self, stripe: StripeId) -> Result<i64> {
         Ok(self
             .store
@@ -19,6 +57,25 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
+    /// Skips the `extents` that are counted already, or whose file is purged.
+    pub(in crate::state) fn count_snapshot_extents(
+        &mut self,
+        extents: Vec<(InodeId, Extent)>,
+    ) -> Result<()> {
+        for (inode, extent) in extents {
+            let (reader, key) = (
+                self.get_reader(),
+                build_encoded_key(Prefix::SnapshotExtents, (inode, extent.offset)),
+            );
+            if reader.find_inode(inode)?.is_some_and(|record| record.inode.is_read_only)
+                && self.store.get(&key)?.is_none()
+            {
+                self.add_snapshot_extent(inode, &extent)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Call it for a file of a snapshot, before the reference count rises.
     pub(in crate::state) fn add_snapshot_extent(
         &mut self,
@@ -45,8 +102,8 @@ impl Applier<'_> {
     ) -> Result<()> {
         let start = build_encoded_key(Prefix::SnapshotExtents, inode);
         let shard = self.state.id;
-        let is_local = |extent: &&Extent| matches!(extent.data, ExtentData::Stripe { stripe, .. } if stripe.id.shard == shard);
-        let mut extents = extents.into_iter().filter(is_local).peekable();
+        let mut extents =
+            extents.into_iter().filter(|extent| is_in_shard(extent, shard)).peekable();
         if extents.peek().is_none()
             || !self.get_reader().store.has_keys(&start, &build_encoded_end(&start))?
         {

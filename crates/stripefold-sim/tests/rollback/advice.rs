@@ -50,8 +50,9 @@ fn disks_that_are_mounted_over_the_current_directories_lose_nothing() {
     }
 }
 
-#[test]
-fn shard_continues_from_disks_that_other_nodes_know_to_be_rolled_back() {
+/// Rolls back the nodes of one shard to a copy with the files `0..20`, except for `lagging_count`
+/// nodes that have been down since before it.
+fn check_witnessed_rollback(lagging_count: usize) {
     let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
     (options.settings.metadata_replica_count, options.settings.shard_count) = (Some(3), Some(3));
     run_scenario_with_options(options, async |fixture| {
@@ -62,20 +63,34 @@ fn shard_continues_from_disks_that_other_nodes_know_to_be_rolled_back() {
         let mut nodes = fixture.metadata.clone();
         nodes
             .retain(|node| list_replicas(0).contains(&fixture.cluster.find_node_id(node).unwrap()));
-        let old_disks = copy_disks(&nodes);
+        let (lagging_nodes, copied_nodes) = nodes.split_at(lagging_count);
+        kill_nodes(lagging_nodes);
         fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.world.sleep(SECOND).await;
+        let old_disks = copy_disks(copied_nodes);
+        fixture.write_files(&fixture.writer, 20..30).await;
         // A restart reports the log counter to the nodes that share no group with this one.
-        start_nodes(&nodes);
+        start_nodes(copied_nodes);
         fixture.world.sleep(5 * SECOND).await;
-        restore_disks(&nodes, &old_disks);
+        restore_disks(copied_nodes, &old_disks);
         start_nodes(&nodes);
         fixture.check_refusal("the disk is rolled back").await;
 
         let expected = [AcceptRollback(Default::default()), RepairShards];
         check_advised_steps(&mut Operator::new(&fixture.cluster), &expected).await;
-        let is_kept = |number: &u64| *number < 10 || list_replicas(*number) != list_replicas(0);
-        fixture.check_recovery((0..20).filter(is_kept)).await;
+        let is_kept = |number: &u64| *number < 20 || list_replicas(*number) != list_replicas(0);
+        fixture.check_recovery((0..30).filter(is_kept)).await;
     });
+}
+
+#[test]
+fn shard_continues_from_disks_that_other_nodes_know_to_be_rolled_back() {
+    check_witnessed_rollback(0);
+}
+
+#[test]
+fn rolled_back_disk_is_preferred_to_an_intact_one_with_less_data() {
+    check_witnessed_rollback(1);
 }
 
 #[test]

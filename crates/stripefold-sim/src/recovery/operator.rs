@@ -178,19 +178,28 @@ impl Operator {
         true
     }
 
-    /// An interruption comes after a number of polls, because a command waits for most of its time.
+    /// An interruption follows a number of syncs, because a command waits for most of its time.
     async fn run_command<T>(&mut self, command: impl Future<Output = Result<T>>) {
-        let mut poll_limit = u32::MAX;
+        let (world, nodes) =
+            (self.cluster.get_world().clone(), self.cluster.get_nodes(NodeKind::Metadata));
+        let count_syncs =
+            || nodes.iter().map(|node| node.machine.get_disk().get_sync_count()).sum::<u64>();
+        let mut sync_limit = u64::MAX;
         if self.should_make_mistake() {
-            let world = self.cluster.get_world();
-            poll_limit = world.generate_in_range(1..*world.choose_item(&[100, 300, 900]));
+            sync_limit =
+                count_syncs() + world.generate_in_range(1..*world.choose_item(&[8, 30, 100]));
         }
-        let (mut command, mut polls) = (pin!(command), 0..poll_limit);
-        let result = std::future::poll_fn(|context| match polls.next() {
-            Some(_) => command.as_mut().poll(context).map(|result| Some(result.map(drop))),
-            None => Poll::Ready(None),
+        let mut command = pin!(command);
+        let result = std::future::poll_fn(|context| match count_syncs() < sync_limit {
+            true => command.as_mut().poll(context).map(|result| Some(result.map(drop))),
+            false => Poll::Ready(None),
         });
-        let result = result.await;
+        let (result, node) = (result.await, world.choose_item(&nodes));
+        if result.is_none() && node.machine.is_running() && world.generate_bool(0.3) {
+            tracing::info!(name = node.machine.get_name(), "cutting the power");
+            node.machine.cut_power();
+            node.start();
+        }
         tracing::info!(?result, "the advised command has ended");
         self.failed_command_count += u64::from(result.is_some_and(|result| result.is_err()));
     }

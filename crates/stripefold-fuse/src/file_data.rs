@@ -81,10 +81,10 @@ impl Adapter {
         reply: OpenReply,
         open_flags: OpenFlags,
     ) -> Result<OpenedFile> {
-        if open_flags.acc_mode() == OpenAccMode::O_RDWR {
-            self.client.allow_mapping(reply.handle)?;
-        }
-        let flags = self.choose_open_flags(open_flags, reply.is_page_cache_current);
+        let can_keep_pages = open_flags.acc_mode() != OpenAccMode::O_RDWR
+            || self.client.allow_mapping(reply.handle)?;
+        let flags =
+            self.choose_open_flags(open_flags, reply.is_page_cache_current && can_keep_pages);
         Ok(OpenedFile { handle: reply.handle, flags })
     }
 
@@ -130,7 +130,8 @@ impl Adapter {
         let write = async {
             match request.is_append() {
                 true => self.client.append(handle, data).await,
-                false => self.client.write(handle, offset, data).await,
+                false if request.is_direct() => self.client.write(handle, offset, data).await,
+                false => self.client.write_through_pages(handle, offset, data).await,
             }
         };
         let write =

@@ -235,6 +235,7 @@ fn is_own_data(change: &FileChange) -> bool {
         | FileChange::Append { .. }
         | FileChange::SetSize { .. }
         | FileChange::RemoveCapability
+        | FileChange::RequireUnchanged { .. }
         | FileChange::Extend { .. }
         | FileChange::PunchHole { .. } => true,
     }

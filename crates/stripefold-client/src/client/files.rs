@@ -179,7 +179,7 @@ impl Client {
         Ok(handle)
     }
 
-    fn get_writable_handle(&self, handle: FileHandle) -> Result<Arc<OpenHandle>> {
+    pub(super) fn get_writable_handle(&self, handle: FileHandle) -> Result<Arc<OpenHandle>> {
         let handle = self.get_handle(handle)?;
         if handle.is_writable { Ok(handle) } else { Err(Errno::BadFileHandle.into()) }
     }

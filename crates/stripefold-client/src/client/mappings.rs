@@ -37,6 +37,8 @@ pub(super) struct Mappings {
     pub handle_count: AtomicUsize,
     /// Those that the kernel has applied.
     pub permissions: Mutex<Permissions>,
+    /// Each page of the kernel includes the commits up to this data version.
+    pub min_page_version: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
     ordering: RwLock<()>,
     /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
@@ -78,6 +80,7 @@ impl Mappings {
         Self {
             handle_count: AtomicUsize::new(0),
             permissions: Mutex::new(get_permissions(inode)),
+            min_page_version: inode.data_version.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
             recent_loads: Mutex::default(),
@@ -85,9 +88,13 @@ impl Mappings {
         }
     }
 
+    fn is_mappable(&self) -> bool {
+        self.handle_count.load(SeqCst) > 0
+    }
+
     /// An empty file has no page to store to.
     pub fn can_have_dirty_pages(&self, size: u64) -> bool {
-        size > 0 && self.handle_count.load(SeqCst) > 0
+        size > 0 && self.is_mappable()
     }
 
     fn begin_load(&self, thread_id: u32, range: Range<u64>) {
@@ -123,14 +130,19 @@ impl Mappings {
 impl Client {
     /// The kernel can map the file writably through `handle`. From now until its release, the
     /// file's attributes get no timeout, because a store does not invalidate them.
-    pub fn allow_mapping(&self, handle: FileHandle) -> Result<()> {
+    ///
+    /// Returns false if the open must drop the kernel's pages, because the client has no copies of them.
+    pub fn allow_mapping(&self, handle: FileHandle) -> Result<bool> {
         let handle = self.0.file_handles.get(handle.0)?;
         // A write through it can fill a page without a READ.
         handle.inode.padding.record_reader();
-        if !handle.is_mappable.swap(true, SeqCst) {
-            handle.inode.mappings.handle_count.fetch_add(1, SeqCst);
+        let mappings = &handle.inode.mappings;
+        let is_first = !handle.is_mappable.swap(true, SeqCst)
+            && mappings.handle_count.fetch_add(1, SeqCst) == 0;
+        if is_first {
+            mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
         }
-        Ok(())
+        Ok(!is_first)
     }
 
     /// The size of `inode`, if the kernel can have pages of it that it has not written back.
@@ -164,6 +176,7 @@ impl Client {
         handle.inode.padding.record_reader();
         let range = offset..offset.saturating_add(length as u64);
         handle.inode.mappings.begin_load(thread_id, range.clone());
+        let data_version = handle.file.get_data_version();
         loop {
             let data = handle.file.read(offset, length).await?;
             // This ends, since a direct change of these pages waits for their load.
@@ -171,9 +184,26 @@ impl Client {
                 if data.len() < length {
                     handle.inode.padding.record_max_size(offset + data.len() as u64);
                 }
+                if handle.inode.mappings.is_mappable() {
+                    self.0.page_bases.record_load(handle.inode.id, data_version, offset, &data);
+                }
                 return Ok(data);
             }
         }
+    }
+
+    /// Like [`Self::write`], for bytes that the kernel has also put into its pages.
+    pub async fn write_through_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        let open = self.get_handle(handle)?;
+        let data_version = open.file.get_data_version();
+        self.write(handle, offset, data).await?;
+        self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
+        Ok(())
     }
 
     /// Like [`Self::write`], for the dirty pages of a mapping.
@@ -183,12 +213,19 @@ impl Client {
         offset: u64,
         data: &[u8],
     ) -> Result<()> {
-        let inode = self.get_handle(handle)?.inode.clone();
+        let handle = self.get_writable_handle(handle)?;
+        let (inode, bases) = (&handle.inode, &self.0.page_bases);
+        let has_conditions = self.get_cluster().get_map().is_version_active(3);
+        let min_version = inode.mappings.min_page_version.load(SeqCst);
         let _ordering = inode.mappings.ordering.read().await;
         let range = offset..offset.saturating_add(data.len() as u64);
         for Range { start, end } in inode.mappings.list_current_parts(range) {
             let bytes = &data[(start - offset) as usize..(end - offset) as usize];
-            self.write(handle, start, bytes).await?;
+            for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
+                let (offset, base) = (start + part.start as u64, has_conditions.then_some(base));
+                handle.file.write_with_base(offset, &bytes[part], base).await?;
+            }
+            bases.record_write(inode.id, None, start, bytes);
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod import;
 mod locks;
 mod mappings;
 mod names;
+mod page_bases;
 mod paths;
 mod pins;
 mod quotas;
@@ -40,6 +41,7 @@ use self::files::{OpenHandle, OpenInodes};
 pub use self::handover::SavedClient;
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
+use self::page_bases::PageBases;
 pub use self::removal::wait_for_removals;
 pub use self::revalidation::RevalidationCause;
 pub use self::squashed_root::RootAccess;
@@ -66,6 +68,7 @@ struct ClientState {
     file_handles: HandleTable<OpenHandle>,
     directory_handles: HandleTable<OpenDirectory>,
     open_inodes: Arc<OpenInodes>,
+    page_bases: PageBases,
     import_memory: Arc<tokio::sync::Semaphore>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
 }
@@ -101,6 +104,7 @@ impl Client {
             file_handles: HandleTable::default(),
             directory_handles: HandleTable::default(),
             open_inodes,
+            page_bases: PageBases::default(),
             import_memory: tokio::sync::Semaphore::new(import::MAX_IMPORT_MEMORY_BYTES).into(),
             statistics: tokio::sync::Mutex::default(),
         }));

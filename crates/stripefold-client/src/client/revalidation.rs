@@ -4,6 +4,7 @@
 //! a file that keeps being found unchanged gets one of its own data.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -128,12 +129,14 @@ impl Client {
         if file.has_lost_writes() {
             page_cache.discard_version(id);
         }
-        if !page_cache.has_current_pages(id, file.get_data_version()) {
+        let data_version = file.get_data_version();
+        if !page_cache.has_current_pages(id, data_version) {
             let (inode, _) = file.get_overlaid_inode();
             page_cache.record_open(&inode);
             reload.await?;
             page_cache.confirm_open(id, inode.data_version);
         }
+        open.mappings.min_page_version.fetch_max(data_version, SeqCst);
         Ok(())
     }
 

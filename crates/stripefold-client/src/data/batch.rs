@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use super::budget::Charge;
 use super::buffer_pool::{BufferPool, PooledBuffer};
 use super::stripe_writer::StoredData;
+use super::{BaseContent, WriteBase};
 use crate::QuotaCharge;
 use crate::metadata::Session;
 use crate::space::Reservation;
@@ -25,6 +26,8 @@ pub(super) enum Change {
     Write {
         offset: u64,
         bytes: Range<usize>,
+        /// Set for the write-back of mapped pages.
+        base: Option<WriteBase>,
     },
     /// `expected_end` is set when the commit is sent. From then on an inode from the shard may or
     /// may not include these bytes.
@@ -41,7 +44,7 @@ pub(super) enum Change {
 impl Change {
     pub fn apply_to_size(&self, size: u64) -> u64 {
         match self {
-            Self::Write { offset, bytes } => size.max(offset + bytes.len() as u64),
+            Self::Write { offset, bytes, .. } => size.max(offset + bytes.len() as u64),
             Self::Append { bytes, expected_end: None } => size.saturating_add(bytes.len() as u64),
             Self::Append { expected_end: Some(end), .. } | Self::Extend(end) => size.max(*end),
             Self::SetSize(new_size) => *new_size,
@@ -52,7 +55,7 @@ impl Change {
     /// The file range that the change can overwrite.
     pub fn get_range(&self) -> Range<u64> {
         match self {
-            Self::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
+            Self::Write { offset, bytes, .. } => *offset..offset + bytes.len() as u64,
             Self::Append { .. } => 0..u64::MAX,
             Self::SetSize(size) => *size..u64::MAX,
             Self::Extend(_) | Self::RemoveCapability => 0..0,
@@ -136,9 +139,17 @@ impl Batch {
     }
 
     /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
-    pub fn add_data(&mut self, offset: Option<u64>, data: &[u8], pool: &Arc<BufferPool>) {
+    pub fn add_data(
+        &mut self,
+        offset: Option<u64>,
+        data: &[u8],
+        base: Option<WriteBase>,
+        pool: &Arc<BufferPool>,
+    ) {
         let Buffer::Open(buffer) = &mut self.buffer else { unreachable!("the batch is sealed") };
-        if let Some(index) = offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
+        if base.is_none()
+            && let Some(index) =
+                offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
         {
             return buffer.as_mut()[index..index + data.len()].copy_from_slice(data);
         }
@@ -148,12 +159,12 @@ impl Batch {
         // The bytes of the last change are at the end of the buffer.
         match (self.changes.last_mut(), offset) {
             (Some(Change::Append { bytes, .. }), None) => bytes.end = added.end,
-            (Some(Change::Write { offset: start, bytes }), Some(offset))
-                if *start + bytes.len() as u64 == offset =>
+            (Some(Change::Write { offset: start, bytes, base: None }), Some(offset))
+                if base.is_none() && *start + bytes.len() as u64 == offset =>
             {
                 bytes.end = added.end;
             }
-            (_, Some(offset)) => self.changes.push(Change::Write { offset, bytes: added }),
+            (_, Some(offset)) => self.changes.push(Change::Write { offset, bytes: added, base }),
             (_, None) => self.changes.push(Change::Append { bytes: added, expected_end: None }),
         }
     }
@@ -166,7 +177,7 @@ fn locate_overwrite(changes: &[Change], offset: u64, data: &[u8]) -> Option<usiz
     let overlaps =
         |change: &&Change| change.get_range().start < end && offset < change.get_range().end;
     match changes.iter().rfind(overlaps)? {
-        Change::Write { offset: start, bytes }
+        Change::Write { offset: start, bytes, base: None }
             if *start <= offset && end <= start + bytes.len() as u64 =>
         {
             Some(bytes.start + (offset - start) as usize)
@@ -188,8 +199,14 @@ pub(super) fn convert_changes(
     };
     for change in changes {
         match change {
-            Change::Write { offset, bytes } => {
+            Change::Write { offset, bytes, base } => {
                 let mut offset = *offset;
+                output.extend(base.iter().map(|base| FileChange::RequireUnchanged {
+                    offset,
+                    length: bytes.len() as u64,
+                    data_version: base.data_version,
+                    can_merge: !matches!(base.content, BaseContent::Unknown),
+                }));
                 for data in get_extents(bytes) {
                     let length = data.get_length();
                     output.push(FileChange::Write { offset, data });

@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::MAX_BATCH_AGE;
-use stripefold_protocol::{Error, Result, SETGID_BIT, SETUID_BIT};
+use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT};
 
 use super::batch::{Batch, Change, convert_changes};
 use super::file::{File, FileState};
@@ -19,12 +19,12 @@ use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
+pub(super) const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
 
 /// The part of a commit that comes from one batch.
-struct Part {
-    changes: Vec<Change>,
-    data: Bytes,
+pub(super) struct Part {
+    pub changes: Vec<Change>,
+    pub data: Bytes,
     /// `None` if the data is inline.
     stored: Option<StoredData>,
 }
@@ -183,6 +183,12 @@ impl File {
 
             let (mut changes, mut reservations) = (Vec::new(), Vec::new());
             for part in &mut commit.parts {
+                let state = self.state.lock();
+                for change in &mut part.changes {
+                    if let Change::Write { base: Some(base), .. } = change {
+                        base.data_version = state.get_base_version(base);
+                    }
+                }
                 convert_changes(&part.changes, &part.data, part.stored.as_ref(), &mut changes);
                 part.stored
                     .iter_mut()
@@ -193,6 +199,11 @@ impl File {
             match context.metadata.mutate_in_session(&session, operation, reservations).await {
                 Err(Error::SessionExpired)
                     if commit.fence.is_none() && context.runtime.now() < deadline => {}
+                // The refused stripes cannot be committed, so the next round stores the data again.
+                Err(Error::Posix(Errno::WouldBlock)) if context.runtime.now() < deadline => {
+                    Box::pin(self.merge_write_backs(&mut commit.parts)).await?;
+                }
+                Err(Error::Posix(Errno::WouldBlock)) => return Err(Errno::Io.into()),
                 result => return result,
             }
         }
@@ -201,6 +212,9 @@ impl File {
     fn apply_effects(&self, state: &mut FileState, commit: &Commit, effects: Effects) {
         let previous_extent_count = state.inode.extent_count;
         let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
+        if let Some(inode) = committed {
+            state.record_own_commit(effects.previous_data_version, inode.data_version);
+        }
         // Before a deferred create the version is 0.
         if state.inode.size == 0
             && [0, state.inode.data_version].contains(&effects.previous_data_version)

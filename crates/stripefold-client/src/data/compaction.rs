@@ -137,7 +137,7 @@ impl Context {
             return Err(Error::Conflict);
         }
         let mut changes = Vec::new();
-        let write = Change::Write { offset: run.start, bytes: 0..data.len() };
+        let write = Change::Write { offset: run.start, bytes: 0..data.len(), base: None };
         convert_changes(&[write], &data, Some(&stored), &mut changes);
         let operation = Operation::Compact { inode, data_version, changes };
         self.metadata.mutate_in_session(&session, operation, stored.reservations).await?;

@@ -1,6 +1,7 @@
 //! The state that all handles of one inode share.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -34,6 +35,8 @@ pub(super) struct FileState {
     /// The newest committed state that this client has seen.
     pub inode: Arc<Inode>,
     pub validation_time: Instant,
+    /// Only own commits lead from each of these data versions to the end of the range.
+    pub own_versions: Range<u64>,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
     pub batches: VecDeque<Batch>,
     pub fence: Option<Arc<Session>>,
@@ -64,6 +67,7 @@ impl File {
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),
+                own_versions: 0..0,
                 batches: VecDeque::new(),
                 fence: None,
                 failure_count: 0,

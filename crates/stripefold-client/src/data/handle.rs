@@ -7,6 +7,7 @@ use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
+use super::WriteBase;
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use crate::metadata::Session;
@@ -79,10 +80,20 @@ impl OpenFile {
         self.file.seek(offset, target).await
     }
 
-    pub async fn write(&self, mut offset: u64, data: &[u8]) -> Result<()> {
+    pub async fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.write_with_base(offset, data, None).await
+    }
+
+    pub async fn write_with_base(
+        &self,
+        mut offset: u64,
+        data: &[u8],
+        mut base: Option<WriteBase>,
+    ) -> Result<()> {
         compute_end(offset, data.len() as u64)?;
         for chunk in data.chunks(self.file.context.write_budget.batch_capacity) {
-            self.buffer_data(Some(offset), chunk).await?;
+            let base = base.as_mut().map(|base| base.split_to(chunk.len()));
+            self.buffer_data(Some(offset), chunk, base).await?;
             offset += chunk.len() as u64;
         }
         Ok(())
@@ -91,7 +102,7 @@ impl OpenFile {
     /// `data` goes into one commit, so no other client's append comes between its bytes.
     pub async fn append(&self, data: &[u8]) -> Result<()> {
         compute_end(self.file.state.lock().inode.size, data.len() as u64)?;
-        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data).await }
+        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data, None).await }
     }
 
     /// Commits at once, unless `attributes` alone can join data that no close has flushed yet.
@@ -193,7 +204,12 @@ impl OpenFile {
         failure.map_or_else(|| self.file.context.metadata.check_not_fenced(), Err)
     }
 
-    async fn buffer_data(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
+    async fn buffer_data(
+        &self,
+        offset: Option<u64>,
+        data: &[u8],
+        base: Option<WriteBase>,
+    ) -> Result<()> {
         let file = &self.file;
         let quota_charge = file.charge_quotas(offset, data.len() as u64).await?;
         let budget = &file.context.write_budget;
@@ -224,7 +240,7 @@ impl OpenFile {
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
         batch.quota_charge.merge_charge(quota_charge);
-        batch.add_data(offset, data, &file.context.batch_buffers);
+        batch.add_data(offset, data, base, &file.context.batch_buffers);
         let total = Demand::for_data(batch.get_bytes().len(), batch.changes.len(), settings);
         batch.reservation.grow(reservation, total);
         if let Some(stored) = stored {

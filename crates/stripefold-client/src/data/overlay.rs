@@ -5,14 +5,28 @@ use std::ops::Range;
 use bytes::Bytes;
 use stripefold_protocol::{Inode, SecurityXattr};
 
-use super::batch::Change;
+use super::BaseContent;
+use super::batch::{Batch, Change};
 use super::file::FileState;
+
+/// The index of a batch in the queue, and that of a change in the batch.
+pub(super) type ChangePosition = (usize, usize);
+
+enum Patch {
+    Zeros,
+    Data(Bytes),
+    /// Only the bytes of `data` that differ from `base`.
+    Stores {
+        data: Bytes,
+        base: Bytes,
+    },
+}
 
 /// The uncommitted changes that one read has to see.
 #[derive(Default)]
 pub(super) struct ReadOverlay {
-    /// File ranges in order of change, with their bytes, or `None` for zeros.
-    patches: Vec<(Range<u64>, Option<Bytes>)>,
+    /// File ranges in order of change.
+    patches: Vec<(Range<u64>, Patch)>,
     /// True if the size no longer depends on the committed size.
     is_size_set: bool,
     min_size: u64,
@@ -23,8 +37,14 @@ impl FileState {
         self.batches.iter().flat_map(|batch| &batch.changes)
     }
 
+    fn iterate_batch_changes(&self) -> impl Iterator<Item = (&Batch, &Change)> {
+        self.batches
+            .iter()
+            .flat_map(|batch| batch.changes.iter().map(move |change| (batch, change)))
+    }
+
     pub fn has_appends(&self) -> bool {
-        self.iterate_changes().any(|change| matches!(change, Change::Append { .. }))
+        self.iterate_changes().any(is_append)
     }
 
     pub fn overlay_inode(&self) -> Inode {
@@ -47,40 +67,69 @@ impl FileState {
     /// that preceded the read. The result is right whether or not the committed state already
     /// includes the changes, because applying them twice has the same effect as once.
     pub fn create_read_overlay(&self, range: &Range<u64>) -> ReadOverlay {
+        let changes = self.iterate_batch_changes();
+        self.create_overlay(range, changes.take_while(|(_, change)| !is_append(change)))
+    }
+
+    /// The changes before a position, for a `range` that their appends do not touch.
+    pub fn create_commit_overlay(
+        &self,
+        range: &Range<u64>,
+        (batch_index, change_index): ChangePosition,
+    ) -> ReadOverlay {
+        let previous_count: usize =
+            self.batches.iter().take(batch_index).map(|batch| batch.changes.len()).sum();
+        let changes = self.iterate_batch_changes().take(previous_count + change_index);
+        self.create_overlay(range, changes.filter(|(_, change)| !is_append(change)))
+    }
+
+    fn create_overlay<'a>(
+        &self,
+        range: &Range<u64>,
+        changes: impl Iterator<Item = (&'a Batch, &'a Change)>,
+    ) -> ReadOverlay {
         let mut overlay = ReadOverlay::default();
-        for batch in &self.batches {
-            for change in &batch.changes {
-                if matches!(change, Change::Append { .. }) {
-                    return overlay;
-                }
-                overlay.is_size_set |= matches!(change, Change::SetSize(_));
-                overlay.min_size = change.apply_to_size(overlay.min_size);
-                let changed = change.get_range();
-                let (start, end) = (changed.start.max(range.start), changed.end.min(range.end));
-                if start >= end {
-                    continue;
-                }
-                if (start..end) == *range {
-                    overlay.patches.clear();
-                }
-                let bytes = match change {
-                    Change::Write { offset, bytes } => {
-                        let index = bytes.start + (start - offset) as usize;
-                        Some(batch.slice(index..index + (end - start) as usize))
-                    }
-                    _ => None,
-                };
-                overlay.patches.push((start..end, bytes));
+        for (batch, change) in changes {
+            overlay.is_size_set |= matches!(change, Change::SetSize(_));
+            overlay.min_size = change.apply_to_size(overlay.min_size);
+            let changed = change.get_range();
+            let (start, end) = (changed.start.max(range.start), changed.end.min(range.end));
+            if start >= end {
+                continue;
             }
+            let patch = match change {
+                Change::Write { offset, bytes, base } => {
+                    let part = (start - offset) as usize..(end - offset) as usize;
+                    let data = batch.slice(bytes.start + part.start..bytes.start + part.end);
+                    let outdated_base = base
+                        .as_ref()
+                        .filter(|base| self.get_base_version(base) < self.inode.data_version);
+                    match outdated_base.map(|base| &base.content) {
+                        Some(BaseContent::Bytes(base)) => {
+                            Patch::Stores { data, base: base.slice(part) }
+                        }
+                        _ => Patch::Data(data),
+                    }
+                }
+                _ => Patch::Zeros,
+            };
+            if (start..end) == *range && !matches!(patch, Patch::Stores { .. }) {
+                overlay.patches.clear();
+            }
+            overlay.patches.push((start..end, patch));
         }
         overlay
     }
 }
 
+fn is_append(change: &Change) -> bool {
+    matches!(change, Change::Append { .. })
+}
+
 impl ReadOverlay {
     /// True if `apply` needs no committed bytes for `range`.
     pub fn covers(&self, range: &Range<u64>) -> bool {
-        self.patches.first().is_some_and(|(patched, bytes)| patched == range && bytes.is_some())
+        matches!(self.patches.first(), Some((patched, Patch::Data(_))) if patched == range)
     }
 
     /// `committed` is the result of reading `range`, so it is short if the committed file ends.
@@ -93,12 +142,17 @@ impl ReadOverlay {
         }
         let mut output = Vec::from(committed);
         output.resize(length, 0);
-        for (patched, bytes) in self.patches {
+        for (patched, patch) in self.patches {
             let get_index = |offset: u64| ((offset - range.start) as usize).min(length);
             let target = &mut output[get_index(patched.start)..get_index(patched.end)];
-            match bytes {
-                Some(bytes) => target.copy_from_slice(&bytes[..target.len()]),
-                None => target.fill(0),
+            match patch {
+                Patch::Zeros => target.fill(0),
+                Patch::Data(data) => target.copy_from_slice(&data[..target.len()]),
+                Patch::Stores { data, base } => {
+                    for ((target, byte), base_byte) in target.iter_mut().zip(data).zip(base) {
+                        *target = if byte == base_byte { *target } else { byte };
+                    }
+                }
             }
         }
         output.into()

@@ -48,7 +48,7 @@ impl File {
 
     /// Each part takes its bytes and the file size from one view, so a concurrent truncation makes
     /// the read short and never fills it with zeros.
-    async fn read_committed(&self, range: Range<u64>) -> Result<Bytes> {
+    pub(super) async fn read_committed(&self, range: Range<u64>) -> Result<Bytes> {
         if let Some(bytes) = self.find_staged_content(&range) {
             return Ok(bytes);
         }

@@ -27,7 +27,7 @@ impl File {
         let (mut content, mut size) = (vec![0; inode.size as usize], 0);
         for change in changes {
             let (start, bytes) = match change {
-                Change::Write { offset, bytes } => (*offset as usize, bytes),
+                Change::Write { offset, bytes, .. } => (*offset as usize, bytes),
                 Change::Append { bytes, .. } => (size, bytes),
                 _ => return,
             };

@@ -1,5 +1,7 @@
 //! Commits: the only way in which file data becomes visible (I3).
 
+use std::ops::Range;
+
 use stripefold_protocol::metadata::{
     AttributeChanges, FileChange, LeaseKey, MAX_BATCH_LENGTH, MAX_COMMIT_INLINE_BYTES,
 };
@@ -26,7 +28,34 @@ impl Applier<'_> {
             true => ReferenceChanges::default(),
             false => self.validate_changes(session, &record.inode, &changes)?,
         };
+        for change in &changes {
+            if let FileChange::RequireUnchanged { offset, length, data_version, can_merge } =
+                *change
+                && record.inode.data_version > data_version
+                && !self.is_range_unchanged(
+                    &record,
+                    offset..offset.saturating_add(length),
+                    data_version,
+                )?
+            {
+                return Err(if can_merge { Errno::WouldBlock } else { Errno::Io }.into());
+            }
+        }
         self.apply_commit(record, changes, references, attributes)
+    }
+
+    fn is_range_unchanged(
+        &self,
+        record: &InodeRecord,
+        range: Range<u64>,
+        data_version: u64,
+    ) -> Result<bool> {
+        let mut is_unchanged = record.hole_version <= data_version;
+        self.get_reader().scan_extents(record, range.start, range.end, |row| {
+            is_unchanged &= row.version <= data_version;
+            is_unchanged
+        })?;
+        Ok(is_unchanged)
     }
 
     pub(super) fn apply_commit(
@@ -114,10 +143,7 @@ impl Applier<'_> {
             };
             let end = offset + data.get_length();
             is_unchanged &= end <= record.inode.size;
-            self.get_reader().scan_extents(&record, *offset, end, |row| {
-                is_unchanged &= row.version <= data_version;
-                is_unchanged
-            })?;
+            is_unchanged &= self.is_range_unchanged(&record, *offset..end, data_version)?;
         }
         if !is_unchanged {
             return Err(Error::Conflict);
@@ -217,7 +243,7 @@ impl Applier<'_> {
                 }
                 FileChange::SetSize { size } => (size, u64::MAX, None),
                 FileChange::Extend { .. } => (u64::MAX, u64::MAX, None),
-                FileChange::RemoveCapability => continue,
+                FileChange::RemoveCapability | FileChange::RequireUnchanged { .. } => continue,
                 FileChange::PunchHole { offset, length } => {
                     (offset, offset.saturating_add(length), None)
                 }
@@ -251,6 +277,8 @@ fn compute_new_size(size: u64, change: &FileChange) -> u64 {
         FileChange::Append { data } => size.saturating_add(data.get_length()),
         FileChange::SetSize { size } => *size,
         FileChange::Extend { size: min_size } => size.max(*min_size),
-        FileChange::PunchHole { .. } | FileChange::RemoveCapability => size,
+        FileChange::PunchHole { .. }
+        | FileChange::RemoveCapability
+        | FileChange::RequireUnchanged { .. } => size,
     }
 }

@@ -81,7 +81,8 @@ impl Reader<'_> {
                 FileChange::SetSize { size } => [size, u64::MAX],
                 FileChange::Append { .. }
                 | FileChange::Extend { .. }
-                | FileChange::RemoveCapability => continue,
+                | FileChange::RemoveCapability
+                | FileChange::RequireUnchanged { .. } => continue,
             };
             for offset in boundaries {
                 self.scan_extents(record, offset, offset.saturating_add(1), |row| {

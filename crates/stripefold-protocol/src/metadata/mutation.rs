@@ -315,6 +315,14 @@ pub enum FileChange {
     },
     /// Removes `security.capability`, as `Write` and `Append` do. Changes no data. Requires version 3.
     RemoveCapability,
+    /// Refuses the commit if one after `data_version` can have changed the range: with `WouldBlock` if
+    /// `can_merge`, and otherwise with `Io`. Requires version 3.
+    RequireUnchanged {
+        offset: u64,
+        length: u64,
+        data_version: u64,
+        can_merge: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ mod disk_cache;
 mod failures;
 mod fixture;
 mod latency;
+mod mapped_pages;
 mod packs;
 mod placement;
 mod prefetch;

@@ -196,6 +196,11 @@ fn growing_file_keeps_every_byte_during_each_access_on_the_same_mount() {
 }
 
 #[test]
+fn growing_file_keeps_every_byte_during_each_access_on_another_mount() {
+    check_all_pairs(1);
+}
+
+#[test]
 fn open_file_follows_the_saved_changes_of_another_mount() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));

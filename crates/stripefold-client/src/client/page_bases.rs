@@ -1,0 +1,144 @@
+//! Copies of the kernel's pages of the files that can be mapped writably. The kernel writes a page back
+//! whole, so only a comparison shows which bytes were stored.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use quick_cache::UnitWeighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use stripefold_protocol::InodeId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::data::{BaseContent, PAGE_LENGTH, WriteBase};
+
+/// 64 MiB.
+const MAX_COPY_COUNT: usize = 1 << 14;
+/// For 2 GiB of pages.
+const MAX_HASH_COUNT: u64 = 1 << 19;
+
+/// An inode and the index of a page.
+type PageId = (InodeId, u64);
+
+/// Each page is paired with a data version, and includes the commits up to it.
+struct Tables {
+    copies: FxHashMap<PageId, (u64, Box<[u8; PAGE_LENGTH]>)>,
+    /// The keys of `copies`, oldest first.
+    queue: VecDeque<PageId>,
+    /// What remains of the evicted copies.
+    hashes: Cache<PageId, (u64, u64), UnitWeighter, FxBuildHasher>,
+}
+
+pub(super) struct PageBases(Mutex<Tables>);
+
+impl Default for PageBases {
+    fn default() -> Self {
+        let hashes =
+            Cache::with(MAX_HASH_COUNT, UnitWeighter, FxBuildHasher, DefaultLifecycle::default());
+        Self(Tables { copies: FxHashMap::default(), queue: VecDeque::new(), hashes }.into())
+    }
+}
+
+impl Tables {
+    fn insert_copy(&mut self, id: PageId, data_version: u64, bytes: Box<[u8; PAGE_LENGTH]>) {
+        if self.copies.insert(id, (data_version, bytes)).is_none() {
+            self.queue.push_back(id);
+        }
+        if self.queue.len() > MAX_COPY_COUNT
+            && let Some(id) = self.queue.pop_front()
+            && let Some((data_version, bytes)) = self.copies.remove(&id)
+        {
+            self.hashes.insert(id, (data_version, xxh3_64(&*bytes)));
+        }
+    }
+
+    fn find_version(&self, id: PageId) -> Option<u64> {
+        self.copies.get(&id).map(|copy| copy.0).or_else(|| Some(self.hashes.get(&id)?.0))
+    }
+}
+
+/// For each page that `length` bytes at `offset` touch: its index, the range in it and that of the bytes.
+fn split_into_pages(
+    offset: u64,
+    length: usize,
+) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let (page_length, end) = (PAGE_LENGTH as u64, offset.saturating_add(length as u64));
+    (offset / page_length..end.div_ceil(page_length)).map(move |index| {
+        let page_start = index * page_length;
+        let (start, end) =
+            (offset.max(page_start), end.min(page_start.saturating_add(page_length)));
+        let get_range = |origin| (start - origin) as usize..(end - origin) as usize;
+        (index, get_range(page_start), get_range(offset))
+    })
+}
+
+impl PageBases {
+    /// The kernel fills its pages from `offset` with `data` and then zeros.
+    pub fn record_load(&self, inode: InodeId, data_version: u64, offset: u64, data: &[u8]) {
+        for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
+            let mut bytes = Box::new([0; PAGE_LENGTH]);
+            bytes[page_range].copy_from_slice(&data[data_range]);
+            self.0.lock().insert_copy((inode, index), data_version, bytes);
+        }
+    }
+
+    /// The client has accepted `data` from the kernel's pages. For a `write`, `data_version` is that of
+    /// the pages that it has replaced whole. A write-back keeps the versions.
+    pub fn record_write(
+        &self,
+        inode: InodeId,
+        data_version: Option<u64>,
+        offset: u64,
+        data: &[u8],
+    ) {
+        for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
+            let (id, data, mut tables) = ((inode, index), &data[data_range], self.0.lock());
+            if let Ok(bytes) = <[u8; PAGE_LENGTH]>::try_from(data)
+                && let Some(data_version) = data_version.or_else(|| tables.find_version(id))
+            {
+                tables.insert_copy(id, data_version, bytes.into());
+            } else if let Some((_, bytes)) = tables.copies.get_mut(&id) {
+                bytes[page_range].copy_from_slice(data);
+            } else {
+                tables.hashes.remove(&id);
+            }
+        }
+    }
+
+    /// Splits `length` bytes at `offset` into parts, each with its range in those bytes and its base.
+    /// Every page includes the commits up to `min_version`.
+    pub fn list_bases(
+        &self,
+        inode: InodeId,
+        min_version: u64,
+        offset: u64,
+        length: usize,
+    ) -> Vec<(Range<usize>, WriteBase)> {
+        let tables = self.0.lock();
+        let find_copy = |index| tables.copies.get(&(inode, index)).map(|(_, bytes)| bytes);
+        let find_hash = |index| tables.hashes.get(&(inode, index)).map(|(_, hash)| (index, *hash));
+        let classify_page =
+            |index| find_copy(index).map(|_| true).or_else(|| find_hash(index).map(|_| false));
+        let pages: Vec<_> = split_into_pages(offset, length).collect();
+        let runs = pages.chunk_by(|left, right| classify_page(left.0) == classify_page(right.0));
+        runs.map(|run| {
+            let versions = run.iter().map(|(index, ..)| tables.find_version((inode, *index)));
+            let data_version = versions.min().flatten().unwrap_or(min_version);
+            let copies: Option<Vec<_>> = run
+                .iter()
+                .map(|(index, range, _)| Some(&find_copy(*index)?[range.clone()]))
+                .collect();
+            let content = match copies {
+                Some(copies) => BaseContent::Bytes(copies.concat().into()),
+                None => {
+                    let hashes: Option<_> =
+                        run.iter().map(|(index, ..)| find_hash(*index)).collect();
+                    hashes.map_or(BaseContent::Unknown, BaseContent::Hashes)
+                }
+            };
+            (run[0].2.start..run[run.len() - 1].2.end, WriteBase { data_version, content })
+        })
+        .collect()
+    }
+}

@@ -10,11 +10,9 @@ cannot do better. Paths are in Linux's `fs/fuse`.
 | Locks on directories | `fuse_dir_operations` in `dir.c` has no `lock` or `flock`. |
 | `sync` and `syncfs` before protocol 7.47, or on a mount without `CAP_SYS_ADMIN` | `fuse_sync_fs` in `inode.c` returns without a request. |
 | The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset. |
-| Stores of two mounts to one page | `fuse_page_mkwrite` in `file.c` sends no request, and write-back sends whole pages. |
 | `inotify` | `fuse_notify` in `dev.c` has no code for events. |
 | The mount's process is stopped, and a thread also gets no CPU for over a tenth of `lease_term` right after a reply | Timeouts are relative, and start when the thread applies the reply (`fuse_time_to_jiffies`) |
 | Another mount changes a mode or owner, and this mount's next use of the inode overlaps a second change or an older `stat` or check | An invalidation or an older reply discards the reply in flight (`fuse_change_attributes`), and `fuse_permission` does not ask again. With 4 busy threads in a directory at a load of 200, that affected 1 to 10 of 100 first checks, and 1 of 1,000 second ones |
 | Another mount changes the mode or owner of a file that this mount keeps writing | `fuse_write_update_attr` discards the reply in flight too: with two writers, 51 of 100 opens after a `chmod` got the wrong result, and so did the next ones. Only these calls are known to be repeated after `ESTALE`. A check in OPEN would not help a wrong refusal, and lacks the credentials of overlayfs and user namespaces |
-| A caller that `/proc` hides passes a permission check just before another mount adds an ACL | The request does not tell a permission check from `getxattr`: see [acls-and-access-times.md](acls-and-access-times.md#acls-without-a-lease) |
 | The machine is suspended, or paused with its clocks stopped, without the sleep hook | Timeouts count jiffies, and a cache hit sends no request (`fuse_dentry_revalidate`) |
 | Another mount moves a directory that contains a working directory or a mount point | No notification moves a dentry, and a lookup only tries the locks (`__d_unalias`) |

@@ -1,8 +1,7 @@
 //! The ACLs that belong to the attributes that the kernel has.
 //!
-//! A permission check refreshes the attributes and then asks for the ACL. Answering with the ACL of
-//! that refresh saves a round trip where there is no lease. The kernel caches each answer without a
-//! timeout, and `getxattr` uses it without a refresh, so it may keep only those that a lease covers.
+//! The kernel caches each ACL without a timeout, and `getxattr` uses it without a refresh, so it may keep
+//! only those that a lease covers.
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,12 +9,11 @@ use rustc_hash::FxHashMap;
 use stripefold_coherence::{KernelId, Notifications};
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{
-    Acl, Errno, Inode, InodeId, Result, SETGID_BIT, SecurityXattr, SecurityXattrs, Timestamp,
+    Acl, Inode, InodeId, Result, SETGID_BIT, SecurityXattr, SecurityXattrs, Timestamp,
 };
 
 use crate::adapter::Adapter;
 use crate::inode_filter::InodeFilter;
-use crate::procfs::GETXATTR_CALLS;
 
 const MAX_RECORD_COUNT: usize = 1 << 17;
 
@@ -80,13 +78,6 @@ impl ReportedAcls {
         self.access_records(inode, |records| records.remove(&inode));
     }
 
-    fn find_value(&self, inode: InodeId, xattr: SecurityXattr) -> Option<Result<Bytes>> {
-        let value = self.access_records(inode, |records| {
-            records.get(&inode).map(|record| record.security.get_value(xattr, record.mode))
-        });
-        value.unwrap_or(Some(Err(Errno::NoData.into())))
-    }
-
     /// Returns `None`, and takes no lock, if `inode` has never had an ACL.
     fn access_records<T>(
         &self,
@@ -102,37 +93,19 @@ fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
 }
 
 impl Adapter {
-    pub async fn get_xattr(&self, thread_id: u32, id: KernelId, name: &[u8]) -> Result<Bytes> {
+    pub async fn get_xattr(&self, id: KernelId, name: &[u8]) -> Result<Bytes> {
         let inode = self.coherence.get_inode_id(id);
         self.detect_overlay_directory(inode, name);
         let Some(xattr) = parse_acl_name(name) else {
             return self.client.get_xattr(inode, name).await;
         };
-        match self.client.find_leased_acl(inode, xattr) {
-            Some((value, validity)) if self.coherence.grant_acl(id, &validity) => value,
-            _ => self.get_unleased_acl(thread_id, id, xattr, name).await,
+        if let Some((value, validity)) = self.client.find_leased_acl(inode, xattr)
+            && self.coherence.grant_acl(id, &validity)
+        {
+            return value;
         }
-    }
-
-    async fn get_unleased_acl(
-        &self,
-        thread_id: u32,
-        id: KernelId,
-        xattr: SecurityXattr,
-        name: &[u8],
-    ) -> Result<Bytes> {
-        let inode = self.coherence.get_inode_id(id);
-        let call = self.processes.find_system_call(self.client.get_runtime(), thread_id).await;
-        let is_getxattr = xattr == SecurityXattr::DefaultAcl
-            || call.as_ref().is_some_and(|call| GETXATTR_CALLS.contains(&call.number));
-        let value = match self.acls.find_value(inode, xattr).filter(|_| !is_getxattr) {
-            // An invalidation would discard the concurrent GETATTR replies, on whose mode other
-            // checks depend. `acl_permission_check` takes `EAGAIN` for "no ACL", and caches nothing.
-            Some(Err(_)) if call.is_some() => return Err(Errno::WouldBlock.into()),
-            Some(Err(error)) => return Err(error),
-            Some(value) => value,
-            None => self.client.get_xattr(inode, name).await,
-        };
+        let value = self.client.get_xattr(inode, name).await;
+        self.wait_for_repeated_checks(inode).await;
         // The kernel does not cache a reply that an invalidation has overtaken.
         self.invalidator.invalidate_attributes(id);
         value

@@ -586,10 +586,10 @@ impl Filesystem for RequestHandler {
         if !is_xattr_supported(name) {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
-        let (thread_id, id, name) = (request.pid(), self.0.invalidator.to_kernel_id(inode), name.to_owned());
+        let (id, name) = (self.0.invalidator.to_kernel_id(inode), name.to_owned());
         let list_accesses = |inode| is_user_xattr(&name).then_some((inode, RootAccess::Mode(READ_ACCESS)));
         respond!(self.begin(Opcode::Getxattr, request, inode).with_accesses(list_accesses), reply, |adapter| {
-            let bytes = adapter.get_xattr(thread_id, id, name.as_bytes()).await?;
+            let bytes = adapter.get_xattr(id, name.as_bytes()).await?;
             Ok(XattrData { bytes, buffer_length })
         });
     }

@@ -35,10 +35,6 @@ const CHANGING_CALLS: &[c_long] = &[
 const CREATING_CALLS: &[c_long] =
     &[libc::SYS_mkdirat, libc::SYS_mknodat, libc::SYS_linkat, libc::SYS_symlinkat];
 
-/// Has this number on all architectures, and no constant in `libc`.
-const SYS_GETXATTRAT: c_long = 464;
-pub const GETXATTR_CALLS: &[c_long] =
-    &[libc::SYS_getxattr, libc::SYS_lgetxattr, libc::SYS_fgetxattr, SYS_GETXATTRAT];
 const CHECKING_CALLS: &[c_long] = &[
     libc::SYS_faccessat,
     libc::SYS_faccessat2,

@@ -167,3 +167,19 @@ fn warm_path_walks_of_another_user_send_no_request_needs_root() {
         count_requests() == previous_count
     });
 }
+
+#[test]
+fn overlayfs_removes_the_absent_acl_of_a_file_without_a_lease_needs_root() {
+    require_root();
+    let (cluster, local) = (TestCluster::start(), crate::harness::create_directory());
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir lower; touch lower/{1..10}");
+    let script = r#"mkdir upper work merged; unshare -m bash -euc '
+        mount -t overlay -o "lowerdir=$A/lower,upperdir=upper,workdir=work" none merged
+        for name in {1..10}; do
+            test -e merged/$name; touch "$B/lower/other-$name"
+            setfattr -x system.posix_acl_access merged/$name 2>&1 | grep -v "No such attribute" || true
+        done'"#;
+    let mut command = build_shell_command(local.path(), script);
+    assert_eq!(capture_output(command.env("A", a).env("B", b)), "");
+}

@@ -41,8 +41,18 @@ old one that a concurrent check had fetched.
 | Option | Result |
 |---|---|
 | Force a lease | Not built. Readers of one file would slow all writers of a hot directory |
-| Invalidate before each reply, which removes the kernel's sentinel | Chosen for `getxattr` and for inodes with an ACL. It also discards the GETATTR replies in flight, so concurrent checks could keep an old mode indefinitely if all used it |
-| Answer a permission check with `EAGAIN` | Chosen for inodes without an ACL. `acl_permission_check` then uses the mode, and errors are not cached. It needs the system call, so hidden callers still cache the absence |
+| Invalidate before each reply, which removes the kernel's sentinel | Chosen. It also discards the GETATTR replies in flight, so it waits for a check that is being repeated. The request does not tell a check from `getxattr`, so each costs a round trip |
+| Answer a permission check with `EAGAIN` | Used in 0.2.0: `acl_permission_check` then uses the mode, and errors are not cached. It needed the system call from `/proc`, so hidden callers cached the absence, and overlayfs passed the error on in 50 of 50 `removexattr` calls |
+
+## Setuid bits and capabilities
+
+0.2.0 cleared the bits that the mount knew of with a change of the mode, so four calls kept those that another mount had
+set. Each request now marks its commit, and the shard clears whatever it finds.
+
+A SETATTR without fields comes from `chown(-1, -1)`, unchecked, and from `file_remove_privs` before a change of data.
+0.2.0 told them apart through `/proc`, so a hidden caller cleared the bits of any file. The second kind needs a writable
+handle, and its change clears the bits anyway. So another user's request is refused without such a handle, and ignored
+with one.
 
 ## Options that were not built
 

@@ -37,9 +37,27 @@ The cost falls on files that are open with `O_RDWR` and get a `stat`. A loop of 
 6,800-7,600, mostly fragment reads, for 6.3-7.0 s of the mounts' CPU against 6.2-6.3 s. The linker, which reads its output back,
 is the likely cause: a small link showed the extra reads, and the compiler and `ar` showed none.
 
+## Two mounts in one page
+
+Two mounts that each filled one half of a mapped 300 MiB file lost 123 or 3,973 bytes of the page at the boundary, in 3
+of 3 runs. `fuse_page_mkwrite` sends no request, so only a copy of the page shows which bytes were stored.
+
+| Option | Result |
+|---|---|
+| Always commit only the differing runs | Not built. Random data equals its base in one byte of 256, which makes 16 extents per page |
+| Keep no copies, and refuse a page whose range has a newer version | Not built. Compaction raises versions, and a file with few extents has only one, so writers of separate pages would be refused |
+| Drop the kernel's pages when their copies are evicted | Not built. It would limit the page cache of a linker or a database to the size of the copies |
+| Commit the page whole on the condition that its range is unchanged, and merge after a refusal | Chosen. Up to 1,024 runs become plain writes, so a busy neighbor cannot starve them |
+
+An evicted copy leaves a hash, which tells a real conflict from a newer version with the same bytes. That of a page of zeros
+stands for its copy. The 300 MiB run at first failed with `EIO`: the short write-back of the file's last page discarded its
+hash, and that page was dirtied again. It now loses nothing in 6 of 6 runs.
+
 ## Wrong guesses
 
-- **A store of zero bytes can raise the kernel's size.** `fuse_write_update_attr` ignores it, so the last byte has to be read.
+- **A store of zero bytes can raise the kernel's size.** `fuse_write_update_attr` ignores it.
+- **Storing the last byte is harmless if its page is dropped afterwards.** It overwrote a concurrent store, and the drop
+  then wrote the page back. `fuse_notify_store` raises the size before it copies, so the mount now passes an unreadable address.
 - **A reply with a size gives the kernel that size.** It ignores a reply that any notification has overtaken, and our own
   write-back is such a notification. The mount now keeps a lower bound, and skips the write-back when permissions have changed.
 - **`RWF_NOAPPEND` can be recognized by its offset.** An append with a stale size looks the same, and would overwrite data.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
@@ -17,6 +18,8 @@ use crate::data::{BaseContent, PAGE_LENGTH, WriteBase};
 const MAX_COPY_COUNT: usize = 1 << 14;
 /// For 2 GiB of pages.
 const MAX_HASH_COUNT: u64 = 1 << 19;
+
+static ZERO_PAGE_HASH: LazyLock<u64> = LazyLock::new(|| xxh3_64(&[0; PAGE_LENGTH]));
 
 /// An inode and the index of a page.
 type PageId = (InodeId, u64);
@@ -41,7 +44,9 @@ impl Default for PageBases {
 }
 
 impl Tables {
-    fn insert_copy(&mut self, id: PageId, data_version: u64, bytes: Box<[u8; PAGE_LENGTH]>) {
+    fn insert_copy(&mut self, id: PageId, data_version: u64, data: &[u8]) {
+        let mut bytes = Box::new([0; PAGE_LENGTH]);
+        bytes[..data.len()].copy_from_slice(data);
         if self.copies.insert(id, (data_version, bytes)).is_none() {
             self.queue.push_back(id);
         }
@@ -76,10 +81,8 @@ fn split_into_pages(
 impl PageBases {
     /// The kernel fills its pages from `offset` with `data` and then zeros.
     pub fn record_load(&self, inode: InodeId, data_version: u64, offset: u64, data: &[u8]) {
-        for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
-            let mut bytes = Box::new([0; PAGE_LENGTH]);
-            bytes[page_range].copy_from_slice(&data[data_range]);
-            self.0.lock().insert_copy((inode, index), data_version, bytes);
+        for (index, _, data_range) in split_into_pages(offset, data.len()) {
+            self.0.lock().insert_copy((inode, index), data_version, &data[data_range]);
         }
     }
 
@@ -94,12 +97,16 @@ impl PageBases {
     ) {
         for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
             let (id, data, mut tables) = ((inode, index), &data[data_range], self.0.lock());
-            if let Ok(bytes) = <[u8; PAGE_LENGTH]>::try_from(data)
-                && let Some(data_version) = data_version.or_else(|| tables.find_version(id))
-            {
-                tables.insert_copy(id, data_version, bytes.into());
-            } else if let Some((_, bytes)) = tables.copies.get_mut(&id) {
+            // A write-back stops early at the end of the file, and a `write` anywhere.
+            let is_whole_page =
+                page_range.start == 0 && (data_version.is_none() || page_range.end == PAGE_LENGTH);
+            if let Some((version, bytes)) = tables.copies.get_mut(&id) {
+                *version = data_version.filter(|_| is_whole_page).unwrap_or(*version);
                 bytes[page_range].copy_from_slice(data);
+            } else if is_whole_page
+                && let Some(version) = data_version.or_else(|| tables.find_version(id))
+            {
+                tables.insert_copy(id, version, data);
             } else {
                 tables.hashes.remove(&id);
             }
@@ -116,8 +123,11 @@ impl PageBases {
         length: usize,
     ) -> Vec<(Range<usize>, WriteBase)> {
         let tables = self.0.lock();
-        let find_copy = |index| tables.copies.get(&(inode, index)).map(|(_, bytes)| bytes);
         let find_hash = |index| tables.hashes.get(&(inode, index)).map(|(_, hash)| (index, *hash));
+        let find_copy = |index| match tables.copies.get(&(inode, index)) {
+            Some((_, bytes)) => Some(&**bytes),
+            None => (find_hash(index)?.1 == *ZERO_PAGE_HASH).then_some(&[0; PAGE_LENGTH]),
+        };
         let classify_page =
             |index| find_copy(index).map(|_| true).or_else(|| find_hash(index).map(|_| false));
         let pages: Vec<_> = split_into_pages(offset, length).collect();

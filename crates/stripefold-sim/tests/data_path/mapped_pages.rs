@@ -89,6 +89,16 @@ fn page_whose_copy_is_evicted_is_refused_only_if_another_client_has_changed_it()
                 }
                 assert!(read_file(client, inode).await.unwrap() == expected);
             }
+
+            // The hash of a page of zeros identifies its bytes.
+            let other_handle = open_file(other, sparse_inode).await;
+            other.write(other_handle, 1, &[2]).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            for byte in [3, 4] {
+                client.write_back_pages(sparse_handle, 0, &[1, 0, byte]).await.unwrap();
+                client.fsync(sparse_handle).await.unwrap();
+                assert_eq!(client.read(sparse_handle, 0, 3).await.unwrap()[..], [1, 2, byte]);
+            }
         },
     );
 }

@@ -27,5 +27,6 @@ pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;
 pub use reference_audit::{ReferenceAudit, audit_references, visit_image_extents};
+pub use space::MAX_RECLAMATION_WAIT;
 pub use stripe_checker::{FragmentReport, FragmentState, StripeChecker, StripeReport};
 pub use types::*;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
+use stripefold_client::MAX_RECLAMATION_WAIT;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
 use stripefold_protocol::space::compute_share;
@@ -33,8 +34,6 @@ const RECORD_BYTES: usize = 512;
 const EXTENT_BYTES: usize = 128;
 /// The time in which a deletion reaches the store and the store starts to return its space.
 const RECLAMATION_DELAY: Duration = Duration::from_secs(4);
-/// The time after which a change is refused although deletions continue.
-const MAX_RECLAMATION_WAIT: Duration = Duration::from_secs(10);
 
 pub struct DiskSpaces {
     runtime: Runtime,

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
-use stripefold_protocol::{Error, ExtentData, InodeId, Result, ShardId};
+use stripefold_protocol::{Errno, Error, ExtentData, InodeId, Result, ShardId};
 
 use super::effects::{find_changed_inode, list_changed_names};
 use super::{Metadata, Session, StripeReservation};
 use crate::continuation::Continuation;
+use crate::space::{can_space_return, compute_reclamation_deadline};
 
 impl Metadata {
     /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
@@ -130,12 +131,20 @@ impl Metadata {
         self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Effects> {
-        let mut backoff = Backoff::FOREGROUND;
+        let (runtime, mut backoff) = (self.get_runtime(), Backoff::FOREGROUND);
+        let reclamation_deadline = compute_reclamation_deadline(&self.cluster);
         loop {
             self.verify_session(session, deadline).await?;
+            let start = runtime.now();
             match self.send_mutation(session, operation, deadline).await {
+                Err(Error::Posix(Errno::NoSpace))
+                    if can_space_return(runtime.now() - start)
+                        && runtime.now() < reclamation_deadline =>
+                {
+                    deadline = self.create_mutation_deadline();
+                }
                 Err(Error::Conflict)
                     if !matches!(operation, Operation::Compact { .. })
                         && self.get_runtime().now() < deadline =>

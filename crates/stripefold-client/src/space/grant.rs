@@ -7,6 +7,7 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::space::RenewSpaceGrant;
 use stripefold_protocol::{Errno, Error, Result, ShardId};
 
+use super::can_space_return;
 use super::storage::compute_reclamation_deadline;
 use crate::metadata::{Metadata, Session};
 
@@ -120,15 +121,21 @@ pub(super) async fn take_share(
                 backoff.wait(runtime).await;
             }
         }
-        let _guard =
-            runtime.run_until(metadata.create_deadline(), session.grant.renewal.lock()).await?;
+        let guard = runtime.run_until(metadata.create_deadline(), session.grant.renewal.lock());
+        let _guard = match guard.await {
+            // The renewals of other calls are waiting for space.
+            Err(_) if session.grant.state.lock().granted_bytes == 0 => continue,
+            result => result?,
+        };
         if let Some(share) = try_take_share(metadata, session.clone(), bytes) {
             return Ok(share);
         }
         if session.grant.is_current() {
             continue;
         }
+        let start = runtime.now();
         match renew_grant(metadata, &session).await {
+            Err(Error::Posix(Errno::NoSpace)) if can_space_return(runtime.now() - start) => {}
             Err(Error::SessionExpired) => metadata.record_session_expiry(session.get_handle()),
             result => result?,
         }

@@ -10,6 +10,7 @@ mod storage;
 mod window;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
@@ -20,11 +21,19 @@ pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, 
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
 
+/// A shard refuses a change after this time even if deletions can still return space, as they can
+/// until a dead mount's session has expired. A client therefore repeats a change that took this long.
+pub const MAX_RECLAMATION_WAIT: Duration = Duration::from_secs(10);
 /// Upper estimates of what a shard stores for a commit or a create, and for one extent.
 const RECORD_BYTES: u64 = 1024;
 const EXTENT_BYTES: u64 = 256;
 /// The header and index entry of a fragment.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 512;
+
+/// `duration` is that of a request that has failed with `NoSpace`. The clocks' rates can differ.
+pub(crate) fn can_space_return(duration: Duration) -> bool {
+    duration >= MAX_RECLAMATION_WAIT.mul_f64(0.9)
+}
 
 /// The space that a change needs.
 #[derive(Clone, Copy)]

@@ -217,6 +217,11 @@ impl Workload for OwnedTrees {
                         mount.world.sleep(Duration::from_secs(1)).await;
                     }
                 }
+                // The session of an owner that has died before its first claim can still exist.
+                match take_over(mount, &job).await {
+                    Err(Error::Posix(Errno::Busy)) => {}
+                    result => result?,
+                }
             }
             Ok(())
         })

@@ -1,5 +1,7 @@
 # Reading a clone without materializing it
 
+[Tree leases](tree-leases.md) have replaced this mechanism.
+
 `make` in a fresh clone of built Linux took 8.5 s, against 4.2 s on ext4. The kernel's FUSE tracepoints showed one serial phase of 3 s: `make` checks a
 `Kconfig` in each of 1,400 directories. Each lookup logged its whole directory on three replicas, and `tree remove` then had to delete all of that.
 

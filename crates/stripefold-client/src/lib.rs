@@ -21,7 +21,10 @@ pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
     RootAccess, SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,
 };
-pub use data::{ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore, StoredPack};
+pub use data::{
+    DirectoryIndex, ImageLocation, ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore,
+    StoredPack,
+};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;

@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use stripefold_protocol::image::{
-    ImageId, ImageRecord, InodeBatch, MAX_IMAGE_RECORD_LENGTH, PinId, ReferenceRow, ScanReferences,
-};
+use stripefold_protocol::image::{ImageId, InodeBatch, PinId, ReferenceRow, ScanReferences};
 use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 
@@ -193,17 +191,10 @@ pub async fn visit_image_extents(
     extents.iter().try_for_each(&mut visit_extent)?;
     let (mut position, length) = (0, extents.last().map_or(0, Extent::get_end));
     while position < length {
-        let end = length.min(position + MAX_IMAGE_RECORD_LENGTH as u64);
-        let bytes = reader.read_range(image, position..end).await?;
-        let mut rest = &bytes[..];
-        while let Some(record) = ImageRecord::take_from(&mut rest)? {
-            record.validate()?;
+        for (range, record) in reader.read_records(image, position..length, usize::MAX).await? {
             record.get_extents().iter().try_for_each(&mut visit_extent)?;
+            position = range.end;
         }
-        if rest.len() == bytes.len() {
-            return Err(Error::Corrupt(format!("the record at {position} is incomplete")));
-        }
-        position = end - rest.len() as u64;
     }
     Ok(())
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use futures::future::{join_all, select_all};
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::history::FindLeader;
-use stripefold_protocol::image::{FindImageTree, GetImageExtents, ScanReferences};
+use stripefold_protocol::image::{
+    FindAttachedTree, FindImageTree, FindLazyDirectory, GetImageExtents, ScanReferences,
+    is_image_id,
+};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{
@@ -87,6 +90,21 @@ fn add_image_routes(routes: &mut Routes<'_>) {
         |request: &ScanReferences| request.shard,
         |leader, _, request| async move {
             leader.query_in_pool(move |reader| reader.scan_references(&request)).await
+        },
+    );
+    routes.add(
+        |request: &FindAttachedTree| request.inode.get_shard(),
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.find_attached_tree(request.inode)).await
+        },
+    );
+    routes.add(
+        |request: &FindLazyDirectory| request.directory.get_shard(),
+        |leader, _, FindLazyDirectory { directory }| async move {
+            let find_directory = move |reader: Reader<'_>| {
+                Ok(reader.find_lazy_directory(directory)?.map(|source| source.describe_directory()))
+            };
+            leader.query(find_directory).await
         },
     );
     routes.add(
@@ -216,8 +234,8 @@ fn add_session_routes(routes: &mut Routes<'_>) {
                 return Box::pin(grant_permitted_leases(leader, peer.scope, request)).await;
             }
             let written = request.keys.iter().filter(|key| matches!(key, LeaseKey::Exclusive(_)));
-            let written = written.map(|key| Prefetch::Directory(key.get_directory())).collect();
-            leader.materialize_items(written).await;
+            let written = written.map(|key| key.get_directory()).collect();
+            leader.materialize_for_write_leases(written).await;
             leader.grant_leases(request).await
         },
     );
@@ -528,11 +546,21 @@ async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool
     }
 }
 
+async fn materialize_inodes(leader: &Arc<Leader>, mut inodes: Vec<InodeId>) -> Result<()> {
+    inodes.retain(|id| is_image_id(*id));
+    for id in inodes {
+        leader.query(move |reader| reader.read_inode(id)).await?;
+    }
+    Ok(())
+}
+
 fn add_snapshot_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &ReadCapture| request.shard,
         |leader, _, request| async move {
             check_length("roots", request.roots.len(), MAX_BATCH_LENGTH)?;
+            let get_id = |&(CaptureRoot::Inode(id) | CaptureRoot::Partition(id))| id;
+            materialize_inodes(&leader, request.roots.iter().map(get_id).collect()).await?;
             leader.read_capture(request).await
         },
     );
@@ -577,6 +605,7 @@ fn add_lock_routes(routes: &mut Routes<'_>) {
         |request: &RequestLock| request.session.shard,
         |leader, peer, request| async move {
             leader.authorize(request.session.id, peer.certificate_id).await?;
+            materialize_inodes(&leader, vec![request.inode]).await?;
             leader.request_lock(request).await
         },
     );

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::clients::ReportFence;
 use crate::controller::{GetClusterMap, GetClusterStatus};
 use crate::history::{DescribeReplicas, FindLeader};
+use crate::image::FindLazyDirectory;
 use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
@@ -121,7 +122,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
         Lookup => vec![Inode(request.directory, Search)],
-        ReadDirectory => vec![Inode(request.directory, Read)],
+        ReadDirectory | FindLazyDirectory => vec![Inode(request.directory, Read)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],

@@ -55,6 +55,12 @@ pub enum Error {
     LazyDirectory(InodeId),
     #[error("an operator has evicted this client; mount the file system again")]
     Evicted,
+    /// Like `LazyDirectory`, for one inode.
+    #[error("inode {0} is not materialized")]
+    LazyInode(InodeId),
+    /// Like `LazyDirectory`, for one name, which the image may not have.
+    #[error("entry {0:?} is not materialized")]
+    LazyName(Box<(InodeId, crate::Name)>),
 }
 
 /// File system errors. The discriminants are Linux errno values. Stored results encode a variant

@@ -104,8 +104,8 @@ pub struct Inode {
 }
 
 impl Inode {
-    /// True for an inode that `ReadTree` has read from an image, and that its shard may not store yet.
-    pub fn is_preview(&self) -> bool {
+    /// True for an inode that a client has read from an image, and that its shard may not store.
+    pub fn is_unstored(&self) -> bool {
         self.is_from_image && self.version == 0
     }
 

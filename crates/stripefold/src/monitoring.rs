@@ -21,7 +21,6 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
             "stripefold_metadata_materialized_records_total",
-            "stripefold_metadata_previewed_directories_total",
             "stripefold_metadata_pack_failures_total",
             "stripefold_metadata_packed_bytes_total",
             "stripefold_metadata_repacked_bytes_total",

@@ -169,6 +169,7 @@ impl ShardCache {
 
     pub fn apply_inode_change(&mut self, inode: &Inode) {
         self.own_index = self.own_index.max(inode.version);
+        self.end_implication(get_scope_key(inode), inode.version);
         if inode.link_count == 0 {
             self.owned_trees.remove(&inode.id);
         }

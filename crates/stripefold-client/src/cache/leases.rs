@@ -26,6 +26,7 @@ impl ShardCache {
         let is_needless =
             self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some() || scope.is_requested);
         if is_needless
+            || self.imply_leases(key.get_directory()).is_some() && self.has_lease(key)
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
             || !self.record_unleased_read(key) && self.is_backing_off(key)
         {
@@ -167,6 +168,7 @@ impl ShardCache {
             let Revocation { index, key } = revocation;
             self.last_revocation_index = self.last_revocation_index.max(index);
             self.write_leases.is_recalled |= matches!(key, LeaseKey::Exclusive(_));
+            self.end_implication(key, index);
             if let Some(scope) = self.scopes.get_mut(&key) {
                 scope.revoked_index = scope.revoked_index.max(index);
                 if scope.grant.is_some_and(|grant| grant.index < index) {
@@ -174,7 +176,7 @@ impl ShardCache {
                     self.drop_items(key);
                 }
                 let scope = self.ensure_scope(key);
-                scope.abandoned_grant_index.take_if(|grant_index| *grant_index < index);
+                scope.abandoned_grant_index.take_if(|grant_index| *grant_index <= index);
             }
             acknowledgements.push(revocation);
         }
@@ -192,7 +194,13 @@ impl ShardCache {
     pub fn abandon_lease(&mut self, key: LeaseKey) {
         let Some(scope) = self.scopes.get_mut(&key) else { return };
         let Some(grant) = scope.grant.take() else { return };
-        scope.abandoned_grant_index = Some(grant.index);
+        let previous_index = scope.abandoned_grant_index.replace(grant.index);
+        if self.remove_implied_key(key) {
+            self.ensure_scope(key).abandoned_grant_index = previous_index;
+            // No later grant would show that the directory was removed with a lazy ancestor.
+            self.drop_items(key);
+        }
+        self.abandon_implied_leases(key);
         self.grant_count -= 1;
         self.next_sweep = Instant::default();
         self.revoke_kernel_lease(key);

@@ -3,6 +3,7 @@
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
+mod attached_trees;
 mod directory_attributes;
 mod handover;
 mod inodes;
@@ -28,6 +29,7 @@ use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, Grant, LeaseKey, Preconditions, Revocation};
 use stripefold_protocol::{InodeId, Name, SessionId, ShardId};
 
+pub(crate) use self::attached_trees::TreeState;
 use self::directory_attributes::DirectoryState;
 pub(crate) use self::handover::SavedCache;
 use self::inodes::CachedInode;
@@ -103,6 +105,7 @@ pub(crate) struct ShardCache {
     write_leases: WriteLeases,
     /// Includes those whose request has had no answer. Only a grant proves the ownership.
     owned_trees: BTreeSet<InodeId>,
+    attached_trees: attached_trees::AttachedTrees,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their scope at once,
     /// and a redirected request would then never reach the right shard.
@@ -180,6 +183,7 @@ impl ShardCache {
             log: OperationLog::default(),
             write_leases: WriteLeases::default(),
             owned_trees: Default::default(),
+            attached_trees: Default::default(),
             last_revocation_index: 0,
             recent_splits: FxHashMap::default(),
             own_index: 0,

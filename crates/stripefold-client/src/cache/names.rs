@@ -50,7 +50,7 @@ pub(super) struct Names {
     items: BTreeMap<(u64, Name), CachedName>,
     listing: Option<Listing>,
     /// Older states are not cached, because the items that superseded them may be dropped.
-    min_index: u64,
+    pub min_index: u64,
     /// The partition of the last miss, and the misses since the last listing fetch.
     misses: Option<(Partition, u64)>,
     last_entry_count: u64,
@@ -202,7 +202,10 @@ impl ShardCache {
         let is_listed = self.find_leased_scope(key).is_some_and(|(scope, unchanged_since)| {
             scope.names.listing.is_some_and(|listing| listing.index >= unchanged_since)
         });
-        !is_listed && !self.is_backing_off(key) && self.get_partitions(directory).is_none()
+        !is_listed
+            && self.is_directory_unchanged(directory) != Some(true)
+            && !self.is_backing_off(key)
+            && self.get_partitions(directory).is_none()
     }
 
     /// Requests the lease and, when it is worth its cost, the listing.
@@ -283,6 +286,7 @@ impl ShardCache {
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
+        self.end_implication(LeaseKey::Contents(change.directory), change.index);
         self.ensure_scope(LeaseKey::Contents(change.directory)).names.unleased_read_count = 0;
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }

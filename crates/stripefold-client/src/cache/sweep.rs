@@ -35,6 +35,10 @@ impl ShardCache {
 
     /// Drops the items of `key` now, and its scope as soon as that is safe.
     pub fn evict_scope(&mut self, key: LeaseKey) {
+        self.forget_tree(key);
+        if self.is_lease_implied(key) {
+            self.abandon_lease(key);
+        }
         self.drop_items(key);
         self.revoke_kernel_lease(key);
         let is_in_use = key.is_write_lease() && self.log.overlay.has_directory(key.get_directory());
@@ -48,6 +52,7 @@ impl ShardCache {
         let grant_index = scope.grant.map(|grant| grant.index).or(scope.abandoned_grant_index);
         self.scopes.remove(&key);
         if let Some(grant_index) = grant_index {
+            self.record_image_change(key, grant_index);
             self.leases_to_release.push((key, grant_index));
             self.start_sending_leases();
         }

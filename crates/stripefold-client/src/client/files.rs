@@ -102,7 +102,13 @@ impl Client {
         // The shard asks only sessions for their pins.
         let _session = self.0.metadata.get_session(inode.get_shard()).await?;
         let link_time = self.0.metadata.get_link_time();
-        let inode = self.0.metadata.get_inode_for_open(inode).await?;
+        let mut inode = self.0.metadata.get_inode(inode).await?;
+        if inode.is_unstored()
+            && !inode.is_read_only
+            && (options.is_writable || options.should_truncate)
+        {
+            inode = Box::pin(self.0.metadata.fetch_inode(inode.id)).await?;
+        }
         let link_time = (inode.link_count > 0).then_some(link_time);
         match inode.kind {
             FileKind::Regular => {}

@@ -9,8 +9,8 @@ use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
 
 use super::Client;
 use super::names::take_created_inode;
-use crate::ImageWriter;
 use crate::continuation::Continuation;
+use crate::{ImageReader, ImageWriter};
 
 impl Client {
     /// `shard` becomes the image's home, and owns the stripes that the writer stores.
@@ -51,5 +51,9 @@ impl Client {
     pub async fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
         let request = FindImageTree { directory };
         Ok(self.0.metadata.query_shard(directory.get_shard(), &request).await?.value)
+    }
+
+    pub fn get_image_reader(&self) -> &ImageReader {
+        self.0.files.get_image_reader()
     }
 }

@@ -6,38 +6,62 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use quick_cache::UnitWeighter;
+use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use stripefold_platform::Backoff;
-use stripefold_protocol::image::{GetImageExtents, ImageId};
-use stripefold_protocol::{Error, Extent, ExtentData, Result};
+use stripefold_protocol::image::{
+    GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
+    decode_image_entries,
+};
+use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::OnceCell;
 
-use super::PackStore;
 use super::read::{REFUSAL_TIMEOUT, concatenate};
+use super::{DirectoryIndex, PackStore};
 
 const CHUNK_LENGTH: u64 = 256 << 10;
-/// 64 MiB, or about 400,000 entries of a source tree.
-const CACHE_ITEM_COUNT: u64 = 256;
+/// Of each cache. The chunks of about 400,000 entries of a source tree.
+const CACHE_BYTES: u64 = 64 << 20;
+/// A larger item counts as this much, so that the index of a huge directory stays cached.
+const MAX_ITEM_BYTES: u64 = CACHE_BYTES / 4;
+const MIN_ITEM_BYTES: u64 = 256;
+/// More entries are sorted outside the async tasks.
+const MAX_INLINE_SORT_LENGTH: usize = 4096;
+
+#[derive(Clone)]
+struct StoredWeight;
+
+impl<K, V> Weighter<K, (u64, V)> for StoredWeight {
+    fn weight(&self, _: &K, (weight, _): &(u64, V)) -> u64 {
+        *weight
+    }
+}
+
+type WeightedCache<K, V> = Cache<K, (u64, V), StoredWeight, FxBuildHasher>;
 
 /// Concurrent misses of a key share one load.
-struct SharedLoads<K, V>(Mutex<Cache<K, Arc<OnceCell<V>>, UnitWeighter, FxBuildHasher>>);
+struct SharedLoads<K, V>(Mutex<WeightedCache<K, Arc<OnceCell<V>>>>);
 
 impl<K: Eq + std::hash::Hash, V: Clone> SharedLoads<K, V> {
     fn new() -> Self {
         let lifecycle = DefaultLifecycle::default();
-        Self(Mutex::new(Cache::with(CACHE_ITEM_COUNT, UnitWeighter, FxBuildHasher, lifecycle)))
+        Self(Mutex::new(Cache::with(CACHE_BYTES, StoredWeight, FxBuildHasher, lifecycle)))
     }
 
-    async fn get_or_load(&self, key: K, load: impl Future<Output = Result<V>>) -> Result<V> {
+    async fn get_or_load(
+        &self,
+        key: K,
+        byte_count: u64,
+        load: impl Future<Output = Result<V>>,
+    ) -> Result<V> {
         let cell = {
             let mut cache = self.0.lock();
-            let cached = cache.get(&key).cloned();
+            let cached = cache.get(&key).map(|(_, cell)| cell.clone());
             cached.unwrap_or_else(|| {
                 let cell = Arc::<OnceCell<V>>::default();
-                cache.insert(key, cell.clone());
+                cache.insert(key, (byte_count.clamp(MIN_ITEM_BYTES, MAX_ITEM_BYTES), cell.clone()));
                 cell
             })
         };
@@ -45,26 +69,152 @@ impl<K: Eq + std::hash::Hash, V: Clone> SharedLoads<K, V> {
     }
 }
 
+/// A directory and an entry index.
+pub type ImageLocation = (Arc<DirectoryIndex>, usize);
+
+/// Every method needs a sealed and pinned image, and retries like the read of a file.
 pub struct ImageReader {
     cluster: ClusterClient,
     store: Arc<PackStore>,
     extents: SharedLoads<ImageId, Arc<[Extent]>>,
     chunks: SharedLoads<(ImageId, u64), Bytes>,
+    indexes: SharedLoads<(ImageId, Range<u64>), Arc<DirectoryIndex>>,
+    hash_orders: SharedLoads<(ImageId, InodeId), Arc<[u32]>>,
 }
 
 impl ImageReader {
     pub fn new(cluster: ClusterClient, store: Arc<PackStore>) -> Self {
-        Self { cluster, store, extents: SharedLoads::new(), chunks: SharedLoads::new() }
+        let (extents, chunks) = (SharedLoads::new(), SharedLoads::new());
+        let (indexes, hash_orders) = (SharedLoads::new(), SharedLoads::new());
+        Self { cluster, store, extents, chunks, indexes, hash_orders }
     }
 
-    /// The image must be sealed and pinned. Retries like the read of a file.
+    /// The index of the directory whose records are `range`.
+    pub async fn read_index(
+        &self,
+        image: ImageId,
+        range: Range<u64>,
+    ) -> Result<Arc<DirectoryIndex>> {
+        let build_index = async {
+            let (mut index, mut position) =
+                (DirectoryIndex::new(image, range.clone()), range.start);
+            while position < range.end {
+                for (record_range, record) in
+                    self.read_records(image, position..range.end, usize::MAX).await?
+                {
+                    if let ImageRecord::Entry(entry) = record {
+                        index.append_entry(record_range.start, &entry)?;
+                    }
+                    position = record_range.end;
+                }
+            }
+            Ok(Arc::new(self.run_sort(index.count_entries(), || index.sort_names()).await))
+        };
+        let byte_count = range.end.saturating_sub(range.start) / 2;
+        self.indexes.get_or_load((image, range.clone()), byte_count, build_index).await
+    }
+
+    /// The entries whose records are `range`, each with all its extents.
+    pub async fn read_entries(&self, image: ImageId, range: Range<u64>) -> Result<Vec<ImageEntry>> {
+        decode_image_entries(&self.read_range(image, range).await?)
+    }
+
+    /// The entries from the directory with the records `range` down to its descendant at `offset`.
+    /// See [`DirectoryIndex::get_offset`].
+    pub async fn find_path(
+        &self,
+        image: ImageId,
+        mut range: Range<u64>,
+        mut offset: u64,
+    ) -> Result<Vec<ImageLocation>> {
+        let mut path = Vec::new();
+        loop {
+            let index = self.read_index(image, range).await?;
+            let Some(entry_index) = index.find_offset(offset) else { break };
+            path.push((index.clone(), entry_index));
+            if index.get_offset(entry_index) == offset {
+                return Ok(path);
+            }
+            let entry = self.read_entries(image, index.get_record_range(entry_index)).await?.pop();
+            offset -= index.count_inodes_before(entry_index);
+            range = match entry.map(|entry| entry.target) {
+                // Descendants come first, so a malformed image cannot cause a cycle.
+                Some(ImageTarget::Directory(child)) if child.range.end <= index.range.start => {
+                    child.range
+                }
+                _ => break,
+            };
+        }
+        Err(Error::Invalid(format!("a directory of image {image} has a wrong inode count")))
+    }
+
+    /// The entry indexes in the order in which a shard lists them, if `directory` has these entries.
+    pub(crate) async fn sort_by_hash(
+        &self,
+        index: &Arc<DirectoryIndex>,
+        directory: InodeId,
+    ) -> Result<Arc<[u32]>> {
+        let (key, entry_count, index) =
+            ((index.image, directory), index.count_entries(), index.clone());
+        let sort = move || {
+            let get_name = |entry_index: u32| index.get_name(entry_index as usize);
+            let rows =
+                (0..entry_count as u32).map(|row| (get_name(row).compute_hash(directory), row));
+            let mut rows = Vec::from_iter(rows);
+            rows.sort_unstable_by(|left, right| {
+                left.0.cmp(&right.0).then_with(|| get_name(left.1).cmp(&get_name(right.1)))
+            });
+            Ok(rows.into_iter().map(|(_, entry_index)| entry_index).collect())
+        };
+        let byte_count = (entry_count * size_of::<u32>()) as u64;
+        self.hash_orders.get_or_load(key, byte_count, self.run_sort(entry_count, sort)).await
+    }
+
+    async fn run_sort<T: Send + 'static>(
+        &self,
+        length: usize,
+        sort: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match length {
+            ..=MAX_INLINE_SORT_LENGTH => sort(),
+            _ => self.cluster.get_runtime().run_blocking(sort).await,
+        }
+    }
+
+    /// The first records of `range`, each valid and with its own range. It has at least one unless
+    /// `range` is empty, and ends once records and extents number `max_weight`.
+    pub async fn read_records(
+        &self,
+        image: ImageId,
+        range: Range<u64>,
+        max_weight: usize,
+    ) -> Result<Vec<(Range<u64>, ImageRecord)>> {
+        let end = range.end.min(range.start.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64));
+        let mut bytes = &self.read_range(image, range.start..end).await?[..];
+        let (mut records, mut weight, mut position) = (Vec::new(), 0, range.start);
+        while weight < max_weight
+            && let Some(record) = ImageRecord::take_from(&mut bytes)?
+        {
+            record.validate()?;
+            weight += 1 + record.get_extents().len();
+            let start = std::mem::replace(&mut position, end - bytes.len() as u64);
+            records.push((start..position, record));
+        }
+        if records.is_empty() && !bytes.is_empty() {
+            return Err(Error::Invalid(format!("the record at offset {position} is incomplete")));
+        }
+        Ok(records)
+    }
+
     pub async fn read_range(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
         let (mut parts, mut position) = (Vec::new(), range.start);
         while position < range.end {
             let start = position - position % CHUNK_LENGTH;
             let end = range.end.min(start.saturating_add(CHUNK_LENGTH));
-            let chunk =
-                self.chunks.get_or_load((image, start), self.load_chunk(image, start)).await?;
+            let chunk = self
+                .chunks
+                .get_or_load((image, start), CHUNK_LENGTH, self.load_chunk(image, start))
+                .await?;
             if (chunk.len() as u64) < end - start {
                 return Err(Error::Invalid(format!("image {image} ends before offset {end}")));
             }
@@ -81,7 +231,7 @@ impl ImageReader {
             let request = GetImageExtents { image };
             Ok(cluster.call_leader(image.shard, &request, deadline).await?.value.into())
         };
-        let extents = self.extents.get_or_load(image, load_extents).await?;
+        let extents = self.extents.get_or_load(image, CHUNK_LENGTH, load_extents).await?;
         let end = start.saturating_add(CHUNK_LENGTH);
         let extents: Vec<_> =
             extents.iter().filter_map(|item| item.intersect(start, end)).collect();

@@ -14,6 +14,7 @@ mod full_storage;
 mod handle;
 mod handover;
 mod hedge;
+mod image_index;
 mod image_reader;
 mod image_writer;
 mod nodes;
@@ -48,7 +49,8 @@ use self::disk_cache::DiskCache;
 use self::file::File;
 pub(crate) use self::handle::OpenFile;
 pub(crate) use self::handover::SavedFile;
-pub use self::image_reader::ImageReader;
+pub use self::image_index::DirectoryIndex;
+pub use self::image_reader::{ImageLocation, ImageReader};
 pub use self::image_writer::ImageWriter;
 use self::nodes::StorageNodes;
 pub use self::pack_store::{PackStore, StoredPack};
@@ -80,7 +82,7 @@ struct Context {
     cloned_ranges: ContentCache,
     disk_cache: OnceLock<Arc<DiskCache>>,
     compactor: Compactor,
-    image_reader: OnceLock<ImageReader>,
+    image_reader: Arc<ImageReader>,
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
 }
@@ -94,6 +96,9 @@ impl Files {
         let write_budget = WriteBudget::new(write_buffer_size);
         let batch_capacity = write_budget.batch_capacity;
         let nodes = StorageNodes::new(cluster);
+        let store = Arc::new(PackStore::from_nodes(nodes.clone()));
+        let image_reader = Arc::new(ImageReader::new(nodes.cluster.clone(), store));
+        metadata.image_reader.get_or_init(|| Arc::downgrade(&image_reader));
         Self(Arc::new(Context {
             runtime: nodes.runtime.clone(),
             space: Space::new(metadata.clone()),
@@ -110,7 +115,7 @@ impl Files {
             cloned_ranges: ContentCache::new(clone_cache_size, 4 << 20),
             disk_cache: OnceLock::new(),
             compactor: Compactor::default(),
-            image_reader: OnceLock::new(),
+            image_reader,
             last_failure: Mutex::default(),
         }))
     }
@@ -123,10 +128,7 @@ impl Files {
     }
 
     pub fn get_image_reader(&self) -> &ImageReader {
-        self.0.image_reader.get_or_init(|| {
-            let store = PackStore::from_nodes(self.0.nodes.clone());
-            ImageReader::new(self.0.nodes.cluster.clone(), Arc::new(store))
-        })
+        &self.0.image_reader
     }
 
     pub async fn flush_disk_cache(&self) {

@@ -183,7 +183,7 @@ impl Context {
     fn list_remote_pieces(&self, inode: &Inode) -> Option<Vec<Piece>> {
         match &inode.extents {
             _ if !(1..=MAX_FILE_SIZE).contains(&inode.size) => None,
-            None => (!inode.is_preview()).then(Vec::new),
+            None => Some(Vec::new()),
             Some(extents) => Some(self.split_remote_extents(extents)).filter(|all| !all.is_empty()),
         }
     }

@@ -26,7 +26,10 @@ pub(super) struct PendingAccesses {
 impl Metadata {
     pub fn record_access(&self, inode: &Inode) {
         let time = self.clock.choose_time();
-        if inode.is_atime_outdated(time) && !self.cluster.get_rpc().get_scope().is_read_only {
+        if inode.is_atime_outdated(time)
+            && !inode.is_unstored()
+            && !self.cluster.get_rpc().get_scope().is_read_only
+        {
             let pending = &mut self.pending_accesses.lock().by_inode;
             if pending.len() < MAX_PENDING_ACCESS_COUNT {
                 pending.insert(

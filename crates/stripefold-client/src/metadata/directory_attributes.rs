@@ -81,6 +81,9 @@ impl Metadata {
     /// Asks the partitions that are not cached, until all are known or the directory is found hot.
     pub(super) async fn fetch_directory(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
         let (home_shard, request_time) = (id.get_shard(), self.get_runtime().now());
+        if let Some(inode) = self.read_unchanged_inode(id).await? {
+            return Ok(self.access_cache(home_shard, |cache| cache.overlay_directory(inode)));
+        }
         let mut reports = Vec::new();
         let mut inode = match self.find_inode(id).filter(|inode| !inode.partitions.is_empty()) {
             Some(inode) => inode,

@@ -1,6 +1,7 @@
 //! Sessions, mutations and cached reads of the metadata shards.
 
 mod access_times;
+mod attached_trees;
 mod directory_attributes;
 mod effects;
 mod exposure;
@@ -11,7 +12,6 @@ mod log;
 mod maintenance;
 mod mutation;
 mod ownership;
-mod previews;
 mod reads;
 mod renewal;
 mod session;
@@ -63,7 +63,8 @@ pub(crate) struct Metadata {
     pub page_cache: PageCacheVersions,
     pending_accesses: parking_lot::Mutex<access_times::PendingAccesses>,
     pub contended_directories: ContendedDirectories,
-    materializations: previews::Materializations,
+    /// Weak, because the data path that reads the images refers to this object.
+    pub image_reader: OnceLock<std::sync::Weak<crate::ImageReader>>,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     fence: OnceLock<FenceReason>,
@@ -85,6 +86,8 @@ struct Shard {
     has_logged_operations: AtomicBool,
     /// Signals that a batch of lease requests has been answered.
     leases_answered: Notify,
+    /// Lets concurrent calls share the requests for a tree lease.
+    tree_request_lock: tokio::sync::Mutex<()>,
     session: SessionSlot,
     /// The largest log index seen. A reply to a later request must not be older (I8).
     seen_index: AtomicU64,
@@ -128,7 +131,7 @@ impl Metadata {
             page_cache: PageCacheVersions::default(),
             pending_accesses: Default::default(),
             contended_directories: ContendedDirectories::default(),
-            materializations: Default::default(),
+            image_reader: OnceLock::new(),
             walks: Walks::default(),
             quotas: Default::default(),
             fence: OnceLock::new(),
@@ -204,6 +207,7 @@ impl Metadata {
             cache: Mutex::new(ShardCache::new(self.cache_context.clone(), id)),
             has_logged_operations: AtomicBool::new(false),
             leases_answered: Notify::new(),
+            tree_request_lock: Default::default(),
             session: SessionSlot::default(),
             seen_index: AtomicU64::new(0),
         })

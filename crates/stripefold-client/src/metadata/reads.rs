@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use stripefold_platform::Backoff;
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes, GetXattrs,
@@ -97,6 +98,11 @@ impl Metadata {
         name: &Name,
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
         let Partition { directory, shard, .. } = partition;
+        if is_image_id(directory)
+            && let Some(entry) = Box::pin(self.read_unchanged_name(directory, name)).await?
+        {
+            return Ok(entry.map(|entry| (entry, None)));
+        }
         self.access_cache(shard, |cache| cache.record_miss(partition));
         self.drain_log(shard, |cache| {
             cache.find_end_mark().filter(|_| cache.has_logged_name(directory, name))
@@ -136,12 +142,13 @@ impl Metadata {
     /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
     /// if the inode no longer exists. The times and link count of a directory can be outdated.
     pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
-        match self.find_inode(inode) {
-            Some(inode) => Ok(inode),
-            None => Box::pin(self.fetch_inode(inode))
-                .await
-                .inspect(|inode| self.record_inode_miss(inode)),
+        if let Some(inode) = self.find_inode(inode) {
+            return Ok(inode);
         }
+        if let Some(inode) = self.read_unchanged_inode(inode).await? {
+            return Ok(inode);
+        }
+        Box::pin(self.fetch_inode(inode)).await.inspect(|inode| self.record_inode_miss(inode))
     }
 
     /// Like `get_inode`, but always asks the shard.
@@ -250,7 +257,17 @@ impl Metadata {
             should_include_inodes: should_cache,
             cache: self.get_cache_id(),
         };
-        let mut reply = self.query_shard(shard, &request).await?;
+        let mut lazy_inode_count = u64::MAX;
+        let mut reply = loop {
+            match self.query_shard(shard, &request).await {
+                Err(error)
+                    if error.is_transient()
+                        && self
+                            .has_materialization_advanced(directory, &mut lazy_inode_count)
+                            .await => {}
+                result => break result?,
+            }
+        };
         if reply.value.entries.iter().any(|(_, found)| found.is_hidden) {
             self.expose_entries(partition, reply.index).await;
         }
@@ -288,6 +305,13 @@ impl Metadata {
         is_partition_start: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
+        if is_image_id(partition.directory)
+            && self.access_cache(shard, |cache| cache.find_listing(partition)).is_none()
+            && let Some(page) =
+                Box::pin(self.read_unchanged_page(partition.directory, &start)).await?
+        {
+            return Ok(page);
+        }
         let may_be_refused = self.access_cache(shard, |cache| {
             cache.request_urgent_lease(key);
             cache.is_backing_off(key)
@@ -300,11 +324,8 @@ impl Metadata {
             (cache.find_listing(partition), cache.has_lease(key) || cache.is_lease_requested(key))
         });
         if let Some(mut entries) = listing {
-            let get_order = |name: &Name| (name.compute_hash(partition.directory), name.clone());
-            let skipped_count = entries.partition_point(|(name, _)| match &start {
-                DirectoryPosition::AtHash(hash) => get_order(name).0 < *hash,
-                DirectoryPosition::After(last_name) => get_order(name) <= get_order(last_name),
-            });
+            let skipped_count =
+                entries.partition_point(|(name, _)| start.is_after_name(partition.directory, name));
             entries.drain(..skipped_count);
             return Ok(PartitionPage { entries, is_last: true, is_leased: true });
         }

@@ -25,7 +25,7 @@ pub(super) struct Walks {
     request_ended: Notify,
 }
 
-fn list_lease_keys(directory: InodeId) -> [LeaseKey; 2] {
+pub(super) fn list_lease_keys(directory: InodeId) -> [LeaseKey; 2] {
     [LeaseKey::Attributes(directory), LeaseKey::Contents(directory)]
 }
 
@@ -121,6 +121,9 @@ impl Metadata {
                 self.start_tree_reads(&mut window, subdirectories.len());
             }
         }
+        if is_walk {
+            Box::pin(self.read_unchanged_listings(&subdirectories)).await;
+        }
         self.wait_for_tree_reads(&subdirectories).await;
     }
 
@@ -168,7 +171,7 @@ impl Metadata {
             shard: request.shard,
             directories: request.directories.clone(),
             max_weight: request.max_weight,
-            should_materialize: self.is_opening_most_files(),
+            should_materialize: !self.can_read_images(),
             cache: self.get_cache_id(),
         };
         // A grant takes longer than the read. The shard refuses it where others are making changes.

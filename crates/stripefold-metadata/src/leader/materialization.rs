@@ -1,60 +1,66 @@
 //! Reads the records of lazy directories from their images and logs them.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
-use stripefold_protocol::image::{ImageId, ImageRecord, MAX_IMAGE_RECORD_LENGTH};
-use stripefold_protocol::{Error, InodeId, NodeKind, Result};
+use stripefold_client::ImageLocation;
+use stripefold_protocol::image::{
+    ImageRecord, ImageTarget, MAX_UNSTORED_ENTRY_LENGTH, is_image_id,
+};
+use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::Leader;
-use crate::state::{Command, DirectoryRecords, ImageSource, Prefetch, Reader, is_image_id};
+use crate::state::{Command, DirectoryRecords, LazyItem, LazyRun, Prefetch, Reader};
 
 /// The records and extents of one entry. Limits the time for which it occupies the state machine.
 const MAX_BATCH_WEIGHT: usize = 2048;
-/// Leadership is transferred once the read of an image has heard from no storage node for this long.
-const STORAGE_ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Completion = Shared<oneshot::Receiver<Result<()>>>;
 
-/// The directories that are being materialized.
+/// The items that are being materialized.
 #[derive(Default)]
-pub struct Materializations(BTreeMap<InodeId, Completion>);
+pub struct Materializations(BTreeMap<LazyItem, Completion>);
 
 impl Leader {
-    /// Returns once `directory` is not lazy. The work starts at once and outlasts the future.
+    /// Returns once `directory` is not lazy.
     pub fn materialize_directory(
         self: &Arc<Self>,
         directory: InodeId,
     ) -> impl Future<Output = Result<()>> + use<> {
-        let start_task = || {
+        self.materialize_item(LazyItem::Directory(directory))
+    }
+
+    /// The work starts at once and outlasts the future. Repeat the read that has named `item`.
+    pub(super) fn materialize_item(
+        self: &Arc<Self>,
+        item: LazyItem,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let start_task = |item: &LazyItem| {
             let (sender, receiver) = oneshot::channel();
-            let leader = self.clone();
+            let (leader, item) = (self.clone(), item.clone());
             self.spawn(async move {
-                let result = leader.materialize_batches(directory).await;
-                leader.materializations.lock().0.remove(&directory);
+                let result = leader.run_materialization(&item).await;
+                leader.materializations.lock().0.remove(&item);
                 drop(sender.send(result));
             });
             receiver.shared()
         };
-        let mut materializations = self.materializations.lock();
-        let completion = materializations.0.entry(directory).or_insert_with(start_task).clone();
+        let completion =
+            self.materializations.lock().0.entry(item).or_insert_with_key(start_task).clone();
         completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
     }
 
-    /// Saves a command that needs `items` a refusal per lazy ancestor. It meets any failure itself.
+    /// Saves a command that needs `items` a refusal. It meets any failure itself.
     pub async fn materialize_items(self: &Arc<Self>, mut items: Vec<Prefetch>) {
         items.retain(|item| is_image_id(item.get_inode()));
         let materialize_item = async |item: Prefetch| {
             let check = Arc::new(move |reader: Reader<'_>| reader.check_materialized(&item));
-            while let Err(Error::LazyDirectory(id)) =
-                self.read_with_disk(check.clone(), false).await
-                && self.materialize_directory(id).await.is_ok()
+            while let Err(error) = self.read_with_disk(check.clone(), false).await
+                && let Ok(item) = LazyItem::from_error(error)
+                && self.materialize_item(item).await.is_ok()
             {}
         };
         if !items.is_empty() {
@@ -63,93 +69,195 @@ impl Leader {
         }
     }
 
+    /// Materializes those of `directories` that are short enough for a write lease.
+    pub async fn materialize_for_write_leases(self: &Arc<Self>, directories: Vec<InodeId>) {
+        self.materialize_items(directories.iter().copied().map(Prefetch::Inode).collect()).await;
+        let mut items = Vec::new();
+        for id in directories.into_iter().filter(|id| is_image_id(*id)) {
+            if let Ok(Some(source)) =
+                self.read_store(move |reader| reader.find_lazy_directory(id)).await
+                && source.directory.entry_count
+                    < self.cluster.get_settings().directory_split_entries
+            {
+                items.push(Prefetch::Directory(id));
+            }
+        }
+        self.materialize_items(items).await
+    }
+
+    async fn read_store<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        Ok(self.stop_on_disk_error(self.read_with_disk(Arc::new(read_state), false).await)?.value)
+    }
+
+    async fn run_materialization(self: &Arc<Self>, item: &LazyItem) -> Result<()> {
+        let directory = match *item {
+            LazyItem::Directory(directory) => return self.materialize_batches(directory).await,
+            LazyItem::Name(directory, _) => directory,
+            LazyItem::Inode(id) => {
+                match self.read_store(move |reader| reader.find_run_by_id(id)).await? {
+                    Some(run) => run.directory,
+                    None => return Ok(()),
+                }
+            }
+        };
+        match self.materialize_entry(directory, item).await {
+            Ok(false) => self.read(|reader| reader.state.absent_items.insert_item(item.clone())),
+            Err(Error::LazyDirectory(directory)) => self.materialize_batches(directory).await?,
+            // The repeated read meets the fence of a removal that has begun.
+            Ok(true) | Err(Error::Conflict | Error::Posix(Errno::NotFound)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Returns false if the runs of `directory` have nothing to store for `item`.
+    async fn materialize_entry(
+        self: &Arc<Self>,
+        directory: InodeId,
+        item: &LazyItem,
+    ) -> Result<bool> {
+        let read_source = move |reader: Reader<'_>| {
+            Ok((reader.find_image_source(directory)?, reader.is_removed(directory)?))
+        };
+        let (Some(source), is_removed) = self.read_store(read_source).await? else {
+            return Ok(false);
+        };
+        if !is_removed && !self.cluster.get_map().is_version_active(3) {
+            return Err(Error::LazyDirectory(directory));
+        }
+        let (image, range) = (source.image, source.directory.range);
+        let index =
+            self.read_image(image, self.image_reader.read_index(image, range.clone())).await?;
+        let get_first_id = |run: &LazyRun| {
+            let entry_index = index.count_entries_before(run.range.start);
+            run.ids.start.saturating_sub(index.count_inodes_before(entry_index))
+        };
+        let (first_id, path) = match *item {
+            LazyItem::Directory(_) => return Err(Error::LazyDirectory(directory)),
+            LazyItem::Name(_, ref name) => {
+                let Some(entry_index) = index.find_name(name) else { return Ok(false) };
+                let position = index.get_record_range(entry_index).start;
+                match self.read_store(move |reader| reader.find_run(directory, position)).await? {
+                    Some(_) if is_removed => return Err(Errno::NotFound.into()),
+                    Some(run) if run.range.contains(&position) => {
+                        (get_first_id(&run), vec![(index.clone(), entry_index)])
+                    }
+                    _ => return Ok(false),
+                }
+            }
+            LazyItem::Inode(id) => {
+                let run = self.read_store(move |reader| reader.find_run_by_id(id)).await?;
+                let Some(run) = run.filter(|run| run.directory == directory) else {
+                    return Ok(true);
+                };
+                let first_id = get_first_id(&run);
+                let search = self.image_reader.find_path(image, range, id.0 - first_id);
+                (first_id, self.read_image(image, search).await?)
+            }
+        };
+        let mut path =
+            self.read_image(image, self.read_path_records(directory, first_id, path)).await?;
+        if !is_removed {
+            let mut weight = 0;
+            // The repeated read names the rest of a long path.
+            path.retain(|entry| {
+                let has_room = weight < MAX_UNSTORED_ENTRY_LENGTH;
+                weight += count_bytes(entry);
+                has_room
+            });
+            // A pin must not fail on a full disk, because the purges wait for it.
+            if let LazyItem::Name(..) = item {
+                self.admit_records(&path[0]).await?;
+            }
+            self.log_records(directory, path.len(), Command::MaterializePath(path)).await?;
+            return Ok(true);
+        }
+        // Clients open no other kind of entry without a stored inode.
+        let is_file = |entry: &DirectoryRecords| matches!(&entry.records[..], [(_, ImageRecord::Entry(first)), ..] if first.target == ImageTarget::File);
+        if let Some(file) = path.pop().filter(|entry| entry.is_entry_complete && is_file(entry)) {
+            self.log_records(
+                directory,
+                1,
+                Command::MaterializeUnlinked { ancestor: directory, file },
+            )
+            .await?;
+        }
+        Ok(false)
+    }
+
+    /// The descendants of `directory`, where `path` starts, have the ids from `first_id` on.
+    async fn read_path_records(
+        &self,
+        mut directory: InodeId,
+        mut first_id: u64,
+        path: Vec<ImageLocation>,
+    ) -> Result<Vec<DirectoryRecords>> {
+        let mut entries = Vec::new();
+        for (index, entry_index) in path {
+            let (id, range) =
+                (first_id + index.get_offset(entry_index), index.get_record_range(entry_index));
+            first_id += index.count_inodes_before(entry_index);
+            let is_short = range.end - range.start <= MAX_UNSTORED_ENTRY_LENGTH;
+            let max_weight = if is_short { usize::MAX } else { MAX_BATCH_WEIGHT };
+            let records =
+                self.image_reader.read_records(index.image, range.clone(), max_weight).await?;
+            let is_entry_complete = records.last().is_some_and(|(last, _)| last.end == range.end);
+            entries.push(DirectoryRecords { directory, records, first_id, is_entry_complete });
+            directory = InodeId(id);
+        }
+        Ok(entries)
+    }
+
     async fn materialize_batches(self: &Arc<Self>, directory: InodeId) -> Result<()> {
         let mut next_directory = directory;
         loop {
-            let read_source = move |reader: Reader<'_>| reader.find_lazy_directory(next_directory);
-            let source = self.read_with_disk(Arc::new(read_source), false).await;
-            let result = match self.stop_on_disk_error(source)?.value {
-                None if next_directory == directory => return Ok(()),
-                None => Ok(()),
-                Some(source) => self.materialize_batch(next_directory, source).await,
-            };
-            next_directory = match result {
+            next_directory = match self.materialize_batch(next_directory).await {
+                Ok(false) if next_directory == directory => return Ok(()),
                 Err(Error::LazyDirectory(other_directory)) => other_directory,
-                result => result.map(|()| directory)?,
+                result => result.map(|_| directory)?,
             };
         }
     }
 
-    /// The first batch of the records of `directory` in `range`, each with its own range.
-    pub(super) async fn read_records(
-        &self,
-        directory: InodeId,
-        image: ImageId,
-        range: &Range<u64>,
-    ) -> Result<Vec<(Range<u64>, ImageRecord)>> {
-        let end = range.end.min(range.start.saturating_add(MAX_IMAGE_RECORD_LENGTH as u64));
-        let bytes = tokio::select! {
-            biased;
-            bytes = self.image_reader.read_range(image, range.start..end) => bytes,
-            never = self.watch_storage_isolation() => match never {},
-        };
-        bytes.and_then(|bytes| decode_batch(range.start, &bytes)).map_err(|error| {
-            tracing::warn!(%image, %directory, %error, "cannot read a directory of an image");
-            Error::Unavailable(format!(
-                "cannot read directory {directory} of image {image}: {error}"
-            ))
-        })
-    }
-
-    /// A leader can keep its quorum without reaching the storage nodes that the controller hears.
-    async fn watch_storage_isolation(&self) -> Infallible {
-        loop {
-            let start = self.runtime.now();
-            self.runtime.sleep(STORAGE_ISOLATION_TIMEOUT).await;
-            let (map, rpc) = (self.cluster.get_map(), self.cluster.get_rpc());
-            let mut nodes =
-                map.nodes.values().filter(|node| node.kind == NodeKind::Storage && node.is_up);
-            if nodes.clone().next().is_some()
-                && !nodes.any(|node| rpc.has_received_since(&node.address, start))
-            {
-                let result = self.group.transfer_to_any_follower();
-                tracing::warn!(shard = %self.shard, ?result, "no storage node answers; transferring leadership");
+    /// Returns false if `directory` is not lazy.
+    async fn materialize_batch(self: &Arc<Self>, directory: InodeId) -> Result<bool> {
+        let read_run = move |reader: Reader<'_>| match reader.find_lazy_directory(directory)? {
+            Some(source) => {
+                Ok(Some((source.image, reader.find_run(directory, 0)?.ok_or(Errno::Io)?)))
             }
-        }
+            None => Ok(None),
+        };
+        let Some((image, run)) = self.read_store(read_run).await? else { return Ok(false) };
+        let read = self.image_reader.read_records(image, run.range, MAX_BATCH_WEIGHT);
+        let (records, first_id) = (self.read_image(image, read).await?, run.ids.start);
+        let batch = DirectoryRecords { directory, records, first_id, is_entry_complete: false };
+        self.admit_records(&batch).await?;
+        self.log_records(directory, batch.records.len(), Command::Materialize(batch)).await?;
+        Ok(true)
     }
 
-    async fn materialize_batch(
+    async fn admit_records(&self, batch: &DirectoryRecords) -> Result<()> {
+        self.disks.admit_records(batch.records.len(), count_bytes(batch) as usize).await
+    }
+
+    async fn log_records(
         self: &Arc<Self>,
         directory: InodeId,
-        source: ImageSource,
+        record_count: usize,
+        command: Command,
     ) -> Result<()> {
-        let ImageSource { image, position, .. } = source;
-        let records =
-            self.read_records(directory, image, &(position..source.directory.range.end)).await?;
-        let byte_count = records.last().map_or(0, |(range, _)| range.end - position);
-        self.disks.admit_records(records.len(), byte_count as usize).await?;
         metrics::counter!("stripefold_metadata_materialized_records_total")
-            .increment(records.len() as u64);
+            .increment(record_count as u64);
         while self.read(|reader| reader.state.captures.is_materialization_frozen(directory)) {
             self.runtime.sleep(super::RETRY_DELAY).await;
         }
-        self.propose(Command::Materialize(DirectoryRecords { directory, records })).await.map(drop)
+        self.propose(command).await.map(drop)
     }
 }
 
-/// Decodes the first records of `bytes`, which start at the offset `position`.
-fn decode_batch(mut position: u64, mut bytes: &[u8]) -> Result<Vec<(Range<u64>, ImageRecord)>> {
-    let (mut records, mut weight, end) = (Vec::new(), 0, position + bytes.len() as u64);
-    while weight < MAX_BATCH_WEIGHT
-        && let Some(record) = ImageRecord::take_from(&mut bytes)?
-    {
-        record.validate()?;
-        weight += 1 + record.get_extents().len();
-        let start = std::mem::replace(&mut position, end - bytes.len() as u64);
-        records.push((start..position, record));
-    }
-    if records.is_empty() && !bytes.is_empty() {
-        return Err(Error::Invalid(format!("the record at offset {position} is incomplete")));
-    }
-    Ok(records)
+fn count_bytes(batch: &DirectoryRecords) -> u64 {
+    batch.records.iter().map(|(range, _)| range.end - range.start).sum()
 }

@@ -20,7 +20,6 @@ mod materialization;
 mod pack_compaction;
 mod packing;
 mod pin_requests;
-mod previews;
 mod quotas;
 mod recovery;
 mod removal;
@@ -30,6 +29,7 @@ mod snapshot_charges;
 mod snapshot_schedules;
 mod split_conflicts;
 mod staging_credits;
+mod storage_isolation;
 mod transactions;
 mod tree_reads;
 mod usage;
@@ -64,7 +64,9 @@ use self::transactions::Drivers;
 use crate::clock::NodeClock;
 use crate::node::Shards;
 use crate::space::DiskSpaces;
-use crate::state::{Command, Output, Reader, RecordStore, Reply, ShardState, TimedCommand};
+use crate::state::{
+    Command, LazyItem, Output, Reader, RecordStore, Reply, ShardState, TimedCommand,
+};
 use crate::stripe_states::confirm_stripe_states;
 
 /// How long a read waits for a locked entry before the client has to ask again.
@@ -107,6 +109,7 @@ pub struct Leader {
     packing: Packing,
     image_reader: Arc<ImageReader>,
     materializations: Mutex<Materializations>,
+    storage_probe_lock: tokio::sync::Mutex<()>,
     staging_budget: Arc<StagingBudget>,
     /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
@@ -137,6 +140,7 @@ impl Leader {
             scope_reads: scope_reads::ScopeReads::new(cluster.get_runtime().now()).into(),
             image_reader: node.image_reader.clone(),
             materializations: Mutex::default(),
+            storage_probe_lock: Default::default(),
             staging_budget: node.staging_budget.clone(),
             cluster,
             clock: node.clock.clone(),
@@ -279,11 +283,12 @@ impl Leader {
                     let waiting = self.runtime.run_until(deadline, unlocked);
                     self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;
                 }
-                Err(Error::LazyDirectory(directory)) => {
-                    let waiting = self.materialize_directory(directory);
+                Err(error) => {
+                    let item = self.stop_on_disk_error(LazyItem::from_error(error))?;
+                    let waiting = self.materialize_item(item);
                     self.runtime.run_until(deadline, waiting).await.map_err(|_| Error::Busy)??;
                 }
-                result => return self.stop_on_disk_error(result),
+                result => return result,
             }
         }
     }
@@ -373,8 +378,8 @@ impl Leader {
         for directory in events.recalled_directories {
             self.start_recall(directory);
         }
-        for directory in events.lazy_directories {
-            drop(self.materialize_directory(directory));
+        for item in events.lazy_items {
+            drop(self.materialize_item(item));
         }
         for number in events.started_transactions {
             drop(self.drive_transaction(number));

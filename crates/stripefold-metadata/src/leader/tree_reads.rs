@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::future::{Either, ok, try_join_all};
+use futures::future::try_join_all;
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{
     DIRECTORY_WEIGHT, LeaseKey, MAX_TREE_WEIGHT, ReadTree, TreeDirectory, TreeItem, Versioned,
@@ -11,7 +11,6 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{CacheId, InodeId, Permission, Result, Scope};
 
 use super::Leader;
-use super::previews::UnchangedDirectories;
 
 /// Each directory is a query of its own, so that the shard's lock is held for one page at most.
 const MAX_CONCURRENT_QUERIES: usize = 16;
@@ -25,23 +24,13 @@ impl Leader {
         let ReadTree { directories, max_weight, should_materialize, cache, .. } = request;
         let (mut queue, mut items) = (VecDeque::from(directories), Vec::new());
         let mut remaining_weight = max_weight.clamp(1, MAX_TREE_WEIGHT);
-        let mut unchanged = UnchangedDirectories::default();
-        self.query(|_| Ok(())).await?;
+        let should_materialize = should_materialize || scope.is_restricted();
         while remaining_weight > 0 && !queue.is_empty() {
             let batch: Vec<_> = queue.drain(..queue.len().min(MAX_CONCURRENT_QUERIES)).collect();
             batch.iter().for_each(|id| self.load_samples.record_load(*id, DirectoryLoad::ONE_READ));
-            let mut queries = Vec::new();
-            for id in batch {
-                // The checks of a scope need stored inodes.
-                let preview = match should_materialize || scope.is_restricted() {
-                    true => None,
-                    false => self.read_preview(&mut unchanged, id, cache).await?,
-                };
-                queries.push(match preview {
-                    Some(item) => Either::Left(ok(item)),
-                    None => Either::Right(self.read_tree_item(scope, id, cache)),
-                });
-            }
+            let queries = batch
+                .into_iter()
+                .map(|id| self.read_tree_item(scope, id, cache, should_materialize));
             for item in try_join_all(queries).await? {
                 if remaining_weight == 0 {
                     break;
@@ -69,12 +58,14 @@ impl Leader {
         scope: Scope,
         id: InodeId,
         cache: CacheId,
+        should_materialize: bool,
     ) -> Result<TreeItem> {
         let is_permitted = self.guard.is_directory_permitted(scope, id, Permission::Read).await?;
         let is_contended =
             self.contention.lock().is_contended(self.runtime.now(), LeaseKey::Contents(id), cache);
         let query = self.query_in_pool(move |reader| match is_contended || !is_permitted {
             true => Ok(None),
+            false if !should_materialize && reader.is_in_attached_image(id)? => Ok(None),
             false => reader.read_idle_directory(id, cache),
         });
         let Versioned { index, value: content } = query.await?;

@@ -7,6 +7,7 @@ use stripefold_protocol::image::{
 };
 use stripefold_protocol::{Entry, Error, FileKind, InodeId, Name, Result, encode};
 
+use super::attached_trees::{TreeRecord, build_tree_key};
 use super::images::{ImageResource, build_encoded_key};
 use super::inodes::InodeRecord;
 use super::keys::Prefix;
@@ -93,6 +94,11 @@ impl Applier<'_> {
             .saturating_add(tree.directory.inode_count);
         let private_tree = Some(PrivateTree { creator: self.cache, inode_limit });
         let ids = self.reserve_image_ids(tree.directory.inode_count);
+        if self.is_version_3_active && !ids.is_empty() {
+            let range = tree.directory.range.clone();
+            let record = TreeRecord { attachment: pin, first_id: ids.start, range };
+            self.store.put_new(build_tree_key(ids.end - 1), encode(&record));
+        }
         let mut materializer = Materializer::new(self, pin, attachment, private_tree, ids);
         let entry = materializer.create_directory(parent, tree.root, tree.directory);
         materializer.finish()?;
@@ -101,9 +107,15 @@ impl Applier<'_> {
         Ok(entry)
     }
 
-    pub(super) fn insert_inode_batch(&mut self, batch: InodeBatch, inode_count: u64) {
+    /// Adds to the count of `batch`, because one entry can materialize several directories.
+    pub(super) fn insert_inode_batch(&mut self, batch: InodeBatch, inode_count: u64) -> Result<()> {
         let key = build_encoded_key(Prefix::InodeBatches, batch);
-        self.store.put_new(key.clone(), encode_count(&key, inode_count));
+        match self.get_reader().store.get_record(&key)?.and_then(|value| decode_count(&key, value))
+        {
+            Some(count) => self.store.put(key.clone(), encode_count(&key, count + inode_count)),
+            None => self.store.put_new(key.clone(), encode_count(&key, inode_count)),
+        }
+        Ok(())
     }
 
     /// Drops the reference of an inode that is being purged.

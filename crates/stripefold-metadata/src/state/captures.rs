@@ -157,7 +157,7 @@ impl CaptureProgress {
             let record = value.filter(|_| has_prefix(Prefix::Inode)).map(decode::<InodeRecord>);
             let new_digest = record.transpose()?.map(|record| compute_digest(&record.inode));
             (new_digest != Some(digest)).then_some(Item::Inode(id))
-        } else if has_prefix(Prefix::ImageSources) {
+        } else if has_prefix(Prefix::Partition) {
             let directory = InodeId(parse_key::<1>(key)?.0[0]);
             self.lazy_directories.contains(&directory).then_some(Item::Listing(directory, None))
         } else if has_prefix(Prefix::Leases)
@@ -382,10 +382,10 @@ impl CaptureProgress {
         id: InodeId,
         source: ImageSource,
     ) -> Result<()> {
-        let ImageSource { attachment, image, directory, position, .. } = source;
-        if directory.has_external_links || position > directory.range.start {
+        if source.directory.has_external_links || !reader.is_wholly_lazy(id, &source)? {
             return Err(Error::LazyDirectory(id));
         }
+        let ImageSource { attachment, image, directory, .. } = source;
         let options = reader.find_attachment(attachment)?.ok_or(Errno::Io)?.options;
         self.lazy_directories.insert(id);
         self.add_record(CaptureRecord::LazyTree(

@@ -117,6 +117,13 @@ pub enum Command {
     EvictClient(stripefold_protocol::ClientId),
     ChangeBackup(u64, super::BackupChange),
     Rewrite(u64, super::RewriteChange),
+    /// One entry of each directory, from the top.
+    MaterializePath(Vec<super::DirectoryRecords>),
+    /// A file in a run of the removed directory `ancestor`.
+    MaterializeUnlinked {
+        ancestor: InodeId,
+        file: super::DirectoryRecords,
+    },
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -184,8 +191,8 @@ pub struct Events {
     pub started_transactions: Vec<u64>,
     /// Directories whose exclusive lease has to end.
     pub recalled_directories: Vec<InodeId>,
-    /// Directories that a change has found lazy.
-    pub lazy_directories: Vec<InodeId>,
+    /// What a change needs to be materialized.
+    pub lazy_items: Vec<super::LazyItem>,
     pub has_unlocked_entry: bool,
 }
 

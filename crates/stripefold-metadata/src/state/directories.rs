@@ -1,16 +1,23 @@
 //! Directory partitions and their entries.
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey, NewInode, PartitionAttributes};
 use stripefold_protocol::{
     Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, Timestamp, encode,
     get_entry_shard,
 };
 
+use super::attached_trees::build_tree_key;
 use super::keys::{Prefix, build_entry_key, build_key, build_partition_key, parse_key};
 use super::placement::{PRIVATE_TREE_INODE_COUNT, PrivateTree};
 use super::splits::Activity;
-use super::{Applier, Configuration, Contention, Reader};
+use super::{Applier, Configuration, Contention, LazyItem, Reader};
+
+/// A lazy directory cannot split. It is materialized after this many changes, and one more per
+/// `ENTRIES_PER_LAZY_CHANGE` of its entries.
+const MIN_LAZY_CHANGE_COUNT: u64 = 32;
+const ENTRIES_PER_LAZY_CHANGE: u64 = 16;
 
 /// The part of a directory that is in this shard.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,7 +35,7 @@ pub struct Partition {
     pub change_time: Timestamp,
     #[serde(default)]
     pub private_tree: Option<PrivateTree>,
-    /// The entries are still in an image. The counts include them.
+    /// Some entries are only in an image. The counts include them.
     #[serde(default)]
     pub is_lazy: bool,
     #[serde(default)]
@@ -96,7 +103,7 @@ impl Reader<'_> {
     pub(super) fn get_partition(&self, directory: InodeId) -> Result<Partition> {
         match self.find_partition(directory)? {
             Some(partition) => Ok(partition),
-            None => self.check_no_lazy_ancestor(directory).and(Err(Errno::NotFound.into())),
+            None => self.check_inode_absent(directory).and(Err(Errno::NotFound.into())),
         }
     }
 
@@ -118,12 +125,18 @@ impl Reader<'_> {
     }
 
     pub(super) fn read_name(&self, directory: InodeId, name: Name) -> Result<NameState> {
-        let partition = self.get_materialized_partition(directory)?;
+        let partition = match is_image_id(directory) {
+            true => self.get_partition(directory)?,
+            false => self.get_materialized_partition(directory)?,
+        };
         if get_entry_shard(directory, &partition.shards, &name) != self.state.id {
             return Err(partition.create_split_error(directory));
         }
-        let record = self.store.get_record(&build_entry_key(directory, &name))?.unwrap_or_default();
-        Ok(NameState { directory, name, partition, record })
+        let record = self.store.get_record(&build_entry_key(directory, &name))?;
+        if record.is_none() && partition.is_lazy {
+            self.check_name_absent(directory, &name)?;
+        }
+        Ok(NameState { directory, name, partition, record: record.unwrap_or_default() })
     }
 
     /// Fails with `Conflict` if a transaction is using the name or its partition.
@@ -182,10 +195,7 @@ impl Applier<'_> {
         self.get_reader().check_no_fence(directory)?;
         self.check_no_exclusive_lease(directory, Some(self.cache))?;
         match self.get_reader().read_unlocked_name(directory, name) {
-            Err(Error::LazyDirectory(_)) => {
-                self.events.lazy_directories.push(directory);
-                Err(Error::Conflict)
-            }
+            Err(error) => self.request_materialization(error),
             result => result,
         }
     }
@@ -264,8 +274,14 @@ impl Applier<'_> {
             let change = EntryChange { shard, index, time, directory, name, entry, was_directory };
             self.effects.entries.push(change);
         }
-        // The snapshot directory has to stay in the shard of the registry.
-        if !partition.is_read_only {
+        if partition.is_lazy {
+            let max_count = MIN_LAZY_CHANGE_COUNT + partition.entry_count / ENTRIES_PER_LAZY_CHANGE;
+            let item = LazyItem::Directory(directory);
+            let is_due = partition.change_count > max_count
+                && self.get_reader().find_fence(directory)?.is_none();
+            self.events.lazy_items.extend(is_due.then_some(item));
+        } else if !partition.is_read_only {
+            // The snapshot directory has to stay in the shard of the registry.
             self.check_split(
                 directory,
                 &mut partition,
@@ -328,6 +344,9 @@ impl Applier<'_> {
         self.store.delete(build_partition_key(directory));
         self.state.dirty_partitions.remove(self.store, directory);
         self.unmark_hard_links(directory)?;
+        if is_image_id(directory) && self.store.get(&build_tree_key(directory.0))?.is_some() {
+            self.revoke_tree_lease(directory.0, directory)?;
+        }
         self.remove_tree(directory);
         self.revoke_lease(LeaseKey::Contents(directory));
         if directory.get_shard() == self.state.id {

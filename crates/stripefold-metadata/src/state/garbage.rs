@@ -5,13 +5,16 @@ use std::ops::Bound;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
-use stripefold_protocol::{Error, InodeId, Result, SessionId, Stripe, encode};
+use stripefold_protocol::{Error, FileKind, InodeId, Result, SessionId, Stripe, encode};
 
 use super::images::ImageWorkflow;
 use super::keys::{Prefix, build_inode_key, build_key, build_xattrs_key, parse_key};
 use super::stripes::ReferenceChanges;
 use super::workflows::Workflow;
 use super::{Applier, Reader};
+
+/// Limits the runs and marks of lazy directories that one entry deletes.
+const MAX_PURGED_ROW_COUNT: usize = 16_384;
 
 /// A queue is ordered by the log index at which its items were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,23 +173,38 @@ impl Applier<'_> {
     }
 
     pub(super) fn purge_inodes(&mut self, items: Vec<GarbageItem<InodeId>>) -> Result<()> {
-        let mut references = ReferenceChanges::default();
+        let (mut references, mut row_count) = (ReferenceChanges::default(), 0);
         for item in items {
             // The last unpin adds a pinned inode to the queue again.
             if !self.get_reader().is_pinned(item.value) {
-                self.purge_inode(item.value, &mut references)?;
+                self.purge_inode(item.value, &mut references, &mut row_count)?;
             }
             self.dequeue(&item, &item.value.0.to_be_bytes())?;
         }
         self.apply_references(references, GarbageQueue::DeletableStripes)
     }
 
-    fn purge_inode(&mut self, id: InodeId, references: &mut ReferenceChanges) -> Result<()> {
+    fn purge_inode(
+        &mut self,
+        id: InodeId,
+        references: &mut ReferenceChanges,
+        row_count: &mut usize,
+    ) -> Result<()> {
         // The queue alone does not prove that the inode is unlinked (I10).
         let record = self.get_reader().find_inode(id)?;
         let Some(mut record) = record.filter(|record| record.inode.link_count == 0) else {
             return Ok(());
         };
+        if record.inode.kind == FileKind::Directory && record.batch.is_some() {
+            if *row_count < MAX_PURGED_ROW_COUNT {
+                *row_count += self.delete_runs(id, MAX_PURGED_ROW_COUNT)?
+                    + self.delete_tree_record(id, MAX_PURGED_ROW_COUNT)?;
+            }
+            if *row_count >= MAX_PURGED_ROW_COUNT {
+                self.enqueue_unlinked_inode(id);
+                return Ok(());
+            }
+        }
         self.close_account(&mut record)?;
         self.end_copies(&mut record);
         self.state.header.inode_count -= 1;

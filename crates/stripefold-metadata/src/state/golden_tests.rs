@@ -35,6 +35,8 @@ stripefold_golden::define_golden_tests!(
     image: (ImageId, images::ImageState),
     attachment: attachments::Attachment,
     image_source: ImageSource,
+    lazy_run: LazyRun,
+    attached_tree: attached_trees::TreeRecord,
     pending_links: materialization::PendingLinks,
     unused_image: ImageResource,
     usage_change: ((InodeId, usage::ChangeKind), stripefold_protocol::usage::TreeUsage),

@@ -60,11 +60,11 @@ impl Reader<'_> {
         self.find_materialized_inode(id)?.ok_or(Errno::Stale.into())
     }
 
-    /// For an id from a client, which can be that of a preview.
+    /// For an id from a client, which can have read it from an image.
     pub(super) fn find_materialized_inode(&self, id: InodeId) -> Result<Option<InodeRecord>> {
         match self.find_inode(id)? {
-            None => self.check_no_lazy_ancestor(id).map(|()| None),
-            record => Ok(record),
+            None => self.check_inode_absent(id).map(|()| None),
+            Some(record) => self.check_extents_stored(&record).map(|()| Some(record)),
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION, Revocation};
 use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp};
 use stripefold_raft::GroupStore;
@@ -35,9 +36,7 @@ pub struct Leases {
     /// The index of each key's last change. Not replicated: it only shapes replies, and any larger
     /// value is correct too.
     recent_changes: FxHashMap<LeaseKey, u64>,
-    /// Likewise for the discarded lazy trees: the start of their ids and the index, by the end.
-    recent_discards: BTreeMap<u64, (u64, u64)>,
-    /// No key that is absent from those two has changed after this index.
+    /// No key that is absent from it has changed after this index.
     oldest_known_index: u64,
 }
 
@@ -60,7 +59,6 @@ impl Leases {
             revocations,
             revocations_by_key,
             recent_changes: FxHashMap::default(),
-            recent_discards: BTreeMap::new(),
             oldest_known_index: applied_index,
         })
     }
@@ -83,7 +81,6 @@ impl Leases {
     /// Treats every key as changed at `index`.
     pub(super) fn forget_recent_changes(&mut self, index: u64) {
         self.recent_changes.clear();
-        self.recent_discards.clear();
         self.oldest_known_index = index;
     }
 
@@ -94,20 +91,9 @@ impl Leases {
         self.recent_changes.insert(key, index);
     }
 
-    /// Treats the keys of all directories in `ids` as changed. Such ranges are equal or disjoint.
-    pub(super) fn record_discard(&mut self, ids: Range<u64>, index: u64) {
-        if self.recent_discards.len() >= MAX_RECENT_CHANGES {
-            self.forget_recent_changes(index);
-        }
-        self.recent_discards.insert(ids.end, (ids.start, index));
-    }
-
     /// See [`Grant::unchanged_since`].
     fn get_last_change(&self, key: LeaseKey) -> u64 {
-        let id = key.get_directory().0;
-        let discard = self.recent_discards.range(id.saturating_add(1)..).next();
-        let discard_index = discard.and_then(|(_, (start, index))| (*start <= id).then_some(index));
-        *discard_index.max(self.recent_changes.get(&key)).unwrap_or(&self.oldest_known_index)
+        *self.recent_changes.get(&key).unwrap_or(&self.oldest_known_index)
     }
 
     /// Up to `max_count` keys of read leases whose directory is in `ids`.
@@ -201,6 +187,26 @@ impl Leases {
         }
     }
 
+    fn insert_holder(
+        &mut self,
+        store: &mut GroupStore,
+        (key, session): (LeaseKey, SessionId),
+        cache: CacheId,
+        index: u64,
+    ) {
+        self.keys_by_session.entry(session).or_default().insert(key);
+        // A delayed request of a cache that the client has replaced must not exempt that cache's
+        // mutations from revoking the present one.
+        let previous = self.holders.get(&(key, session));
+        let is_other_cache = previous.is_some_and(|holder| holder.cache != cache);
+        let holder = Holder {
+            cache: if is_other_cache { CacheId(index) } else { cache },
+            grant_index: index,
+            start_index: previous.map_or(index, |holder| holder.start_index),
+        };
+        self.holders.insert(store, (key, session), holder);
+    }
+
     fn remove_holder(&mut self, store: &mut GroupStore, key: LeaseKey, session: SessionId) {
         self.holders.remove(store, (key, session));
         if let Some(keys) = self.keys_by_session.get_mut(&session) {
@@ -255,6 +261,9 @@ impl Applier<'_> {
         self.state.get_session(session)?;
         let revocation_count = self.state.leases.list_session_revocations(session).count();
         let grant_lease = |key: LeaseKey| {
+            if key.is_write_lease() {
+                self.mark_directory_changed(LeaseKey::Contents(key.get_directory()))?;
+            }
             let reader = self.get_reader();
             // A split needs all leases to end before another shard can change the entries.
             if reader.is_splitting(key.get_directory())?
@@ -268,17 +277,7 @@ impl Applier<'_> {
             if session_keys.len() + revocation_count >= MAX_LEASES_PER_SESSION {
                 return Ok(None);
             }
-            session_keys.insert(key);
-            // A delayed request of a cache that the client has replaced must not exempt that cache's
-            // mutations from revoking the present one.
-            let previous = leases.holders.get(&(key, session));
-            let is_other_cache = previous.is_some_and(|holder| holder.cache != cache);
-            let holder = Holder {
-                cache: if is_other_cache { CacheId(self.index) } else { cache },
-                grant_index: self.index,
-                start_index: previous.map_or(self.index, |holder| holder.start_index),
-            };
-            leases.holders.insert(self.store, (key, session), holder);
+            leases.insert_holder(self.store, (key, session), cache, self.index);
             let unchanged_since = leases.get_last_change(key);
             let mut owned_tree = None;
             self.revoke_read_leases(key, cache)?;
@@ -322,6 +321,16 @@ impl Applier<'_> {
         }
     }
 
+    /// Grants `key` to each cache that can be using `source_key`. No earlier release ends that grant.
+    pub(super) fn copy_holders(&mut self, source_key: LeaseKey, key: LeaseKey) {
+        let leases = &mut self.state.leases;
+        let holders =
+            leases.list_holders(source_key).chain(leases.list_revoked_holders(source_key));
+        for (session, cache) in Vec::from_iter(holders) {
+            leases.insert_holder(self.store, (key, session), cache, self.index);
+        }
+    }
+
     /// Revokes `key` from all other caches. Returns true if one held it.
     pub(super) fn revoke_lease(&mut self, key: LeaseKey) -> bool {
         self.await_revocations(key);
@@ -334,6 +343,12 @@ impl Applier<'_> {
     }
 
     pub(super) fn revoke_holders(&mut self, key: LeaseKey, exempt_cache: Option<CacheId>) -> bool {
+        if is_image_id(key.get_directory())
+            && !key.is_write_lease()
+            && self.revoked_image_keys.last() != Some(&(key, exempt_cache))
+        {
+            self.revoked_image_keys.push((key, exempt_cache));
+        }
         let leases = &mut self.state.leases;
         let holders: Vec<_> =
             leases.list_holders(key).filter(|(_, cache)| Some(*cache) != exempt_cache).collect();

@@ -1,13 +1,13 @@
 //! Turns the records of a lazy directory into entries and inodes.
 //!
-//! The inodes equal their previews, so this changes nothing that a lease covers.
+//! The inodes equal those that clients read from the image, so this changes nothing that a lease covers.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
     ImageDirectory, ImageEntry, ImageId, ImageInode, ImageRecord, ImageTarget, InodeBatch,
-    MAX_IMAGE_ENTRY_COUNT, PinId, validate_extents,
+    LazyDirectory, MAX_IMAGE_ENTRY_COUNT, PinId, is_image_id, validate_extents,
 };
 use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{Entry, Errno, Error, Extent, FileKind, InodeId, Result, encode};
@@ -20,8 +20,8 @@ use super::inodes::InodeRecord;
 use super::keys::{
     Prefix, build_entry_key, build_inode_key, build_key, build_partition_key, build_xattrs_key,
 };
+use super::lazy_runs::LazyRun;
 use super::placement::PrivateTree;
-use super::previews::{build_image_inode, take_ids};
 use super::stripes::ReferenceChanges;
 use super::usage::Account;
 use super::{Applier, GarbageQueue, Reader, separate_fatal_error};
@@ -33,14 +33,29 @@ pub struct ImageSource {
     pub image: ImageId,
     /// Its access rules have the owners of the attachment.
     pub directory: ImageDirectory,
-    /// The offset of the first record that is not materialized.
+    /// With `last_file` and `unused_ids`, the last [`LazyRun`].
     pub position: u64,
-    /// The file that the next record can continue, and the end of its last extent.
     last_file: Option<(InodeId, u64)>,
     /// The part of the directory's usage that no entry has replaced yet.
     pub(super) lazy_usage: TreeUsage,
-    /// Reserved for the descendants from `position` on.
-    pub(super) unused_ids: Range<u64>,
+    unused_ids: Range<u64>,
+}
+
+impl ImageSource {
+    pub fn describe_directory(&self) -> LazyDirectory {
+        let (image, range) = (self.image, self.directory.range.clone());
+        LazyDirectory { image, range, lazy_inode_count: self.lazy_usage.to_usage().inode_count }
+    }
+
+    pub(super) fn get_last_run(&self, directory: InodeId) -> LazyRun {
+        let (range, ids) = (self.position..self.directory.range.end, self.unused_ids.clone());
+        LazyRun { directory, range, ids, last_file: self.last_file }
+    }
+
+    pub(super) fn set_last_run(&mut self, run: LazyRun) {
+        (self.position, self.unused_ids, self.last_file) =
+            (run.range.start, run.ids, run.last_file);
+    }
 }
 
 /// A file with names that are not materialized yet.
@@ -57,6 +72,10 @@ pub struct PendingLinks {
 pub struct DirectoryRecords {
     pub directory: InodeId,
     pub records: Vec<(Range<u64>, ImageRecord)>,
+    /// The first of the ids that are reserved for them.
+    pub first_id: u64,
+    /// No further extents follow the last record.
+    pub is_entry_complete: bool,
 }
 
 pub(super) fn build_source_key(directory: InodeId) -> Vec<u8> {
@@ -64,8 +83,17 @@ pub(super) fn build_source_key(directory: InodeId) -> Vec<u8> {
 }
 
 impl Reader<'_> {
-    pub(super) fn find_image_source(&self, directory: InodeId) -> Result<Option<ImageSource>> {
+    pub fn find_image_source(&self, directory: InodeId) -> Result<Option<ImageSource>> {
         self.store.get_record(&build_source_key(directory))
+    }
+
+    /// True if `directory` has no stored entry and has lost none, so that its tree equals `source`.
+    pub(super) fn is_wholly_lazy(&self, directory: InodeId, source: &ImageSource) -> Result<bool> {
+        let partition = self.find_partition(directory)?.filter(|partition| partition.is_lazy);
+        Ok(source.position == source.directory.range.start
+            && partition.is_some_and(|partition| {
+                (partition.change_count, partition.locked_entry_count) == (0, 0)
+            }))
     }
 
     pub fn find_lazy_directory(&self, directory: InodeId) -> Result<Option<ImageSource>> {
@@ -79,40 +107,94 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
+    pub(super) fn materialize_path(&mut self, path: Vec<DirectoryRecords>) -> Result<()> {
+        // The new directories could be beyond the reach of a fence.
+        path.first().map(|top| self.get_reader().check_no_fence(top.directory)).transpose()?;
+        path.into_iter().try_for_each(|records| self.materialize_records(records))
+    }
+
+    /// Stores a file whose name is removed with the tree of `ancestor`, for a client that has it open.
+    pub(super) fn materialize_unlinked(
+        &mut self,
+        ancestor: InodeId,
+        file: DirectoryRecords,
+    ) -> Result<()> {
+        let (reader, id) = (self.get_reader(), InodeId(file.first_id));
+        let mut records = file.records.into_iter().map(|(_, record)| record);
+        let (Some(source), Some(_), None, Some(ImageRecord::Entry(mut entry))) = (
+            reader.find_image_source(ancestor)?,
+            reader.find_run_by_id(id)?,
+            reader.find_inode(id)?,
+            records.next(),
+        ) else {
+            return Ok(());
+        };
+        let attachment = reader.find_attachment(source.attachment)?.ok_or(Errno::Io)?;
+        records.for_each(|record| entry.inode.extents.extend_from_slice(record.get_extents()));
+        entry.inode.validate()?;
+        let mut materializer =
+            Materializer::new(self, source.attachment, attachment, None, id.0..id.0 + 1);
+        materializer.create_file(file.directory, entry.inode, 0);
+        materializer.finish()?;
+        self.enqueue_unlinked_inode(id);
+        Ok(())
+    }
+
     /// Keeps its progress when it fails. `LazyDirectory` names a directory that has to advance first.
     pub(super) fn materialize_records(&mut self, request: DirectoryRecords) -> Result<()> {
-        let DirectoryRecords { directory, mut records } = request;
-        let reader = self.get_reader();
+        let DirectoryRecords { directory, mut records, first_id, is_entry_complete } = request;
+        let (reader, position) = (self.get_reader(), records.first().map_or(0, |row| row.0.start));
         let Some(mut source) = reader.find_lazy_directory(directory)? else { return Ok(()) };
         let attachment = reader.find_attachment(source.attachment)?.ok_or(Errno::Io)?;
         let mut partition = reader.get_partition(directory)?;
-        // Concurrent requests and earlier leaders send the same records.
-        records.retain(|(range, _)| range.start >= source.position);
-        if records.first().is_none_or(|(range, _)| range.start != source.position) {
-            return Ok(());
+        // Concurrent requests send the same records.
+        let run = reader.find_run(directory, position)?;
+        let Some(mut run) = run.filter(|run| run.range.contains(&position)) else { return Ok(()) };
+        records.retain(|(range, _)| range.end <= run.range.end);
+        if position > run.range.start {
+            if !run.ids.contains(&first_id) {
+                return Err(Error::Invalid(format!(
+                    "image {} has a wrong inode count",
+                    source.image
+                )));
+            }
+            let range = std::mem::replace(&mut run.range.start, position)..position;
+            let ids = std::mem::replace(&mut run.ids.start, first_id)..first_id;
+            self.write_run(
+                &mut source,
+                LazyRun { directory, range, ids, last_file: run.last_file.take() },
+            );
         }
         let queued_usage = self.get_queued_contents(directory);
-        let ids = source.unused_ids.clone();
-        let mut materializer =
-            Materializer::new(self, source.attachment, attachment, partition.private_tree, ids);
+        let mut materializer = Materializer::new(
+            self,
+            source.attachment,
+            attachment,
+            partition.private_tree,
+            run.ids.clone(),
+        );
         let result = separate_fatal_error(records.into_iter().try_for_each(|(range, record)| {
             match record {
                 ImageRecord::Entry(entry) => {
-                    source.last_file = None;
-                    source.last_file = materializer.create_entry(directory, *entry)?;
+                    run.last_file = None;
+                    run.last_file = materializer.create_entry(directory, *entry)?;
                 }
                 ImageRecord::Extents(extents) => {
-                    if let Some(file) = &mut source.last_file {
+                    if let Some(file) = &mut run.last_file {
                         materializer.append_extents(file, extents)?;
                     }
                 }
             }
-            source.position = range.end;
+            run.range.start = range.end;
             Ok(())
         }))?;
-        source.unused_ids = materializer.unused_ids.clone();
+        run.ids = materializer.unused_ids.clone();
+        run.last_file.take_if(|_| is_entry_complete && result.is_ok());
         materializer.finish()?;
-        partition.is_lazy = source.position < source.directory.range.end;
+        self.write_run(&mut source, run);
+        self.restart_deletion(directory);
+        partition.is_lazy = source.position < source.directory.range.end
+            || !self.get_reader().list_stored_runs(directory, 0, 1)?.is_empty();
         let replaced_usage = match partition.is_lazy {
             true => self.get_queued_contents(directory) - queued_usage,
             false => source.lazy_usage,
@@ -127,30 +209,28 @@ impl Applier<'_> {
         result
     }
 
-    /// Empties a lazy directory without materializing it, once it has revoked the leases of the
-    /// previews in it. Returns the number of their keys; at `max_key_count` it has to be repeated.
-    /// Fails with `LazyDirectory` if it has entries already or shares hard links with another directory.
+    /// Ends the leases below a lazy directory that is being deleted. Returns the number of their keys;
+    /// at `max_key_count` it has to be repeated. Fails with `LazyDirectory` if its hard links have to
+    /// be counted first.
     pub(super) fn discard_lazy_entries(
         &mut self,
         directory: InodeId,
         max_key_count: usize,
     ) -> Result<usize> {
-        let source = self.get_reader().find_lazy_directory(directory)?;
-        let source = source.filter(|ImageSource { directory, position, .. }| {
-            !directory.has_external_links && *position == directory.range.start
-        });
-        let ids = source.ok_or(Error::LazyDirectory(directory))?.unused_ids;
+        let reader = self.get_reader();
+        let Some(source) = reader.find_lazy_directory(directory)? else { return Ok(0) };
+        // Without a tree record, its hard links can predate the marks.
+        let can_have_stored_links = source.position > source.directory.range.start
+            && (reader.can_have_hard_links(directory)?
+                || reader.find_tree_record(directory)?.is_none());
+        if source.directory.has_external_links || can_have_stored_links {
+            return Err(Error::LazyDirectory(directory));
+        }
+        let id_count = if is_image_id(directory) { source.directory.inode_count } else { 0 };
+        let ids = directory.0.saturating_sub(id_count)..directory.0;
+        self.revoke_tree_lease(ids.start, directory)?;
         let keys = self.state.leases.list_held_keys(&ids, max_key_count);
         keys.iter().for_each(|key| _ = self.revoke_holders(*key, None));
-        if keys.len() == max_key_count {
-            return Ok(max_key_count);
-        }
-        self.state.leases.record_discard(ids, self.index);
-        let partition = self.get_reader().get_partition(directory)?;
-        let partition =
-            Partition { is_lazy: false, entry_count: 0, subdirectory_count: 0, ..partition };
-        self.write_partition(directory, &partition);
-        self.store.delete(build_source_key(directory));
         Ok(keys.len())
     }
 }
@@ -192,7 +272,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
     pub fn finish(self) -> Result<()> {
         if self.inode_count > 0 {
             self.applier.state.header.inode_count += self.inode_count;
-            self.applier.insert_inode_batch(self.batch, self.inode_count);
+            self.applier.insert_inode_batch(self.batch, self.inode_count)?;
         }
         for (inode, extent) in &self.snapshot_extents {
             self.applier.add_snapshot_extent(*inode, extent)?;
@@ -200,7 +280,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         self.applier.apply_references(self.references, GarbageQueue::RetainedStripes)
     }
 
-    /// Returns the next [`ImageSource::last_file`].
+    /// Returns the next [`LazyRun::last_file`].
     fn create_entry(
         &mut self,
         directory: InodeId,
@@ -209,7 +289,16 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let data_end = inode.extents.last().map_or(0, Extent::get_end);
         let previous_inode_count = self.inode_count;
         let entry = match target {
-            ImageTarget::Directory(content) => self.create_directory(directory, inode, content),
+            ImageTarget::Directory(content) => {
+                if content.has_external_links {
+                    self.applier.mark_hard_links(directory)?;
+                }
+                self.create_directory(directory, inode, content)
+            }
+            ImageTarget::File if self.is_next_file_unlinked()? => {
+                self.allocate_ids(0);
+                return Ok(None);
+            }
             ImageTarget::File => self.create_file(directory, inode, 1),
             ImageTarget::HardLink { id, link_count } => {
                 self.link_inode(directory, inode, id, link_count)?
@@ -222,6 +311,12 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let is_new_file =
             entry.kind == FileKind::Regular && self.inode_count > previous_inode_count;
         Ok(is_new_file.then_some((entry.inode, data_end)))
+    }
+
+    /// See [`Applier::materialize_unlinked`].
+    fn is_next_file_unlinked(&self) -> Result<bool> {
+        let (reader, id) = (self.applier.get_reader(), InodeId(self.unused_ids.start));
+        Ok(!reader.state.fences.is_empty() && reader.find_inode(id)?.is_some())
     }
 
     /// The first name creates the inode with all its links.
@@ -247,6 +342,8 @@ impl<'a, 'b> Materializer<'a, 'b> {
         {
             return Err(Error::LazyDirectory(links.directory));
         }
+        // The ids of the other entries must not depend on which name comes first.
+        self.allocate_ids(0);
         links.remaining_count = links.remaining_count.saturating_sub(1);
         match links.remaining_count {
             0 => self.applier.store.delete(key),
@@ -298,8 +395,9 @@ impl<'a, 'b> Materializer<'a, 'b> {
 
     /// Returns the id of the next entry, and those of its descendants.
     fn allocate_ids(&mut self, descendant_count: u64) -> (InodeId, Range<u64>) {
-        match take_ids(&mut self.unused_ids, descendant_count) {
-            Some(ids) => (InodeId(ids.end), ids),
+        let ids = &mut self.unused_ids;
+        match ids.start.checked_add(descendant_count).filter(|id| *id < ids.end) {
+            Some(id) => (InodeId(id), std::mem::replace(&mut ids.start, id + 1)..id),
             None => (self.applier.allocate_inode_id(), 0..0),
         }
     }
@@ -317,7 +415,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         contents: TreeUsage,
     ) -> Entry {
         let (options, index, kind) = (&self.attachment.options, self.batch.index, source.kind);
-        let inode = build_image_inode(&mut source, options, (id, parent), link_count, index);
+        let inode = options.build_inode(&mut source, (id, parent), link_count, index);
         if inode.has_xattrs {
             self.applier.store.put_new(build_xattrs_key(id), encode(&source.xattrs));
         }
@@ -334,7 +432,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
         (id, data_end): &mut (InodeId, u64),
         extents: Vec<Extent>,
     ) -> Result<()> {
-        let mut record = self.applier.get_reader().get_inode(*id)?;
+        let mut record = self.applier.get_reader().find_inode(*id)?.ok_or(Errno::Stale)?;
         validate_extents(&extents, *data_end..record.inode.size)?;
         *data_end = extents.last().map_or(*data_end, Extent::get_end);
         self.insert_extents(&mut record, extents);

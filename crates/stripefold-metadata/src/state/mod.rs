@@ -1,6 +1,7 @@
 //! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
 
 mod access_times;
+mod attached_trees;
 mod attachments;
 mod backups;
 mod capability_key;
@@ -18,6 +19,7 @@ mod garbage;
 mod images;
 mod inodes;
 mod keys;
+mod lazy_runs;
 mod leases;
 mod log;
 mod materialization;
@@ -26,7 +28,6 @@ mod ownership;
 mod packs;
 mod placement;
 mod prefetch;
-mod previews;
 mod queries;
 mod reference_scan;
 mod removal;
@@ -89,12 +90,12 @@ pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
 pub use self::images::ImageResource;
 use self::keys::Prefix;
+pub use self::lazy_runs::{LazyItem, LazyRun};
 use self::leases::Leases;
 pub use self::materialization::{DirectoryRecords, ImageSource};
 pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
-pub use self::previews::{UnchangedDirectory, is_image_id};
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
 pub use self::rewrite::{
@@ -155,6 +156,7 @@ pub struct ShardState {
     pub snapshots: Table<u64, Snapshot>,
     pub snapshot_schedules: Table<u64, SnapshotSchedule>,
     pub captures: Captures,
+    pub absent_items: lazy_runs::AbsentItems,
     step_results: Table<StepId, Outcome>,
     /// Each coordinator's `finished_below`.
     coordinators: Table<ShardId, u64>,
@@ -204,6 +206,7 @@ impl ShardState {
         };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
+        applier.revoke_implied_leases()?;
         let events = applier.events;
         store.put(vec![Prefix::Header as u8], encode(&self.header));
         Ok(Output { index, reply, events })
@@ -215,6 +218,7 @@ impl ShardState {
         let Self {
             id: _,
             timeline_start: _,
+            absent_items: _,
             header,
             sessions,
             session_clients,
@@ -297,6 +301,8 @@ struct Applier<'a> {
     cache: CacheId,
     effects: Effects,
     lease_keys: Vec<LeaseKey>,
+    /// The revoked read leases of directories from images, each with its exempt cache.
+    revoked_image_keys: Vec<(LeaseKey, Option<CacheId>)>,
     events: Events,
     /// Directories that are ready to move their entries.
     split_directories: BTreeSet<InodeId>,
@@ -332,6 +338,7 @@ impl StateMachine for ShardState {
             snapshots: Table::load(Prefix::Snapshots, store)?,
             snapshot_schedules: Table::load(Prefix::SnapshotSchedules, store)?,
             captures: Captures::default(),
+            absent_items: Default::default(),
             step_results: Table::load(Prefix::StepResults, store)?,
             coordinators: Table::load(Prefix::Coordinators, store)?,
             dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,
@@ -398,6 +405,7 @@ impl<'a> Applier<'a> {
             cache: CacheId::default(),
             effects: Effects::default(),
             lease_keys: Vec::new(),
+            revoked_image_keys: Vec::new(),
             events: Events::default(),
             split_directories: BTreeSet::new(),
         }
@@ -463,9 +471,16 @@ impl<'a> Applier<'a> {
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,
             Command::Materialize(records) => self.materialize_records(records)?,
+            Command::MaterializePath(path) => self.materialize_path(path)?,
+            Command::MaterializeUnlinked { ancestor, file } => {
+                self.materialize_unlinked(ancestor, file)?
+            }
             Command::ReleaseImages(items) => self.release_images(items)?,
             Command::ChangeBackup(id, change) => self.change_backup(id, change)?,
-            Command::Rewrite(id, change) => self.change_rewrite(id, change)?,
+            Command::Rewrite(id, change) => {
+                self.state.absent_items.clear_items();
+                self.change_rewrite(id, change)?
+            }
             Command::PurgeHolds(items) => self.purge_holds(items)?,
         }
         Ok(Reply::Done)

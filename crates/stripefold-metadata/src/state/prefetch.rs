@@ -1,8 +1,8 @@
 //! The records that a command will probably read. Loading them in advance overlaps their disk reads
-//! with those of other commands. The lists of operations and steps must have each id that can be
-//! that of a preview.
+//! with those of other commands. The lists of operations and steps must have each id that a client
+//! can have read from an image.
 
-use stripefold_protocol::metadata::{ApplyLog, LeaseKey, Operation};
+use stripefold_protocol::metadata::{ApplyLog, LeaseKey, MAX_BATCH_LENGTH, Operation};
 use stripefold_protocol::{ExtentData, InodeId, Name};
 
 use super::{Command, GarbageItem, Reader, Step};
@@ -64,6 +64,9 @@ impl Prefetch {
             | Operation::SetXattr { inode, .. } => vec![Self::Inode(*inode)],
             Operation::ChangeOwnership { directory, .. }
             | Operation::CreateUnlinked { directory, .. } => vec![Self::Inode(*directory)],
+            Operation::SetPinned { inodes, is_pinned: true } => {
+                inodes.iter().take(MAX_BATCH_LENGTH).copied().map(Self::Inode).collect()
+            }
             Operation::SetPinned { .. }
             | Operation::ChangeImage { .. }
             | Operation::ChangeSnapshots(_)

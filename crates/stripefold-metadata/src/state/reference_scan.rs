@@ -11,7 +11,7 @@ use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_prefix_end, parse_key};
 use super::materialization::PendingLinks;
 use super::stripes::{decode_count, decode_stripe_count};
-use super::{ImageResource, ImageSource, Reader, Transaction};
+use super::{ImageResource, Reader, Transaction};
 
 const IMAGE_PREFIXES: &[Prefix] = &[
     Prefix::Transactions,
@@ -99,8 +99,7 @@ impl Reader<'_> {
                 rows.push(ReferenceRow::Attachment(image, decode(fields)?));
             }
             Prefix::ImageSources => {
-                let ImageSource { directory, position, .. } = decode(value)?;
-                if position == directory.range.start && !directory.range.is_empty() {
+                if self.is_wholly_lazy(parse_inode()?, &decode(value)?)? {
                     rows.push(ReferenceRow::LazyDirectory(parse_inode()?));
                 }
             }

@@ -14,9 +14,15 @@ impl Reader<'_> {
     }
 
     /// Without a pending revocation no cache denies an entry, so none is hidden.
-    pub(super) fn is_directory_idle(&self, directory: InodeId, cache: CacheId) -> bool {
+    fn is_directory_idle(&self, directory: InodeId, cache: CacheId) -> bool {
         !self.has_other_exclusive_holder(directory, cache)
             && !self.state.leases.has_revocations(LeaseKey::Contents(directory))
+    }
+
+    /// True if `directory` is not wholly stored, and a client can read it under a tree lease.
+    pub fn is_in_attached_image(&self, directory: InodeId) -> Result<bool> {
+        Ok(self.find_tree_record(directory)?.is_some()
+            && self.find_partition(directory)?.is_none_or(|partition| partition.is_lazy))
     }
 
     /// `None` unless one page holds the whole directory and no other client has to be waited for.

@@ -1,6 +1,7 @@
 //! Images: immutable trees, from which clones, snapshots and imports are materialized. See
 //! docs/design/trees.md.
 
+mod attached_tree;
 mod builder;
 mod encoder;
 mod format;
@@ -10,6 +11,7 @@ mod requests;
 #[cfg(test)]
 mod tests;
 
+pub use attached_tree::*;
 pub use builder::*;
 pub use encoder::*;
 pub use format::*;

@@ -265,3 +265,16 @@ impl HotThreshold {
             && std::collections::BTreeSet::from_iter(writers).len() >= self.writer_count
     }
 }
+
+impl DirectoryPosition {
+    /// True if a listing of `directory` from this position omits `name`.
+    pub fn is_after_name(&self, directory: InodeId, name: &Name) -> bool {
+        let hash = name.compute_hash(directory);
+        match self {
+            Self::AtHash(start_hash) => hash < *start_hash,
+            Self::After(last_name) => {
+                (hash, name) <= (last_name.compute_hash(directory), last_name)
+            }
+        }
+    }
+}

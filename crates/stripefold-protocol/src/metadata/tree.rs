@@ -18,7 +18,7 @@ pub struct ReadTree {
     pub shard: ShardId,
     pub directories: Vec<InodeId>,
     pub max_weight: usize,
-    /// Otherwise the reply can have previews: see [`Inode::is_preview`].
+    /// Otherwise a directory that the client can read from its image has no content.
     pub should_materialize: bool,
     pub cache: CacheId,
 }

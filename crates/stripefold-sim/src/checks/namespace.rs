@@ -66,7 +66,7 @@ pub async fn check_namespace(
             parents.insert(entry.inode, directory);
         }
     }
-    // A listing can return previews, whose inodes a shard stores when they are requested.
+    // A listing can return inodes from an image, which a shard stores when they are requested.
     let ids = Vec::from_iter(link_counts.keys().copied());
     let shard_ids = ids.chunk_by(|left, right| left.get_shard() == right.get_shard());
     for batch in shard_ids.flat_map(|ids| ids.chunks(MAX_PAGE_LENGTH)) {

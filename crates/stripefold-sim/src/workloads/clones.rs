@@ -3,6 +3,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::BoxFuture;
@@ -153,10 +154,31 @@ impl Clones {
         }
     }
 
+    /// An open file has to outlast the removal, and no name does.
     async fn remove_tree(&self, mount: &SimulatedMount, tree: Tree) -> Result<()> {
+        let (world, mut open_file) = (&mount.world, None);
+        let files = tree.model.0.iter().filter_map(|(path, file)| Some((path, file.as_ref()?)));
+        let files = Vec::from_iter(files);
+        if !files.is_empty() && world.generate_bool(0.3) {
+            let (path, model) = *world.choose_item(&files);
+            let inode = resolve_path(mount, tree.root, path).await?;
+            let file = mount.open_file(inode, Default::default()).await?;
+            open_file = Some((locate_path(mount, tree.root, path).await?, file, model));
+        }
         self.trees.lock()[tree.index].push(None);
         mount.remove_tree(&self.get_location(tree.index), &UserCredentials::ROOT).await?;
         self.trees.lock()[tree.index] = vec![None];
+        let Some((location, file, model)) = open_file else { return Ok(()) };
+        let settings = mount.client.get_cluster().get_settings().clone();
+        stripefold_client::wait_for_removals(mount.client.get_cluster()).await?;
+        let delay = world.generate_duration(Duration::ZERO..=2 * settings.garbage_retention);
+        world.sleep(settings.lease_term + delay).await;
+        let (content, found) = (mount.read_to_end(&file).await?, mount.lookup(&location).await?);
+        let link_count = mount.client.get_attributes(file.inode).await?.inode.link_count;
+        assert!(
+            content == model.content && (found, link_count) == (None, 0),
+            "[clone] removed {location:?} is {found:?}, or has wrong content or {link_count} links"
+        );
         Ok(())
     }
 
@@ -282,7 +304,7 @@ impl Clones {
     }
 }
 
-/// Opens no file, so that the mount keeps previews, which later changes use or revoke.
+/// The mount keeps the implied leases, which later changes use or revoke.
 async fn verify_sizes(mount: &SimulatedMount, tree: &Tree) -> Result<()> {
     let mut actual = std::collections::BTreeMap::new();
     for (path, entry) in list_paths(mount, tree.root).await? {

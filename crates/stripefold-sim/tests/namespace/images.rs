@@ -68,7 +68,7 @@ fn clones_spread_over_all_shards_and_materialize_only_what_is_used() {
             roots[1].get_shard()
         );
         check_references(&scenario.cluster).await.unwrap();
-        let inode_count = 1 + 40 + 20 + 11;
+        let inode_count = 1 + 40 + 1;
         assert_eq!(scenario.count_inodes().await, inode_count);
 
         for name in &names {

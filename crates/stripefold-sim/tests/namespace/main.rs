@@ -1,6 +1,7 @@
 //! The client's sessions, lease cache, listings and locks, against simulated metadata nodes.
 
 mod access_times;
+mod attached_trees;
 mod directories;
 mod early_replies;
 mod evictions;
@@ -16,7 +17,6 @@ mod outages;
 mod overload;
 mod owned_trees;
 mod pins;
-mod previews;
 mod quotas;
 mod races;
 mod replays;

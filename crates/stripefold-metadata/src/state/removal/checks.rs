@@ -136,9 +136,11 @@ impl Reader<'_> {
         if subdirectory_count == 0 && !should_check_owners {
             return Ok(());
         }
-        if let Some(source) = source {
-            let is_removable = !should_check_owners && is_removable_by(&source.directory, user);
-            return is_removable.then_some(()).ok_or(Error::LazyDirectory(directory));
+        // The summary covers the entries that are not stored.
+        if source
+            .is_some_and(|source| should_check_owners || !is_removable_by(&source.directory, user))
+        {
+            return Err(Error::LazyDirectory(directory));
         }
         let start_key = build_key(Prefix::Entry, &[directory.0, start_hash], &[]);
         let (first_position, mut entry_count) = (page.local_items.len(), 0);

@@ -41,13 +41,15 @@ impl Applier<'_> {
         let mut result = Ok(());
         while remaining_count > 0 && result.is_ok() {
             let Some(position) = self.state.list_detached_directories(end).next() else { break };
-            let partition = self.get_reader().find_partition(position.0)?.unwrap_or_default();
-            let count = match partition.is_lazy {
-                true => self.discard_lazy_entries(position.0, remaining_count),
-                false => {
-                    Ok(self.delete_names(position, remaining_count, &mut linked_files)?.max(1))
-                }
-            };
+            let count =
+                self.discard_lazy_entries(position.0, remaining_count).and_then(
+                    |count| match count {
+                        0 => Ok(self
+                            .delete_names(position, remaining_count, &mut linked_files)?
+                            .max(1)),
+                        count => Ok(count),
+                    },
+                );
             result = separate_fatal_error(count)?.map(|count| remaining_count -= count);
         }
         self.lease_keys.clear();
@@ -55,6 +57,13 @@ impl Applier<'_> {
             self.start_transaction(None, Workflow::DropLinks(linked_files))?;
         }
         result
+    }
+
+    /// Call it when `directory` gets entries, which can precede those that are deleted already.
+    pub(in crate::state) fn restart_deletion(&mut self, directory: InodeId) {
+        if let Some(Fence::Detached { next_hash: 1.. }) = self.state.fences.get(&directory) {
+            self.detach_trees([directory]);
+        }
     }
 
     /// Returns the number of deleted names. Removes the partition if it has none.
@@ -71,12 +80,13 @@ impl Applier<'_> {
             names.len() < max_count
         })?;
         for (name, entry) in &names {
+            let inode = self.get_reader().read_inode(entry.inode)?;
             self.write_name(self.get_reader().read_name(directory, name.clone())?, None, false)?;
             match (entry.kind, entry.inode.get_shard() == self.state.id) {
                 (FileKind::Directory, true) => self.detach_trees([entry.inode]),
                 // It has had a fence in its own shard since the freeze.
                 (FileKind::Directory, false) => {}
-                (_, true) if self.get_reader().get_inode(entry.inode)?.inode.link_count <= 1 => {
+                (_, true) if inode.is_some_and(|inode| inode.link_count <= 1) => {
                     self.drop_link(entry.inode)?
                 }
                 _ => linked_files.push(entry.inode),

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stripefold_protocol::image::PinId;
-use stripefold_protocol::metadata::Snapshot;
+use stripefold_protocol::image::{PinId, is_image_id};
+use stripefold_protocol::metadata::{LeaseKey, Snapshot};
 use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode, get_entry_shard};
 
 use super::Repair;
 use super::names::Namespace;
+use crate::state::attached_trees::build_change_key;
 use crate::state::attachments::Attachment;
 use crate::state::directories::{EntryRecord, Partition, PartitionStatus};
 use crate::state::inodes::InodeRecord;
@@ -155,6 +156,7 @@ impl Repair {
             let (shard, key, mut record) = row?;
             let id = record.inode.id;
             let links = &namespace.inodes[&id];
+            let previous_links = (record.inode.link_count, record.inode.parent);
             record.account = Account::default();
             if links.kind != FileKind::Directory {
                 let link_count = links.names.len() as u32 + links.pending_count;
@@ -171,6 +173,13 @@ impl Repair {
                 self.write_partitions(&mut record, &mut partitions, counts)?;
             }
             let copy = self.get_shard(shard)?;
+            // Clients must not read it from its image any more.
+            if is_image_id(id)
+                && previous_links != (record.inode.link_count, record.inode.parent)
+                && let Some(directory) = record.inode.get_lease_key().map(LeaseKey::get_directory)
+            {
+                copy.put_record(build_change_key(directory.0), &directory.0);
+            }
             if record.inode.link_count == 0 {
                 record.unnamed_index = record.unnamed_index.map(|_| copy.index);
                 copy.enqueue_item(GarbageQueue::UnlinkedInodes, &id.0.to_be_bytes(), &id);

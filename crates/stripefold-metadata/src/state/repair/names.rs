@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result, ShardId};
 
 use super::{HEADER_KEY, Repair};
+use crate::state::MAX_DIRECTORY_DEPTH;
 use crate::state::directories::{EntryRecord, Partition};
 use crate::state::inodes::InodeRecord;
 use crate::state::keys::{Prefix, build_inode_key, build_partition_key, parse_key};
-use crate::state::{MAX_DIRECTORY_DEPTH, is_image_id};
 
 pub type Location = (InodeId, Name);
 

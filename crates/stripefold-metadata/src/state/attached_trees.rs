@@ -1,0 +1,162 @@
+//! Tree leases, under which clients read the unchanged directories of an attachment from its image.
+//!
+//! The first revocation in a directory marks it as changed, and first turns the leases that the tree
+//! lease has implied there into granted ones (I7).
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{
+    AttachedTree, FoundTree, IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, PinId, get_tree_lease_key,
+    is_image_id,
+};
+use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{InodeId, Result, encode};
+
+use super::keys::{Prefix, build_key, parse_key};
+use super::{Applier, Reader};
+
+/// Clients read an attachment with more changed directories from the shard.
+const MAX_CHANGE_COUNT: usize = 16_384;
+const MAX_SCANNED_TREE_COUNT: usize = 1024;
+
+/// Stored under the id of the root.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TreeRecord {
+    pub attachment: PinId,
+    pub first_id: u64,
+    /// The records of the root directory.
+    pub range: Range<u64>,
+}
+
+pub(super) fn build_tree_key(root: u64) -> Vec<u8> {
+    build_key(Prefix::AttachedTrees, &[root], &[])
+}
+
+/// Its value is the first id of the changed range, which ends with `directory`.
+pub(super) fn build_change_key(directory: u64) -> Vec<u8> {
+    build_key(Prefix::ChangedDirectories, &[directory], &[])
+}
+
+impl Reader<'_> {
+    /// The root and the record of the attachment that has reserved `id`. Release 0.2.0 wrote none.
+    pub(super) fn find_tree_record(&self, id: InodeId) -> Result<Option<(InodeId, TreeRecord)>> {
+        if !is_image_id(id) {
+            return Ok(None);
+        }
+        let row = self.find_next_record::<TreeRecord>(Prefix::AttachedTrees, id.0)?;
+        Ok(row.filter(|(_, tree)| tree.first_id <= id.0))
+    }
+
+    pub fn find_attached_tree(&self, id: InodeId) -> Result<FoundTree> {
+        let Some((root, TreeRecord { attachment, first_id, range })) = self.find_tree_record(id)?
+        else {
+            return self.find_ids_without_tree(id).map(FoundTree::Absent);
+        };
+        let changes = self.list_changes(first_id..root.0 + 1, MAX_CHANGE_COUNT)?;
+        let is_linked = self.find_partition(root)?.is_some();
+        Ok(match self.find_attachment(attachment)? {
+            Some(attachment) if is_linked && changes.len() < MAX_CHANGE_COUNT => {
+                let (first_id, image, options) =
+                    (InodeId(first_id), attachment.image, attachment.options);
+                FoundTree::Present(AttachedTree { first_id, root, image, range, options }, changes)
+            }
+            _ => FoundTree::Absent(first_id..root.0 + 1),
+        })
+    }
+
+    /// A range around `id`, which has no tree record, so that the client need not ask for each id.
+    fn find_ids_without_tree(&self, id: InodeId) -> Result<Range<u64>> {
+        let last_id =
+            InodeId::new(self.state.id, self.state.header.last_inode_number).0 | IMAGE_ID_FLAG;
+        let mut ids =
+            id.0.saturating_sub(MAX_IMAGE_ENTRY_COUNT as u64)..last_id.max(id.0).saturating_add(1);
+        let (start, end, mut count) = (build_tree_key(ids.start), build_tree_key(u64::MAX), 0);
+        self.store.scan_records(&start, &end, |key, tree: TreeRecord| {
+            let ([root], _) = parse_key(key)?;
+            count += 1;
+            ids = match count {
+                _ if root > id.0 => ids.start..tree.first_id,
+                MAX_SCANNED_TREE_COUNT => id.0..id.0.saturating_add(1),
+                _ => root + 1..ids.end,
+            };
+            Ok(root < id.0 && count < MAX_SCANNED_TREE_COUNT)
+        })?;
+        Ok(ids)
+    }
+
+    fn list_changes(&self, ids: Range<u64>, max_count: usize) -> Result<Vec<Range<u64>>> {
+        let mut changes = Vec::new();
+        self.store.scan_records(
+            &build_change_key(ids.start),
+            &build_change_key(ids.end),
+            |key, first_id| {
+                changes.push(first_id..parse_key::<1>(key)?.0[0] + 1);
+                Ok(changes.len() < max_count)
+            },
+        )?;
+        Ok(changes)
+    }
+}
+
+impl Applier<'_> {
+    /// Call it at the end of a command. Repeats its revocations for the holders of tree leases.
+    pub(super) fn revoke_implied_leases(&mut self) -> Result<()> {
+        for (key, exempt_cache) in std::mem::take(&mut self.revoked_image_keys) {
+            if self.mark_directory_changed(key)? {
+                self.revoke_holders(key, exempt_cache);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns true if a tree lease has implied `key` until now.
+    pub(super) fn mark_directory_changed(&mut self, key: LeaseKey) -> Result<bool> {
+        let (reader, directory) = (self.get_reader(), key.get_directory());
+        if !is_image_id(directory)
+            || reader.store.get_record::<u64>(&build_change_key(directory.0))?.is_some()
+        {
+            return Ok(false);
+        }
+        let Some((root, _)) = reader.find_tree_record(directory)? else { return Ok(false) };
+        let root_key = LeaseKey::Attributes(root);
+        if key == root_key {
+            return Ok(false);
+        }
+        for key in [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)] {
+            if key != root_key {
+                self.copy_holders(get_tree_lease_key(root), key);
+            }
+        }
+        self.write_change(root, directory.0, directory);
+        Ok(true)
+    }
+
+    fn write_change(&mut self, root: InodeId, first_id: u64, directory: InodeId) {
+        self.store.put(build_change_key(directory.0), encode(&first_id));
+        self.state.leases.record_change(get_tree_lease_key(root), self.index);
+    }
+
+    /// Call it when `directory` is removed, with its descendants from `first_id` on.
+    pub(super) fn revoke_tree_lease(&mut self, first_id: u64, directory: InodeId) -> Result<()> {
+        if let Some((root, _)) = self.get_reader().find_tree_record(directory)? {
+            self.mark_directory_changed(LeaseKey::Contents(directory))?;
+            self.write_change(root, first_id, directory);
+            self.revoke_holders(get_tree_lease_key(root), None);
+        }
+        Ok(())
+    }
+
+    /// Deletes the marks of the attachment at `root`, if there is one, and returns their number. If
+    /// that is below `max_count`, it deletes the tree record too.
+    pub(super) fn delete_tree_record(&mut self, root: InodeId, max_count: usize) -> Result<usize> {
+        let (reader, key) = (self.get_reader(), build_tree_key(root.0));
+        let Some(tree) = reader.store.get_record::<TreeRecord>(&key)? else { return Ok(0) };
+        let changes = reader.list_changes(tree.first_id..root.0 + 1, max_count)?;
+        changes.iter().for_each(|ids| self.store.delete(build_change_key(ids.end - 1)));
+        if changes.len() < max_count {
+            self.store.delete(key);
+        }
+        Ok(changes.len())
+    }
+}

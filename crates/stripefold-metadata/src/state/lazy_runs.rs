@@ -1,0 +1,246 @@
+//! The parts of lazy directories that are still only in their images.
+//!
+//! A directory starts as one *run* of records. Materializing an entry splits its run. The last run is
+//! in the directory's [`ImageSource`], and each other one is stored by position and by id.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, is_image_id};
+use stripefold_protocol::{Errno, Error, InodeId, Name, Result, encode};
+
+use super::inodes::InodeRecord;
+use super::keys::{Prefix, build_key, parse_key};
+use super::materialization::ImageSource;
+use super::{Applier, Prefetch, Reader};
+
+/// How far reservations can run ahead of the time. Half of what a rollback skips.
+const MAX_NUMBER_LEAD: u64 = 1 << 39;
+const MAX_ABSENT_ITEM_COUNT: usize = 16_384;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LazyRun {
+    pub directory: InodeId,
+    pub range: Range<u64>,
+    /// Reserved for its entries and their descendants.
+    pub ids: Range<u64>,
+    /// The file that the first record can continue, and the end of its last extent.
+    pub(super) last_file: Option<(InodeId, u64)>,
+}
+
+impl LazyRun {
+    fn build_keys(&self) -> [Vec<u8>; 2] {
+        [
+            build_key(Prefix::LazyRunsByPosition, &[self.directory.0, self.range.end], &[]),
+            build_key(Prefix::LazyRunsById, &[self.ids.end], &[]),
+        ]
+    }
+}
+
+/// What the leader has to materialize before a request can be answered.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LazyItem {
+    Directory(InodeId),
+    Inode(InodeId),
+    Name(InodeId, Name),
+}
+
+impl LazyItem {
+    /// Fails with `error` if that has another cause.
+    pub fn from_error(error: Error) -> Result<Self> {
+        match error {
+            Error::LazyDirectory(directory) => Ok(Self::Directory(directory)),
+            Error::LazyInode(inode) => Ok(Self::Inode(inode)),
+            Error::LazyName(location) => Ok(Self::Name(location.0, location.1)),
+            error => Err(error),
+        }
+    }
+}
+
+/// The items for which the leader has found nothing to materialize. That stays true, because runs
+/// only shrink. Not replicated, and shared with the executor's copy of the state.
+#[derive(Clone, Default)]
+pub struct AbsentItems(Arc<Mutex<FxHashSet<LazyItem>>>);
+
+impl AbsentItems {
+    pub fn insert_item(&self, item: LazyItem) {
+        let mut items = self.0.lock();
+        if items.len() >= MAX_ABSENT_ITEM_COUNT {
+            items.clear();
+        }
+        items.insert(item);
+    }
+
+    pub(super) fn clear_items(&self) {
+        self.0.lock().clear();
+    }
+}
+
+impl Reader<'_> {
+    /// The first record of `prefix` whose key is an id from `first_id` on, within one attachment's reach.
+    pub(super) fn find_next_record<T: serde::de::DeserializeOwned>(
+        &self,
+        prefix: Prefix,
+        first_id: u64,
+    ) -> Result<Option<(InodeId, T)>> {
+        let end_id = first_id.saturating_add(MAX_IMAGE_ENTRY_COUNT as u64 + 1);
+        let ([start, end], mut row) =
+            ([first_id, end_id].map(|id| build_key(prefix, &[id], &[])), None);
+        self.store.scan_records(&start, &end, |key, record| {
+            row = Some((InodeId(parse_key::<1>(key)?.0[0]), record));
+            Ok(false)
+        })?;
+        Ok(row)
+    }
+
+    /// Tests the runs that can contain or directly follow `id`. No id within a run is materialized.
+    fn find_next_run(
+        &self,
+        id: InodeId,
+        predicate: impl Fn(&LazyRun) -> bool,
+    ) -> Result<Option<LazyRun>> {
+        if !is_image_id(id) || id.get_shard() != self.state.id {
+            return Ok(None);
+        }
+        let next_id = id.0.saturating_add(1);
+        let source = self.find_next_record::<ImageSource>(Prefix::ImageSources, next_id);
+        let run = self.find_next_record(Prefix::LazyRunsById, next_id)?.map(|(_, run)| run);
+        let last_run = source?.map(|(directory, source)| source.get_last_run(directory));
+        Ok(run.into_iter().chain(last_run).find(|run| !run.range.is_empty() && predicate(run)))
+    }
+
+    /// A removed directory keeps its runs until it is purged, because their files can be open.
+    pub fn find_run_by_id(&self, id: InodeId) -> Result<Option<LazyRun>> {
+        self.find_next_run(id, |run| run.ids.contains(&id.0))
+    }
+
+    /// The first run of `directory` that ends after `position`.
+    pub fn find_run(&self, directory: InodeId, position: u64) -> Result<Option<LazyRun>> {
+        let Some(source) = self.find_image_source(directory)? else { return Ok(None) };
+        let last_run = Some(source.get_last_run(directory))
+            .filter(|run| run.range.end > position.max(run.range.start));
+        Ok(self.list_stored_runs(directory, position, 1)?.pop().or(last_run))
+    }
+
+    pub(super) fn list_stored_runs(
+        &self,
+        directory: InodeId,
+        position: u64,
+        max_count: usize,
+    ) -> Result<Vec<LazyRun>> {
+        let [start, end] = [position + 1, u64::MAX]
+            .map(|end| build_key(Prefix::LazyRunsByPosition, &[directory.0, end], &[]));
+        let mut runs = Vec::new();
+        self.store.scan_records(&start, &end, |_, run| {
+            runs.push(run);
+            Ok(runs.len() < max_count)
+        })?;
+        Ok(runs)
+    }
+
+    /// True if the tree of the lazy `directory` is removed. Fails with `Conflict` while that is open.
+    pub fn is_removed(&self, directory: InodeId) -> Result<bool> {
+        if self.find_partition(directory)?.is_none() {
+            return Ok(true);
+        }
+        match self.check_no_fence(directory) {
+            Err(Error::Posix(Errno::NotFound)) => Ok(true),
+            result => result.map(|()| false),
+        }
+    }
+
+    /// Call it for an `id` without a record. Fails with `LazyInode` if an image has the inode.
+    pub(super) fn check_inode_absent(&self, id: InodeId) -> Result<()> {
+        match self.find_run_by_id(id)? {
+            Some(run) if !self.state.absent_items.0.lock().contains(&LazyItem::Inode(id)) => {
+                self.is_removed(run.directory).and(Err(Error::LazyInode(id)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it for a `name` without a record in a lazy `directory`.
+    pub(super) fn check_name_absent(&self, directory: InodeId, name: &Name) -> Result<()> {
+        if self.state.absent_items.0.lock().contains(&LazyItem::Name(directory, name.clone())) {
+            return Ok(());
+        }
+        self.check_no_fence(directory).and(Err(Error::LazyName((directory, name.clone()).into())))
+    }
+
+    /// Fails with `LazyDirectory` if further extents of the file can be only in the image.
+    pub(super) fn check_extents_stored(&self, record: &InodeRecord) -> Result<()> {
+        if record.inode.extents.is_some() || record.inode.extent_count == 0 {
+            return Ok(());
+        }
+        let id = record.inode.id;
+        let run = self.find_next_run(id, |run| run.last_file.is_some_and(|file| file.0 == id))?;
+        run.map_or(Ok(()), |run| Err(Error::LazyDirectory(run.directory)))
+    }
+
+    /// Fails with an error for [`LazyItem::from_error`] until the records of `item` are stored.
+    pub fn check_materialized(&self, item: &Prefetch) -> Result<()> {
+        let result = match item {
+            _ if !is_image_id(item.get_inode()) => Ok(()),
+            Prefetch::Directory(id) => self.get_materialized_partition(*id).map(drop),
+            Prefetch::Name(id, name) => self.read_name(*id, name.clone()).and_then(|state| {
+                state.record.entry.map(|entry| self.read_inode(entry.inode)).transpose().map(drop)
+            }),
+            Prefetch::Inode(id) | Prefetch::Stripes(id) => self.read_inode(*id).map(drop),
+        };
+        match result {
+            // The request meets such an error itself.
+            Err(Error::Posix(_) | Error::DirectorySplit { .. }) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+impl Applier<'_> {
+    /// For a root and its descendants. If it is empty, directories are materialized only as a whole.
+    pub(super) fn reserve_image_ids(&mut self, descendant_count: u64) -> Range<u64> {
+        let last_number = self.state.header.last_inode_number;
+        if descendant_count > MAX_IMAGE_ENTRY_COUNT as u64
+            || last_number > self.compute_present_number() + MAX_NUMBER_LEAD
+        {
+            return 0..0;
+        }
+        let start = self.allocate_inode_id().0 | IMAGE_ID_FLAG;
+        // The id after the root's is that of the tree lease.
+        self.state.header.last_inode_number += descendant_count + 1;
+        start..start + descendant_count + 1
+    }
+
+    /// Has the leader materialize the records of `items`, and fails with `Conflict` until then.
+    pub(super) fn require_materialized(&mut self, items: Vec<Prefetch>) -> Result<()> {
+        let result = items.iter().try_for_each(|item| self.get_reader().check_materialized(item));
+        result.or_else(|error| self.request_materialization(error))
+    }
+
+    pub(super) fn request_materialization<T>(&mut self, error: Error) -> Result<T> {
+        self.events.lazy_items.push(LazyItem::from_error(error)?);
+        Err(Error::Conflict)
+    }
+
+    /// Stores `run`, whose directory has `source`. The caller stores that.
+    pub(super) fn write_run(&mut self, source: &mut ImageSource, run: LazyRun) {
+        if run.range.end == source.directory.range.end {
+            return source.set_last_run(run);
+        }
+        for key in run.build_keys() {
+            match run.range.is_empty() {
+                true => self.store.delete(key),
+                false => self.store.put(key, encode(&run)),
+            }
+        }
+    }
+
+    /// Returns their number.
+    pub(super) fn delete_runs(&mut self, directory: InodeId, max_count: usize) -> Result<usize> {
+        let runs = self.get_reader().list_stored_runs(directory, 0, max_count)?;
+        runs.iter().flat_map(LazyRun::build_keys).for_each(|key| self.store.delete(key));
+        Ok(runs.len())
+    }
+}

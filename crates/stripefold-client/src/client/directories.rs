@@ -1,10 +1,15 @@
-//! Directory listings in hash order, across partitions.
+//! Directory listings, across partitions.
 //!
-//! A position is a name hash, and entries keep their hash when they move in a split. So a listing
-//! returns each entry that exists throughout exactly once, and holds only one page.
+//! The shards list by a name hash, which entries keep when they move in a split. So a listing returns
+//! each entry that exists throughout exactly once. That hash depends on the directory's id, so the
+//! client sorts all but huge directories again, and copies of a directory then have the same order.
 
-use stripefold_protocol::metadata::{DirectoryPosition, LeaseKey, OwnershipChange};
-use stripefold_protocol::{Errno, InodeId, Name, Result, get_partition_index, get_partition_start};
+use stripefold_protocol::metadata::{
+    DirectoryPosition, LeaseKey, MAX_PAGE_LENGTH, OwnershipChange,
+};
+use stripefold_protocol::{
+    Errno, FileKind, InodeId, Name, Result, get_partition_index, get_partition_start,
+};
 
 use super::Client;
 use crate::cache::Partition;
@@ -12,6 +17,19 @@ use crate::metadata::{PartitionPage, list_subdirectories};
 use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
 
 const MAX_COOKIE: u64 = i64::MAX as u64;
+/// A longer directory is listed in the shards' order, one page at a time.
+const MAX_SORTED_LENGTH: usize = 65_536;
+/// A sorted listing has smaller cookies, so that the next process of a mount can continue it.
+const SORTED_COOKIE_END: u64 = 1 << 46;
+
+fn sort_entries<T>(entries: &mut [T], get_name: fn(&T) -> &Name) {
+    entries
+        .sort_by_cached_key(|entry| (compute_sort_key(get_name(entry)), get_name(entry).clone()));
+}
+
+fn compute_sort_key(name: &Name) -> u64 {
+    name.compute_hash(InodeId::default()) % (SORTED_COOKIE_END / 2)
+}
 
 pub(super) struct OpenDirectory {
     pub id: InodeId,
@@ -31,15 +49,26 @@ struct DirectoryStream {
     entries: Vec<DirectoryEntry>,
     /// Where the next page starts, or `None` at the end of the directory.
     next_position: Option<DirectoryPosition>,
+    /// `entries` is the whole directory, in the order of `sort_entries`.
+    is_sorted: bool,
 }
 
 impl DirectoryStream {
     fn new(directory: InodeId) -> Self {
-        Self { directory, start_cookie: None, entries: Vec::new(), next_position: None }
+        Self {
+            directory,
+            start_cookie: None,
+            entries: Vec::new(),
+            next_position: None,
+            is_sorted: false,
+        }
     }
 
     /// The index in `entries` of the entry after `cookie`. A cookie outside the page is a seek.
     fn seek_to_cookie(&mut self, cookie: u64) -> usize {
+        if self.is_sorted {
+            return self.entries.partition_point(|entry| entry.cookie <= cookie);
+        }
         if let Ok(index) = self.entries.binary_search_by_key(&cookie, |entry| entry.cookie) {
             return index + 1;
         }
@@ -96,6 +125,32 @@ impl Client {
         Ok(true)
     }
 
+    /// Reads and sorts the whole directory, or else returns its first entries in the shards' order.
+    async fn start_stream(&self, directory: InodeId) -> Result<DirectoryStream> {
+        let (mut stream, mut entries) = (DirectoryStream::new(directory), Vec::new());
+        stream.seek_to_cookie(0);
+        let start_cookie = stream.start_cookie;
+        while self.read_next_page(&mut stream).await? {
+            entries.extend_from_slice(&stream.entries);
+            // The hashes are uniform, so a full page shows that a directory is far too long.
+            let estimate_length = |last: &DirectoryEntry| {
+                (entries.len() as u64).saturating_mul(MAX_COOKIE / last.cookie)
+            };
+            let estimate =
+                entries.last().filter(|_| entries.len() >= MAX_PAGE_LENGTH).map(estimate_length);
+            if entries.len() > MAX_SORTED_LENGTH || estimate > Some(2 * MAX_SORTED_LENGTH as u64) {
+                return Ok(DirectoryStream { start_cookie, entries, ..stream });
+            }
+        }
+        sort_entries(&mut entries, |entry| &entry.name);
+        let mut cookie = FIRST_ENTRY_COOKIE - 1;
+        for entry in &mut entries {
+            cookie = compute_sort_key(&entry.name).max(cookie) + 1;
+            entry.cookie = cookie;
+        }
+        Ok(DirectoryStream { start_cookie, entries, is_sorted: true, ..stream })
+    }
+
     /// Up to `max_count` entries after `cookie`, without `.` and `..`. Empty at the end. Under a
     /// lease it prefetches the attributes, so that [`Self::lookup_cached`] finds the entries.
     pub async fn read_directory(
@@ -106,7 +161,12 @@ impl Client {
     ) -> Result<Vec<DirectoryEntry>> {
         let directory = self.0.directory_handles.get(handle.0)?;
         let mut stream = directory.stream.lock().await;
-        let mut index = stream.seek_to_cookie(cookie);
+        if cookie < FIRST_ENTRY_COOKIE
+            || stream.start_cookie.is_none() && cookie < SORTED_COOKIE_END
+        {
+            *stream = self.start_stream(directory.id).await?;
+        }
+        let mut index = if cookie < FIRST_ENTRY_COOKIE { 0 } else { stream.seek_to_cookie(cookie) };
         while index == stream.entries.len() && self.read_next_page(&mut stream).await? {
             index = 0;
         }
@@ -153,9 +213,13 @@ impl Client {
         let page = metadata
             .read_partition(partition, position.clone(), *position == get_start(index))
             .await?;
-        metadata.end_listing(directory, is_walk, &page.entries).await;
+        // A walk visits the subdirectories in this order.
+        let mut subdirectories = page.entries.clone();
+        subdirectories.retain(|(_, entry)| entry.kind == FileKind::Directory);
+        sort_entries(&mut subdirectories, |(name, _)| name);
+        let subdirectories = list_subdirectories(&subdirectories);
+        metadata.end_listing(directory, is_walk, page.entries.len(), &subdirectories).await;
         if is_walk {
-            let subdirectories = list_subdirectories(&page.entries);
             self.0.files.prefetch_directories([directory].into_iter().chain(subdirectories));
         }
         if page.is_leased {

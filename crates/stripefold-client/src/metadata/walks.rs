@@ -111,20 +111,20 @@ impl Metadata {
         self: &Arc<Self>,
         directory: InodeId,
         is_walk: bool,
-        entries: &[(Name, Entry)],
+        entry_count: usize,
+        subdirectories: &[InodeId],
     ) {
-        let subdirectories = list_subdirectories(entries);
         {
             let (mut window, now) = (self.walks.window.lock(), self.get_runtime().now());
-            window.end_listing(directory, is_walk, entries.len(), &subdirectories, now);
+            window.end_listing(directory, is_walk, entry_count, subdirectories, now);
             if is_walk {
                 self.start_tree_reads(&mut window, subdirectories.len());
             }
         }
         if is_walk {
-            Box::pin(self.read_unchanged_listings(&subdirectories)).await;
+            Box::pin(self.read_unchanged_listings(subdirectories)).await;
         }
-        self.wait_for_tree_reads(&subdirectories).await;
+        self.wait_for_tree_reads(subdirectories).await;
     }
 
     /// Waits briefly for those of `directories` that are read ahead, and for their leases.

@@ -156,3 +156,35 @@ fn link_counts_are_exact_when_the_removal_of_a_tree_returns() {
         }
     });
 }
+
+#[test]
+fn copies_of_a_directory_are_listed_in_the_same_order() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+    run_scenario(1, configure, async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let source = a.make_directory(ROOT, "source").await.unwrap();
+        create_files(a, source, "file", 100).await;
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let paths = Vec::from_iter((0..100).map(|id| (format!("/file-{id}"), 100 - id)));
+        let tree = images::create_model(&paths, 1).write_image(&writer, 1 << 20).await.unwrap();
+        let clones = join_all(["x", "y"].map(|name| images::attach_clone(a, name, &tree))).await;
+        a.unlink(&create_location(clones[0], "file-0")).await.unwrap();
+        create_files(a, clones[0], "file", 1).await;
+        let expected = b.list_directory(source).await.unwrap();
+        assert_eq!(expected.len(), 100);
+        for clone in clones {
+            let actual = b.list_directory(clone).await.unwrap();
+            assert!(
+                actual.iter().map(|entry| &entry.name).eq(expected.iter().map(|entry| &entry.name))
+            );
+            // A restarted mount has only the cookie.
+            let handle = b.client.open_directory(clone);
+            let rest = b.client.read_directory(handle, actual[49].cookie, 100).await.unwrap();
+            assert!(
+                rest.iter()
+                    .map(|entry| &entry.name)
+                    .eq(actual[50..].iter().map(|entry| &entry.name))
+            );
+        }
+    });
+}

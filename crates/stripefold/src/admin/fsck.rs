@@ -4,23 +4,28 @@
 //! reported only if consecutive passes all find it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use stripefold_client::{ReferenceAudit, audit_references, wait_for_removals};
+use stripefold_client::{
+    ImageReader, PackStore, ReferenceAudit, audit_references, wait_for_removals,
+};
+use stripefold_protocol::image::{FindLazyDirectory, ImageId, ImageTarget};
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
 };
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::{
-    CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId, StripeId,
+    CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
 };
 
+use super::data_check::{DataCheck, StripeHealth};
 use super::link_check::LinkChecker;
-use super::reader::{ClusterReader, FragmentState};
+use super::reader::ClusterReader;
 use super::usage_check::{UsageCheck, is_usage_counted};
 use super::{call_leader, create_progress_bar};
 
@@ -32,20 +37,12 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 struct Totals {
     file_count: u64,
     directory_count: u64,
-    stripe_count: u64,
-    /// Readable, but with a fragment that is missing, corrupt or unreachable.
-    degraded_stripe_count: u64,
     unreadable_file_count: u64,
-    has_unreadable_image: bool,
+    unreadable_images: BTreeSet<ImageId>,
 }
 
-#[derive(Default)]
-struct FileDamage {
-    degraded_stripe_count: u64,
-    /// Bytes that stay unreadable even if every unreachable node returns.
-    lost_bytes: u64,
-    unavailable_bytes: u64,
-}
+/// The bytes of a file in stripes that are not intact.
+type FileDamage = BTreeMap<StripeHealth, u64>;
 
 /// An escaped path, which is empty for the root, and its inode.
 type Directory = (String, Inode);
@@ -58,35 +55,37 @@ struct Pass<'a> {
     links: RefCell<LinkChecker>,
     totals: RefCell<Totals>,
     references: ReferenceAudit,
-    /// Of images, whose many clones need not read them again.
-    intact_stripes: RefCell<BTreeSet<StripeId>>,
+    data: &'a DataCheck<'a>,
+    image_reader: ImageReader,
 }
 
 pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
-    let (mut errors, totals) = run_pass(reader, true).await?;
+    let data = &DataCheck::new(reader);
+    let (mut errors, totals) = run_pass(reader, data, true).await?;
     for _ in 1..PASS_COUNT {
         if !errors.is_empty() {
             // The inodes of a removed tree have links and no reachable name until they are deleted.
             wait_for_removals(reader.cluster).await?;
             tokio::time::sleep(MAX_USAGE_DELAY / (PASS_COUNT as u32 - 1)).await;
-            errors = &errors & &run_pass(reader, false).await?.0;
+            errors = &errors & &run_pass(reader, data, false).await?.0;
         }
     }
     for error in &errors {
         print_line!("namespace error: {error}");
     }
-    let Totals { file_count, directory_count, stripe_count, .. } = totals;
+    let Totals { file_count, directory_count, .. } = totals;
+    let stripe_count = data.stripe_count.get();
     print_line!(
         "Checked {directory_count} directories, {file_count} files and {stripe_count} stripes"
     );
     let (degraded_count, unreadable_count) =
-        (totals.degraded_stripe_count, totals.unreadable_file_count);
+        (data.degraded_stripes.borrow().len(), totals.unreadable_file_count);
     print_line!(
         "{} namespace errors, {unreadable_count} unreadable files, {degraded_count} degraded stripes",
         errors.len()
     );
     ensure!(
-        errors.is_empty() && unreadable_count == 0 && !totals.has_unreadable_image,
+        errors.is_empty() && unreadable_count == 0 && totals.unreadable_images.is_empty(),
         "the file system is damaged"
     );
     Ok(())
@@ -94,6 +93,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>) -> Result<()> {
 
 async fn run_pass(
     reader: &ClusterReader<'_>,
+    data: &DataCheck<'_>,
     should_check_data: bool,
 ) -> Result<(BTreeSet<String>, Totals)> {
     let shards = (0..reader.cluster.get_map().shard_count).map(ShardId);
@@ -115,7 +115,8 @@ async fn run_pass(
         audit_references(reader.cluster).await.context("cannot read the references")?;
     links.get_mut().errors.append(&mut references.errors);
     links.get_mut().extra_name_counts = std::mem::take(&mut references.pending_link_counts);
-    let intact_stripes = RefCell::default();
+    let image_reader =
+        ImageReader::new(reader.cluster.clone(), Arc::new(PackStore::new(reader.cluster.clone())));
     let pass = Pass {
         reader,
         should_check_data,
@@ -124,7 +125,8 @@ async fn run_pass(
         links,
         totals,
         references,
-        intact_stripes,
+        data,
+        image_reader,
     };
     if should_check_data {
         pass.check_held_stripes().await?;
@@ -137,36 +139,83 @@ async fn run_pass(
 }
 
 impl Pass<'_> {
-    /// Covers the files of lazy directories, which the walk skips.
+    /// Finds the images whose lazy directories the walk has to read.
     async fn check_held_stripes(&self) -> Result<()> {
-        let mut holds: Vec<_> = self.references.holds.iter().collect();
-        holds.dedup_by_key(|(_, stripe)| stripe.id);
-        let checks = stream::iter(holds).map(async |(key, stripe)| {
-            self.reader.check_stripe(stripe).await.map(|report| (*key, report))
+        let checks = stream::iter(&self.references.holds).map(async |(key, stripe)| {
+            self.data.check_stripe(stripe, true).await.map(|health| (*key, health))
         });
-        let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        let mut damaged_holds = Vec::new();
-        while let Some((key, report)) = checks.try_next().await? {
-            self.totals.borrow_mut().stripe_count += 1;
-            match report.count_fragments(FragmentState::Ok) == report.fragments.len() {
-                true => _ = self.intact_stripes.borrow_mut().insert(key.0),
-                false => damaged_holds.push((key, report.missing_source_count == 0)),
-            }
-        }
+        let mut damaged_holds: Vec<_> =
+            checks.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        damaged_holds.retain(|(_, health)| *health != StripeHealth::Intact);
         if !damaged_holds.is_empty() {
             // An image can have been deleted meanwhile.
             let holds = audit_references(self.reader.cluster).await?.holds;
             damaged_holds.retain(|(key, _)| holds.contains_key(key));
         }
-        for ((stripe, image), is_readable) in damaged_holds {
-            let mut totals = self.totals.borrow_mut();
-            totals.degraded_stripe_count += u64::from(is_readable);
-            if !is_readable {
-                totals.has_unreadable_image = true;
+        for ((stripe, image), health) in damaged_holds {
+            if health == StripeHealth::Degraded {
+                self.data.degraded_stripes.borrow_mut().insert(stripe);
+            } else {
+                self.totals.borrow_mut().unreadable_images.insert(image);
                 print_line!("unreadable: stripe {stripe} of image {image}");
             }
         }
         Ok(())
+    }
+
+    /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
+    async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
+        let (cluster, request) = (self.reader.cluster, FindLazyDirectory { directory });
+        if self.totals.borrow().unreadable_images.is_empty()
+            || !cluster.get_map().is_version_active(3)
+        {
+            return Ok(());
+        }
+        let lazy = call_leader(cluster, directory.get_shard(), &request).await?.value;
+        let lazy = lazy.filter(|lazy| self.totals.borrow().unreadable_images.contains(&lazy.image));
+        let mut pending =
+            Vec::from_iter(lazy.map(|lazy| (path.to_owned(), lazy.image, lazy.range)));
+        while let Some((path, image, range)) = pending.pop() {
+            let Ok(entries) = self.image_reader.read_entries(image, range.clone()).await else {
+                self.report_unreadable_directory(&path)?;
+                continue;
+            };
+            for entry in entries {
+                let path = format!("{path}/{}", entry.name.as_bytes().escape_ascii());
+                let mut damage = FileDamage::new();
+                self.check_extents(None, &entry.inode.extents, &mut damage).await?;
+                self.report_damage(&path, entry.inode.size, &damage)?;
+                match entry.target {
+                    ImageTarget::Directory(child) if child.range.end <= range.start => {
+                        pending.push((path, image, child.range))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn report_unreadable_directory(&self, path: &str) -> Result<()> {
+        self.totals.borrow_mut().unreadable_file_count += 1;
+        self.print_finding(format!("unreadable: directory \"{path}\", whose image is damaged"))
+    }
+
+    fn report_damage(&self, path: &str, size: u64, damage: &FileDamage) -> Result<()> {
+        let unreadable_parts = damage.range(StripeHealth::Unavailable..);
+        self.totals.borrow_mut().unreadable_file_count +=
+            unreadable_parts.clone().take(1).count() as u64;
+        unreadable_parts.rev().try_for_each(|(health, length)| {
+            let label = if *health == StripeHealth::Lost { "lost" } else { "unavailable" };
+            self.print_finding(format!("{label}: {length} of {size} bytes of \"{path}\""))
+        })
+    }
+
+    fn print_finding(&self, finding: String) -> Result<()> {
+        self.progress.suspend(|| {
+            print_line!("{finding}");
+            Ok(())
+        })
     }
 
     async fn walk_tree(&self) -> Result<()> {
@@ -188,7 +237,7 @@ impl Pass<'_> {
     async fn check_directory(&self, directory: Directory) -> Result<Vec<Directory>> {
         let (path, inode) = &directory;
         if self.references.lazy_directories.contains(&inode.id) {
-            return Ok(Vec::new());
+            return self.check_lazy_tree(path, inode.id).await.map(|()| Vec::new());
         }
         let mut is_split = !inode.partitions.is_empty();
         let mut shards =
@@ -212,6 +261,12 @@ impl Pass<'_> {
                     continue;
                 }
                 Err(Error::Posix(Errno::NotFound | Errno::Stale)) => break,
+                Err(Error::Unavailable(_)) if inode.is_from_image => {
+                    self.should_check_data
+                        .then(|| self.report_unreadable_directory(path))
+                        .transpose()?;
+                    return Ok(subdirectories);
+                }
                 Err(error) => {
                     return Err(error).with_context(|| format!("cannot list \"{path}/\""));
                 }
@@ -268,60 +323,40 @@ impl Pass<'_> {
 
     async fn check_file(&self, path: &str, inode: &Inode) -> Result<()> {
         let mut damage = FileDamage::default();
-        let check_page =
-            async |extents: &[Extent]| self.check_extents(inode, extents, &mut damage).await;
+        let check_page = async |extents: &[Extent]| {
+            self.check_extents(Some(inode.id), extents, &mut damage).await
+        };
         match self.reader.visit_extents(inode, check_page).await {
             Err(Error::Posix(Errno::Stale)) => return Ok(()),
             result => result?,
         }
-        let mut totals = self.totals.borrow_mut();
-        totals.degraded_stripe_count += damage.degraded_stripe_count;
-        totals.unreadable_file_count += u64::from(damage.lost_bytes + damage.unavailable_bytes > 0);
-        for (label, length) in
-            [("lost", damage.lost_bytes), ("unavailable", damage.unavailable_bytes)]
-        {
-            if length > 0 {
-                self.progress.suspend(|| {
-                    print_line!("{label}: {length} of {} bytes of \"{path}\"", inode.size);
-                    anyhow::Ok(())
-                })?;
-            }
-        }
-        Ok(())
+        self.report_damage(path, inode.size, &damage)
     }
 
+    /// `inode` is `None` for a file in an image.
     async fn check_extents(
         &self,
-        inode: &Inode,
+        inode: Option<InodeId>,
         extents: &[Extent],
         damage: &mut FileDamage,
     ) -> Result<(), Error> {
-        let stripes = extents.iter().filter_map(|extent| match &extent.data {
-            ExtentData::Stripe { stripe, .. } => Some((extent, stripe)),
-            ExtentData::Inline(_) => None,
-        });
-        let stripes =
-            stripes.filter(|(_, stripe)| !self.intact_stripes.borrow().contains(&stripe.id));
-        let checks = stream::iter(stripes).map(async |(extent, stripe)| {
-            let report = self.reader.check_stripe(stripe).await?;
-            let is_intact = report.count_fragments(FragmentState::Ok) == report.fragments.len();
-            // The stripe can have become garbage since the extent map was read.
-            let is_damaged =
-                !is_intact && self.reader.is_stripe_referenced(inode.id, extent).await?;
-            Ok::<_, Error>((extent, is_damaged.then_some(report)))
+        let checks = stream::iter(extents).map(async |extent| {
+            let ExtentData::Stripe { stripe, length, .. } = &extent.data else { return Ok(None) };
+            let health = self.data.check_stripe(stripe, false).await?;
+            let is_damaged = match inode {
+                _ if health == StripeHealth::Intact => false,
+                // The stripe can have become garbage since the extent map was read.
+                Some(inode) => self.reader.is_stripe_referenced(inode, extent).await?,
+                None => true,
+            };
+            Ok::<_, Error>(is_damaged.then_some((stripe.id, health, *length)))
         });
         let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        while let Some((extent, report)) = checks.try_next().await? {
-            self.totals.borrow_mut().stripe_count += 1;
-            let Some(report) = report else { continue };
-            if report.missing_source_count == 0 {
-                damage.degraded_stripe_count += 1;
-            } else if report.missing_source_count
-                <= report.count_fragments(FragmentState::Unreachable)
-            {
-                damage.unavailable_bytes += extent.data.get_length();
-            } else {
-                damage.lost_bytes += extent.data.get_length();
+        while let Some(finding) = checks.try_next().await? {
+            let Some((stripe, health, length)) = finding else { continue };
+            *damage.entry(health).or_default() += u64::from(length);
+            if health == StripeHealth::Degraded {
+                self.data.degraded_stripes.borrow_mut().insert(stripe);
             }
         }
         Ok(())

@@ -5,6 +5,7 @@ pub mod certificate_index;
 mod certificate_renewal;
 pub mod certificates;
 mod clients;
+mod data_check;
 mod fsck;
 mod inspect;
 mod link_check;

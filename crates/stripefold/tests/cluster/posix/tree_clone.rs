@@ -2,7 +2,7 @@
 
 use super::support::*;
 use super::tree_import::{CREATE_SOURCE, DESCRIBE_DETAILS, DESCRIBE_TREE};
-use crate::harness::{TestCluster, run_command, run_failing_command};
+use crate::harness::{TestCluster, run_command};
 
 #[test]
 fn clone_equals_its_source_and_is_independent_of_it() {
@@ -76,7 +76,11 @@ fn fsck_checks_lazy_directories_without_materializing_them() {
     let report = run_command(&mut create_command());
     assert!(report.contains("Checked 2 directories, 6 files"), "{report}");
     (0..3).for_each(|index| cluster.kill_process(&format!("storage-{index}")));
-    assert!(run_failing_command(&mut create_command()).contains("damaged"));
+    let output = create_command().output().unwrap();
+    let [report, error] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(!output.status.success() && error.contains("damaged"), "{error}");
+    assert!(report.contains("\"/clone"), "{report}");
 }
 
 #[test]

@@ -32,4 +32,4 @@ pub use procedures::{Procedure, erase_metadata_disks};
 pub use recovery::Operator;
 pub use run::{Report, run_seed};
 pub use tree_model::{FileModel, TreeModel, locate_path, resolve_path};
-pub use workloads::{KernelNames, WorkloadKind, generate_content, read_snapshot};
+pub use workloads::{KernelJobs, KernelNames, WorkloadKind, generate_content, read_snapshot};

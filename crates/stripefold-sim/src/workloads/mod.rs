@@ -26,8 +26,8 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::{InodeId, Result};
 use stripefold_sim_platform::World;
 
-pub use self::kernel::KernelNames;
 use self::kernel::KernelWorkload;
+pub use self::kernel::{KernelJobs, KernelNames};
 pub use self::snapshots::read_snapshot;
 use crate::SimulatedMount;
 
@@ -99,7 +99,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
         WorkloadKind::KernelNames => KernelNames::new(root, mount, true).await?.into_workload(),
         WorkloadKind::KernelFiles => kernel::KernelFiles::new().into_workload(),
-        WorkloadKind::KernelJobs => kernel::KernelJobs::default().into_workload(),
+        WorkloadKind::KernelJobs => KernelJobs::default().into_workload(),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),
         WorkloadKind::Trees => Arc::new(trees::Trees::new(root, mount).await?),
         WorkloadKind::TreeRemoval => Arc::new(tree_removal::TreeRemoval::new(root)),

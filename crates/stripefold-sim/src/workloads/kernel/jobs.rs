@@ -10,10 +10,9 @@ use stripefold_protocol::{FileKind, Result};
 
 use super::KernelWorkload;
 use crate::kernel::{KernelFile, KernelInode, Path, Thread};
-use crate::plan::wait_for_burst;
 
-const ROOT_PATH: &str = "KernelJobs";
-const FILE_COUNT: usize = 4;
+/// Enough for the mount to get a write lease.
+const FILE_COUNT: usize = 6;
 const PRIVATE_MODE: u16 = 0o600;
 /// Other mounts leave a job alone for this long, so that it has unsaved changes when a fault starts.
 const PRIVATE_DURATION: Duration = Duration::from_millis(300);
@@ -45,8 +44,12 @@ async fn make_directory(
 }
 
 impl KernelJobs {
-    async fn run_job(&self, thread: &Thread) -> Result<()> {
-        let (world, root) = (&thread.kernel.world, thread.resolve_directory(ROOT_PATH).await?);
+    /// The path of the workload's root.
+    pub const PATH: &str = "KernelJobs";
+
+    /// `delay` runs between the changes and the publication.
+    pub async fn run_job(&self, thread: &Thread, delay: impl Future<Output = ()>) -> Result<()> {
+        let (world, root) = (&thread.kernel.world, thread.resolve_directory(Self::PATH).await?);
         let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
         let workspace = make_directory(thread, &root, &name).await?;
         let output_directory = make_directory(thread, &workspace, "output").await?;
@@ -56,7 +59,6 @@ impl KernelJobs {
         for path in [&log_path].into_iter().chain(&paths) {
             thread.close_file(append_line(thread, path).await?).await?;
         }
-        wait_for_burst(world, 1, Duration::ZERO).await;
         let mut job = Job { name, expected_modes: Vec::new(), change_time: world.now() };
         for path in &paths {
             let mode = world.generate_bool(0.5).then_some(PRIVATE_MODE);
@@ -69,6 +71,7 @@ impl KernelJobs {
             jobs.retain(|other| other.name != job.name);
             jobs.push(job.clone());
         }
+        delay.await;
         // A shell ignores the result of closing a redirection.
         drop(thread.close_file(append_line(thread, &log_path).await?).await);
         let [temporary_path, result_path] =
@@ -76,13 +79,22 @@ impl KernelJobs {
         thread.close_file(append_line(thread, &temporary_path).await?).await?;
         thread.rename_path(&temporary_path, &result_path, RenameMode::Replace).await
     }
+
+    pub async fn check_jobs(&self, thread: &Thread) -> Result<()> {
+        let jobs = self.jobs.lock().clone();
+        for job in jobs {
+            check_job(thread, job).await?;
+        }
+        Ok(())
+    }
 }
 
 async fn check_job(thread: &Thread, Job { name, expected_modes, .. }: Job) -> Result<()> {
     let result_path =
-        Path::new(&thread.resolve_directory(ROOT_PATH).await?, format!("{name}.result"));
+        Path::new(&thread.resolve_directory(KernelJobs::PATH).await?, format!("{name}.result"));
     let is_published = thread.stat_path(&result_path).await?.1.is_some();
-    let directory = thread.resolve_directory(&format!("{ROOT_PATH}/{name}/output")).await?;
+    let directory =
+        thread.resolve_directory(&format!("{}/{name}/output", KernelJobs::PATH)).await?;
     let listed_names = thread.list_directory(&directory).await?;
     for (index, expected_mode) in expected_modes.into_iter().enumerate() {
         let path = Path::new(&directory, index);
@@ -102,16 +114,12 @@ impl KernelWorkload for KernelJobs {
         let (world, mut jobs) = (&thread.kernel.world, self.jobs.lock().clone());
         jobs.retain(|job| world.now() > job.change_time + PRIVATE_DURATION);
         if jobs.is_empty() || world.generate_bool(0.4) {
-            return self.run_job(thread).await;
+            return self.run_job(thread, async {}).await;
         }
         check_job(thread, world.choose_item(&jobs[jobs.len().saturating_sub(8)..]).clone()).await
     }
 
     async fn verify_state(&self, thread: &Thread) -> Result<()> {
-        let jobs = self.jobs.lock().clone();
-        for job in jobs {
-            check_job(thread, job).await?;
-        }
-        Ok(())
+        self.check_jobs(thread).await
     }
 }

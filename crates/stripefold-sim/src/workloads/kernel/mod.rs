@@ -12,7 +12,7 @@ use stripefold_protocol::Result;
 use tokio::sync::RwLock;
 
 pub(super) use self::files::KernelFiles;
-pub(super) use self::jobs::KernelJobs;
+pub use self::jobs::KernelJobs;
 pub use self::names::KernelNames;
 use super::Workload;
 use crate::SimulatedMount;

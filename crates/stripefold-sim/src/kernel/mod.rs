@@ -84,6 +84,7 @@ struct Caches {
 pub struct Kernel {
     pub world: World,
     pub options: KernelOptions,
+    pub client: Client,
     pub root: Arc<KernelInode>,
     /// That of the mount's process, which shares the kernel's clock.
     runtime: Runtime,
@@ -103,6 +104,7 @@ impl Kernel {
         let kernel = Arc::new(Self {
             world: world.clone(),
             options,
+            client: client.clone(),
             root: root.clone(),
             runtime: client.get_runtime().clone(),
             connection: Connection::new(world, client.get_runtime()),

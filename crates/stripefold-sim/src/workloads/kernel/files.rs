@@ -49,6 +49,8 @@ struct Writer {
     file: Arc<KernelFile>,
     /// A change of the size reserves everything beyond the smaller size.
     reserved_ranges: Mutex<Vec<Range<usize>>>,
+    /// Wrong results. A fault can lose unsaved writes, but then some call has to fail.
+    mismatches: Mutex<Vec<String>>,
 }
 
 impl Writer {
@@ -159,13 +161,11 @@ impl Writer {
         else {
             return Ok(());
         };
-        // A fault can lose unsaved writes, which `fsync` then has to report.
-        thread.sync_file(file).await?;
-        let (actual, expected) = (actual.get(index), expected[index]);
-        panic!(
-            "[wrong data] {access:?} of {range:?} in {name:?} found {actual:?} instead of {expected} at {}",
-            offset + index
-        )
+        let (actual, expected, offset) = (actual.get(index), expected[index], offset + index);
+        let text =
+            format!("{access:?} in {name:?} found {actual:?} instead of {expected} at {offset}");
+        self.mismatches.lock().push(text);
+        Ok(())
     }
 }
 
@@ -180,10 +180,13 @@ impl KernelFiles {
         let path = Path::new(&root, index);
         let file = thread.open_file(&path, libc::O_RDWR | libc::O_CREAT).await?;
         thread.map_file(&file).await;
-        let writer = Writer { path, content, file, reserved_ranges: Mutex::default() };
+        let (reserved_ranges, mismatches) = Default::default();
+        let writer = Writer { path, content, file, reserved_ranges, mismatches };
         let threads = (0..THREAD_COUNT).map(|_| writer.run_accesses(Thread::new(&thread.kernel)));
         let result: Result<()> = join_all(threads).await.into_iter().collect();
         result.and(thread.close_file(writer.file).await)?;
+        let mismatches = writer.mismatches.into_inner();
+        assert!(mismatches.is_empty(), "[wrong data] {}", mismatches.join("; "));
         writer.content.lock().acknowledge_write(world.now());
         self.pool.release_object(index);
         Ok(())

@@ -134,7 +134,7 @@ impl KernelNames {
         let operation = self.world.generate_in_range(0..5);
         let mut other_target =
             other_slot.target.try_lock().ok().filter(|_| target.is_some() && operation >= 2);
-        let mut mode_change = None;
+        let (replay_count, mut mode_change) = (thread.kernel.client.count_replays(), None);
         let mut result = match (*target, &mut other_target) {
             (None, _) => {
                 let kind = *self.world.choose_item(&[FileKind::Regular, FileKind::Directory]);
@@ -163,9 +163,13 @@ impl KernelNames {
                 thread.remove_name(path, kind).await
             }
         };
-        let span = start..self.world.now();
+        let mut span = start..self.world.now();
         if self.should_sync && result.is_ok() {
             result = thread.sync_directory(&path.0).await;
+            // Other mounts miss the changes of a silent mount until it has replayed them.
+            if thread.kernel.client.count_replays() > replay_count {
+                span.end = self.world.now();
+            }
         }
         if let Some((inode, mode)) = mode_change {
             self.modes.lock().record_write(inode, span.clone(), result.is_ok().then_some(mode));

@@ -61,7 +61,8 @@ pub(crate) async fn wait_for_burst(world: &World, burst_count: u32, max_delay: D
 }
 
 /// A seed enables a random subset of the features, because a feature can mask the bugs of others.
-fn choose_subset<T: Clone>(world: &World, variants: &[T], probability: f64) -> Vec<T> {
+fn choose_subset<T: ValueEnum>(world: &World, probability: f64) -> Vec<T> {
+    let variants = T::value_variants();
     let required_index = world.generate_in_range(0..variants.len());
     let is_chosen = |index| world.generate_bool(probability) || index == required_index;
     (0..variants.len()).filter(|index| is_chosen(*index)).map(|i| variants[i].clone()).collect()
@@ -113,10 +114,7 @@ impl Plan {
             ..Settings::default()
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
-        let mut kinds = WorkloadKind::value_variants().to_vec();
-        kinds.retain(|kind| *kind != WorkloadKind::KernelJobs);
-        let workloads = choose_subset(world, &kinds, 0.2);
-        let faults = choose_subset(world, FaultKind::value_variants(), 0.25);
+        let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
         let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();
         let procedure = Some(*world.choose_item(Procedure::value_variants()))
             .filter(|_| world.generate_bool(0.125) && !is_restricted);

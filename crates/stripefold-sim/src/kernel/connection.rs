@@ -136,7 +136,7 @@ impl Connection {
         let connection = self.clone();
         self.runtime.spawn(async move {
             connection.world.sleep(delay).await;
-            connection.run_handler(&message, request_id, thread_id);
+            connection.run_handler(&message, request_id, thread_id).await;
         });
         (request_id, async { receiver.await.unwrap_or(Err(Errno::Io.into())) })
     }
@@ -152,7 +152,7 @@ impl Connection {
         }
     }
 
-    fn run_handler(self: Arc<Self>, message: &Message, request_id: u64, thread_id: ThreadId) {
+    async fn run_handler(&self, message: &Message, request_id: u64, thread_id: ThreadId) {
         let Message { opcode, node, words, .. } = message;
         tracing::debug!(request_id, thread_id, "{opcode:?} {:x} {words:x?}", node.0);
         self.write_request(message, request_id, thread_id);
@@ -165,11 +165,12 @@ impl Connection {
         while self.deliver_reply().expect(failure) != BARRIER_REQUEST_ID {}
         self.state.lock().queued_ids.remove(&request_id);
         let Some(mut task) = self.state.lock().handler_task.take() else { return };
-        self.runtime.clone().poll_then_spawn(std::future::poll_fn(move |context| {
+        std::future::poll_fn(|context| {
             let poll = task.as_mut().poll(context);
             while self.has_reply() && self.deliver_reply().is_some() {}
             poll
-        }));
+        })
+        .await;
     }
 
     fn write_request(&self, message: &Message, request_id: u64, thread_id: ThreadId) {

@@ -9,6 +9,7 @@ use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     CaptureRoot, EndCapture, MAX_BATCH_LENGTH, MAX_FREEZE_DURATION, ReadCapture,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId};
 
 use crate::CaptureContext;
@@ -20,8 +21,8 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 const OPTIMISTIC_ROUND_COUNT: usize = 2;
 /// Writers can keep adding subtrees in other shards, so that the tree is never completely read.
 const MAX_UNFROZEN_ROUND_COUNT: usize = 32;
-const MIN_FREEZE_DURATION: Duration = Duration::from_millis(250);
-const MAX_ROUND_DELAY: Duration = Duration::from_millis(20);
+const MIN_FREEZE_DURATION: Tunable = Tunable::from_millis(250);
+const MAX_ROUND_DELAY: Tunable = Tunable::from_millis(20);
 
 /// Freezes of doubling length, each followed by as much time for the writers.
 struct FreezeSchedule {
@@ -32,7 +33,8 @@ struct FreezeSchedule {
 impl FreezeSchedule {
     fn update_end(&mut self, now: Instant) {
         if now >= self.end + self.duration {
-            self.duration = (self.duration * 2).clamp(MIN_FREEZE_DURATION, MAX_FREEZE_DURATION);
+            self.duration =
+                (self.duration * 2).clamp(MIN_FREEZE_DURATION.get_value(), MAX_FREEZE_DURATION);
             self.end = now + self.duration;
         }
     }
@@ -112,7 +114,9 @@ impl<C: CaptureContext> Capture<'_, '_, C> {
             complete_round_count += usize::from(is_complete);
             if complete_round_count > OPTIMISTIC_ROUND_COUNT || round >= MAX_UNFROZEN_ROUND_COUNT {
                 if is_complete && !is_current {
-                    runtime.sleep(backoff.take_delay(runtime).min(MAX_ROUND_DELAY)).await;
+                    runtime
+                        .sleep(backoff.take_delay(runtime).min(MAX_ROUND_DELAY.get_value()))
+                        .await;
                 }
                 freeze.update_end(runtime.now());
             }

@@ -2,18 +2,18 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_protocol::storage::ReadFragment;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, NodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
 const MAX_CONCURRENT_STRIPE_COUNT: usize = 32;
-const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const FRAGMENT_TIMEOUT: Tunable = Tunable::from_secs(10);
+const RETRY_DELAY: Tunable = Tunable::from_millis(100);
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// Ordered from best to worst.
@@ -117,10 +117,13 @@ impl<'a> StripeChecker<'a> {
                 break;
             }
             let rpc = self.cluster.get_rpc();
-            match rpc.call_with_payload(address, request, Vec::new(), FRAGMENT_TIMEOUT).await {
+            match rpc
+                .call_with_payload(address, request, Vec::new(), FRAGMENT_TIMEOUT.get_value())
+                .await
+            {
                 Err(Error::Timeout) => break,
                 Err(error) if error.is_transient() => {
-                    self.cluster.get_runtime().sleep(RETRY_DELAY).await
+                    self.cluster.get_runtime().sleep(RETRY_DELAY.get_value()).await
                 }
                 result => {
                     let (stripe, blocks) = (&request.stripe, 0..request.block_count);

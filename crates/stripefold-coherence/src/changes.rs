@@ -1,10 +1,9 @@
 //! Changes that this mount makes, during which the kernel holds the locks of their directories.
 
-use std::time::Duration;
-
 use stripefold_client::Validity;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::directory::{Expiry, HazardKind, LeasedName};
@@ -12,7 +11,7 @@ use crate::state::State;
 use crate::{Coherence, KernelId, Location, Request, ThreadId};
 
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
-pub const UNCACHED_DURATION: Duration = Duration::from_secs(1);
+pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Change {
@@ -177,7 +176,7 @@ impl State {
                 self.add_hazard(Location::clone(target), HazardKind::Unleased(entry.inode), expiry);
                 if validity.get_timeout(now).is_zero() {
                     self.ensure_directory(source.0).uncached_until =
-                        self.kernel.read_clock() + UNCACHED_DURATION;
+                        self.kernel.read_clock() + UNCACHED_DURATION.get_value();
                 }
             }
         }

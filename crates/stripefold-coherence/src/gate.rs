@@ -4,10 +4,9 @@
 //! the purge, and nothing in the request tells it from that of a path walk. `ESTALE` is right for both:
 //! the kernel releases the lock and repeats the system call.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use stripefold_client::LookupReply;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 
 use crate::changes::UNCACHED_DURATION;
@@ -15,12 +14,12 @@ use crate::directory::{Gate, HazardKind, Sequence};
 use crate::state::State;
 use crate::{Coherence, KernelId, Request, SystemCall, ThreadId};
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_micros(500);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_POLL_INTERVAL: Tunable = Tunable::from_micros(500);
+const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(50);
 /// A purge that takes longer than this to get the lock is assumed to wait for a GETATTR.
-const DEADLOCK_TIMEOUT: Duration = Duration::from_millis(3);
+const DEADLOCK_TIMEOUT: Tunable = Tunable::from_millis(3);
 /// A repetition can queue for the directory lock for long. It can also end without a request.
-const MAX_REPETITION_DURATION: Duration = Duration::from_secs(30);
+const MAX_REPETITION_DURATION: Tunable = Tunable::from_secs(30);
 
 impl Coherence {
     /// Call it before answering a GETATTR. Returns when a path walk may use the names in `id`.
@@ -70,15 +69,17 @@ impl Coherence {
                 }
                 Gate::WaitForChange => {}
                 // The thread of the change usually confirms it first.
-                Gate::WaitForPurge { .. } if has_only_replaced && age < MIN_POLL_INTERVAL => {}
+                Gate::WaitForPurge { .. }
+                    if has_only_replaced && age < MIN_POLL_INTERVAL.get_value() => {}
                 Gate::WaitForPurge { can_hold_lock } => {
                     self.start_purge(id);
-                    if can_hold_lock && (has_deadlocked || age >= DEADLOCK_TIMEOUT) {
+                    if can_hold_lock && (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value()) {
                         self.release_lock(request.thread, id, age >= stall_timeout)?;
                     }
                 }
             }
-            let interval = (age / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+            let interval =
+                (age / 4).clamp(MIN_POLL_INTERVAL.get_value(), MAX_POLL_INTERVAL.get_value());
             drop(runtime.run_with_timeout(interval, progress).await);
         }
     }
@@ -199,7 +200,7 @@ impl State {
         self.revoke_directory(id);
         let now = self.kernel.read_clock();
         let directory = self.ensure_directory(id);
-        directory.uncached_until = now + UNCACHED_DURATION;
-        directory.repeating_threads.insert(thread, now + MAX_REPETITION_DURATION);
+        directory.uncached_until = now + UNCACHED_DURATION.get_value();
+        directory.repeating_threads.insert(thread, now + MAX_REPETITION_DURATION.get_value());
     }
 }

@@ -3,16 +3,15 @@
 //! The kernel resolves the source and then the target. If it finds one inode under both, it takes
 //! them for hard links, and reports success without a RENAME. See journal/moved-sources.md.
 
-use std::time::Duration;
-
 use stripefold_client::{EntryReply, LookupReply};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, FileKind, InodeId, Result};
 
 use crate::directory::{Directory, Sequence};
 use crate::state::State;
 use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 
 #[derive(Clone)]
 struct ResolvedName {
@@ -113,7 +112,7 @@ impl Coherence {
                 return Ok(reply);
             }
             // The revocation of the source has not arrived, or the names were exchanged again.
-            runtime.sleep(POLL_INTERVAL).await;
+            runtime.sleep(POLL_INTERVAL.get_value()).await;
         }
     }
 }

@@ -362,7 +362,7 @@ impl State {
                 || !thread.reply.is_empty()
                 || (thread.repeated_call.is_some() && thread.is_observable)
         });
-        if self.period_ends.back().is_some_and(|end| now - *end > 2 * SWEEP_INTERVAL) {
+        if self.period_ends.back().is_some_and(|end| now - *end > 2 * SWEEP_INTERVAL.get_value()) {
             self.min_timely_period = self.period + 2;
         }
         self.period_ends.push_back(now);

@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::Request;
 use futures::future::{Either, select};
@@ -10,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::RootAccess;
 use stripefold_coherence::{Change, ChangeOutcome, KernelId};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -19,7 +19,7 @@ use crate::response::{ErrorReply, Response};
 use crate::slow_operations::Opcode;
 
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
-const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -252,7 +252,7 @@ impl Call {
     async fn wait_for_fatal_signal(&self) {
         self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
         loop {
-            self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL).await;
+            self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL.get_value()).await;
             if self.adapter.processes.has_fatal_signal(self.caller.thread_id) {
                 return;
             }

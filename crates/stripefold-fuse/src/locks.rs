@@ -1,11 +1,11 @@
 //! File locks.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use stripefold_client::{FileHandle, KernelFiles};
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{FileLock, LockMode};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
@@ -15,8 +15,8 @@ use crate::filesystem::MAX_BACKGROUND_REQUESTS;
 use crate::slow_operations::Opcode;
 
 /// How long an interrupted wait tries to take a lock that no owner holds.
-const INTERRUPTED_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+const INTERRUPTED_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
+const RELEASE_CHECK_INTERVAL: Tunable = Tunable::from_millis(1);
 
 impl Adapter {
     pub async fn set_lock(
@@ -51,7 +51,12 @@ impl Adapter {
         }
         // As on a local file system, a signal does not interrupt an uncontended lock.
         let attempt = self.client.set_lock(handle, lock);
-        match self.client.get_runtime().run_with_timeout(INTERRUPTED_LOCK_TIMEOUT, attempt).await {
+        match self
+            .client
+            .get_runtime()
+            .run_with_timeout(INTERRUPTED_LOCK_TIMEOUT.get_value(), attempt)
+            .await
+        {
             Ok(Err(Error::Posix(Errno::WouldBlock))) | Err(_) => Err(Errno::Interrupted.into()),
             Ok(result) => result,
         }
@@ -65,7 +70,7 @@ impl Adapter {
             .pending_requests
             .list_requests(|request| matches!(request, (Opcode::Read, id) if id == inode));
         while reads.iter().any(|id| self.pending_requests.is_pending(*id)) {
-            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL).await;
+            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL.get_value()).await;
         }
         self.wait_for_queued_requests().await;
     }
@@ -82,7 +87,7 @@ impl Adapter {
             if !is_delayed {
                 return;
             }
-            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL).await;
+            self.client.get_runtime().sleep(RELEASE_CHECK_INTERVAL.get_value()).await;
         }
     }
 }

@@ -3,22 +3,21 @@
 //! The kernel ignores a GETATTR reply that a write or a notification has overtaken, and checks against
 //! its old attributes. So the check gets `ESTALE`, and the file's writes wait while the kernel repeats it.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use stripefold_client::{AttributeReply, get_permissions};
 use stripefold_coherence::ThreadId;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::procfs::STAT_CALLS;
 
 /// Limits the wait for the repeated GETATTR, whose thread can have been killed.
-const REPETITION_TIMEOUT: Duration = Duration::from_secs(5);
+const REPETITION_TIMEOUT: Tunable = Tunable::from_secs(5);
 /// The time that the thread gets to apply the reply. Only a successful `open` confirms that.
-const APPLICATION_TIMEOUT: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const APPLICATION_TIMEOUT: Tunable = Tunable::from_millis(100);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 
 struct RepeatedCheck {
     inode: InodeId,
@@ -32,7 +31,7 @@ pub struct RepeatedChecks(Mutex<Vec<RepeatedCheck>>);
 
 impl RepeatedChecks {
     fn begin_check(&self, inode: InodeId, thread: ThreadId, now: Instant) {
-        let (mut checks, deadline) = (self.0.lock(), now + REPETITION_TIMEOUT);
+        let (mut checks, deadline) = (self.0.lock(), now + REPETITION_TIMEOUT.get_value());
         checks.retain(|check| now < check.deadline);
         checks.push(RepeatedCheck { inode, thread, is_answered: false, deadline });
     }
@@ -43,7 +42,9 @@ impl RepeatedChecks {
         let check = (checks.iter_mut())
             .find(|check| (check.inode, check.thread, check.is_answered) == (inode, thread, false));
         check
-            .map(|check| (check.is_answered, check.deadline) = (true, now + APPLICATION_TIMEOUT))
+            .map(|check| {
+                (check.is_answered, check.deadline) = (true, now + APPLICATION_TIMEOUT.get_value())
+            })
             .is_some()
     }
 
@@ -60,7 +61,7 @@ impl Adapter {
         let is_running =
             |check: &RepeatedCheck| check.inode == inode && runtime.now() < check.deadline;
         while self.repeated_checks.0.lock().iter().any(is_running) {
-            runtime.sleep(POLL_INTERVAL).await;
+            runtime.sleep(POLL_INTERVAL.get_value()).await;
         }
     }
 

@@ -6,10 +6,11 @@ use libc::c_long;
 use stripefold_coherence::{SystemCall, ThreadId, Threads};
 use stripefold_platform::Runtime;
 use stripefold_protocol::UserCredentials;
+use stripefold_protocol::timing::Tunable;
 
 use crate::kernel::Host;
 
-const SYSTEM_CALL_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
+const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
@@ -117,7 +118,7 @@ impl ProcessTable {
                 return Registers::parse(&line);
             }
             // The thread has sent its request, but is not blocked yet.
-            runtime.sleep(SYSTEM_CALL_POLL_INTERVAL).await;
+            runtime.sleep(SYSTEM_CALL_POLL_INTERVAL.get_value()).await;
         }
     }
 

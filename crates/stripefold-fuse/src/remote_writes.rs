@@ -1,15 +1,15 @@
 //! Brings the commits of other mounts into the kernel's pages and size of an open file.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::StreamExt;
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Result};
 
 use crate::adapter::Adapter;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
 
 impl Adapter {
@@ -26,11 +26,13 @@ impl Adapter {
         let (adapter, runtime) = (Arc::downgrade(self), self.client.get_runtime().clone());
         self.client.get_runtime().spawn(async move {
             loop {
-                runtime.sleep(POLL_INTERVAL).await;
+                runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
-                futures::stream::iter(adapter.client.list_files_with_readers(POLL_INTERVAL))
-                    .for_each_concurrent(MAX_CONCURRENT_POLLS, |inode| adapter.poll_file(inode))
-                    .await;
+                futures::stream::iter(
+                    adapter.client.list_files_with_readers(POLL_INTERVAL.get_value()),
+                )
+                .for_each_concurrent(MAX_CONCURRENT_POLLS, |inode| adapter.poll_file(inode))
+                .await;
             }
         });
     }

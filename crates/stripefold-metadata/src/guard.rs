@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{LeaseKey, Lookup};
-use stripefold_protocol::timing::{MAX_SCOPE_CHECK_AGE, MAX_USAGE_DELAY};
+use stripefold_protocol::timing::{MAX_SCOPE_CHECK_AGE, MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::MAX_NAME_DIRECTORY_COUNT;
 use stripefold_protocol::{
     CacheId, Errno, Error, FileKind, Inode, InodeId, Name, Permission, Request, Result, Scope,
@@ -22,7 +22,7 @@ use crate::scope_routes::read_named_inode;
 use crate::state::MAX_DIRECTORY_DEPTH;
 
 const MAX_DIRECTORY_COUNT: usize = 65_536;
-const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
+const SHARD_TIMEOUT: Tunable = Tunable::from_secs(2);
 
 pub struct Guard {
     shards: Weak<Shards>,
@@ -204,7 +204,7 @@ impl Guard {
 
     /// The client would take another shard's `NotLeader` for that of its own request.
     async fn call_shard<R: Request>(&self, shard: ShardId, request: &R) -> Result<R::Response> {
-        let deadline = self.cluster.get_runtime().now() + SHARD_TIMEOUT;
+        let deadline = self.cluster.get_runtime().now() + SHARD_TIMEOUT.get_value();
         self.cluster.call_leader(shard, request, deadline).await.map_err(|error| match error {
             Error::Posix(_) => error,
             _ => Error::Busy,

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_client::{ImageReader, PackStore};
 use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClusterConfig, Error, InodeId, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
@@ -23,7 +23,7 @@ use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::space::DiskSpaces;
 use crate::state::ShardState;
 
-const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
+const MONITOR_INTERVAL: Tunable = Tunable::from_secs(1);
 
 /// Serves requests until the process ends.
 pub struct MetadataNode {
@@ -201,7 +201,7 @@ impl Shards {
                 root_leader.map_or(0, |(_, leader)| leader.count_schedule_failures());
             metrics::gauge!("stripefold_metadata_failing_snapshot_schedules")
                 .set(failure_count as f64);
-            platform.runtime.sleep(MONITOR_INTERVAL).await;
+            platform.runtime.sleep(MONITOR_INTERVAL.get_value()).await;
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::Duration;
 
 use futures::future::join_all;
 use metrics::gauge;
@@ -14,6 +13,7 @@ use stripefold_client::MAX_RECLAMATION_WAIT;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
 use stripefold_protocol::space::compute_share;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
 };
@@ -23,17 +23,17 @@ use crate::node::Shards;
 use crate::requests::{GetMetadataSpace, MetadataSpace};
 use crate::state::needs_space;
 
-const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const ROUND_INTERVAL: Tunable = Tunable::from_secs(1);
 /// The pause before a round that a waiting change has requested, per metadata node.
-const ROUND_PAUSE_PER_NODE: Duration = Duration::from_millis(15);
-const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+const ROUND_PAUSE_PER_NODE: Tunable = Tunable::from_millis(15);
+const QUERY_TIMEOUT: Tunable = Tunable::from_millis(500);
 /// All nodes together admit this share of the available bytes per round.
 const BUDGET_DIVISOR: u64 = 8;
 /// An upper estimate of what a create stores, and of what an extent adds.
 const RECORD_BYTES: usize = 512;
 const EXTENT_BYTES: usize = 128;
 /// The time in which a deletion reaches the store and the store starts to return its space.
-const RECLAMATION_DELAY: Duration = Duration::from_secs(4);
+const RECLAMATION_DELAY: Tunable = Tunable::from_secs(4);
 
 pub struct DiskSpaces {
     runtime: Runtime,
@@ -160,7 +160,7 @@ impl DiskSpaces {
         while self.budget_bytes.load(Ordering::Relaxed) <= 0 {
             let (round_finished, now) = (self.round_finished.notified(), self.runtime.now());
             let (start_time, limits) = (*start_time.get_or_insert(now), *self.limits.read());
-            let is_overdue = now - start_time >= MAX_RECLAMATION_WAIT;
+            let is_overdue = now - start_time >= MAX_RECLAMATION_WAIT.get_value();
             // An earlier round can have missed a deletion that preceded this change.
             if limits.available_bytes == 0
                 && limits.start_time >= start_time
@@ -169,7 +169,7 @@ impl DiskSpaces {
                 return Err(Errno::NoSpace.into());
             }
             self.round_requested.notify_one();
-            self.runtime.run_with_timeout(MAX_RECLAMATION_WAIT, round_finished).await?;
+            self.runtime.run_with_timeout(MAX_RECLAMATION_WAIT.get_value(), round_finished).await?;
         }
         Ok(())
     }
@@ -179,7 +179,7 @@ impl DiskSpaces {
         // The space falls for a moment while the store flushes or compacts.
         let is_changing = is_deleting || current.available_bytes > 0;
         limits.reclamation_end = match is_changing {
-            true => self.runtime.now() + RECLAMATION_DELAY,
+            true => self.runtime.now() + RECLAMATION_DELAY.get_value(),
             false => current.reclamation_end,
         };
         *current = limits;
@@ -220,8 +220,9 @@ impl Shards {
         let deletion_time = *self.disks.last_deletion_time.lock();
         let is_deleting =
             leaders.iter().any(|(_, leader)| leader.read(|reader| reader.has_garbage()))
-                || deletion_time
-                    .is_some_and(|time| self.disks.runtime.now() - time < 2 * ROUND_INTERVAL);
+                || deletion_time.is_some_and(|time| {
+                    self.disks.runtime.now() - time < 2 * ROUND_INTERVAL.get_value()
+                });
         let wall_time = self.disks.runtime.read_wall_clock();
         Ok(MetadataSpace { host, shard_count: groups.len() as u64, is_deleting, wall_time })
     }
@@ -229,9 +230,9 @@ impl Shards {
     pub async fn monitor_space(self: Arc<Self>) {
         let runtime = &self.disks.runtime;
         loop {
-            let round_end = runtime.now() + ROUND_INTERVAL;
+            let round_end = runtime.now() + ROUND_INTERVAL.get_value();
             let node_count = self.run_space_round().await;
-            runtime.sleep(ROUND_PAUSE_PER_NODE * node_count.unwrap_or(4) as u32).await;
+            runtime.sleep(ROUND_PAUSE_PER_NODE.get_value() * node_count.unwrap_or(4) as u32).await;
             if node_count.is_some() {
                 drop(runtime.run_until(round_end, self.disks.round_requested.notified()).await);
             }
@@ -240,7 +241,7 @@ impl Shards {
 
     async fn query_peer(&self, node: NodeId) -> Result<MetadataSpace> {
         let (cluster, request_time) = (self.member.get_cluster(), self.disks.runtime.now());
-        let report = cluster.call_node(node, &GetMetadataSpace, QUERY_TIMEOUT).await?;
+        let report = cluster.call_node(node, &GetMetadataSpace, QUERY_TIMEOUT.get_value()).await?;
         self.clock.record_sample(node, report.wall_time, request_time);
         Ok(report)
     }

@@ -1,12 +1,12 @@
 //! Confirms that stripes and images are garbage from the stores of a majority of a shard's replicas (I10).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{StripeState, Versioned};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     Error, NodeId, Request, Result, Role, ShardId, StripeId, define_request,
 };
@@ -16,7 +16,7 @@ use stripefold_rpc::ClusterClient;
 use crate::node::Shards;
 use crate::state::{ImageResource, Reader, RecordStore, ShardState};
 
-const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(4);
+const FOLLOWER_TIMEOUT: Tunable = Tunable::from_secs(4);
 
 /// To any replica. Returns the states in its own store, once it has applied `min_index`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +59,9 @@ pub async fn read_states<T: Send + 'static, S: Send + 'static>(
 ) -> Result<Vec<S>> {
     let group = shards.member.get_shard(shard)?;
     let runtime = shards.member.get_cluster().get_runtime();
-    runtime.run_with_timeout(FOLLOWER_TIMEOUT, group.wait_until_applied(min_index)).await??;
+    runtime
+        .run_with_timeout(FOLLOWER_TIMEOUT.get_value(), group.wait_until_applied(min_index))
+        .await??;
     // Garbage stays garbage, so entries may be applied between two reads.
     let read_item = move |item| {
         group.read(|state, store, index| {
@@ -146,5 +148,5 @@ async fn call_follower<R: Request>(
     request: &R,
 ) -> Result<R::Response> {
     let address = cluster.get_map().nodes.get(&follower).ok_or(Error::WrongNode)?.address.clone();
-    cluster.get_rpc().call(&address, request, FOLLOWER_TIMEOUT).await
+    cluster.get_rpc().call(&address, request, FOLLOWER_TIMEOUT.get_value()).await
 }

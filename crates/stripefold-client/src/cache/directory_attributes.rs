@@ -1,18 +1,17 @@
 //! The times and link count of a directory, which the `Contents` leases of its partitions cover.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey, PartitionAttributes};
-use stripefold_protocol::timing::CLIENT_HOT_PERIOD;
+use stripefold_protocol::timing::{CLIENT_HOT_PERIOD, Tunable};
 use stripefold_protocol::{Inode, InodeId, Timestamp};
 
 use super::{CacheRequest, ShardCache};
 use crate::{AttributeReply, Validity};
 
 /// From this age on, a use of the directory repeats that request in the background.
-const HOT_REFRESH_AGE: Duration = Duration::from_millis(250);
+const HOT_REFRESH_AGE: Tunable = Tunable::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct DirectoryState {
@@ -115,7 +114,8 @@ impl ShardCache {
         }
         let state = &mut self.scopes.get_mut(&LeaseKey::Attributes(id))?.directory;
         let age = Some(self.now - state.hot_time?).filter(|age| *age < CLIENT_HOT_PERIOD)?;
-        if age >= HOT_REFRESH_AGE && !std::mem::replace(&mut state.is_refreshing, true) {
+        if age >= HOT_REFRESH_AGE.get_value() && !std::mem::replace(&mut state.is_refreshing, true)
+        {
             self.requests.push(CacheRequest::RefreshDirectory(id));
         }
         Some(inode)
@@ -126,7 +126,7 @@ impl ShardCache {
         let now = self.now;
         let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
         if now >= state.next_refresh_time {
-            state.next_refresh_time = now + HOT_REFRESH_AGE;
+            state.next_refresh_time = now + HOT_REFRESH_AGE.get_value();
             self.requests.push(CacheRequest::RefreshDirectory(id));
         }
     }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     ApplyLog, LeaseKey, LoggedChange, LoggedOperation, MAX_LOG_LENGTH, Preconditions, SessionHandle,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{FileKind, InodeId, SessionId, ShardId, Timestamp};
 use tokio::sync::Notify;
 
@@ -15,9 +15,9 @@ use super::overlay::Overlay;
 use super::{CacheRequest, ShardCache};
 
 /// How long a create waits for a mutation that carries it, which is usually the file's first commit.
-pub(crate) const DEFERRAL_PERIOD: Duration = Duration::from_millis(50);
+pub(crate) const DEFERRAL_PERIOD: Tunable = Tunable::from_millis(50);
 /// A mutation's reply can wait for a dead lease holder, so its operations are then sent again alone.
-const RESEND_DELAY: Duration = Duration::from_millis(200);
+const RESEND_DELAY: Tunable = Tunable::from_millis(200);
 /// This many operations are sent without waiting for the previous batch.
 const PIPELINED_BATCH_LENGTH: u64 = MAX_LOG_LENGTH as u64 / 4;
 
@@ -203,13 +203,14 @@ impl ShardCache {
     pub(super) fn send_due_operations(&mut self) {
         let log = &mut self.log;
         let Some(first) = log.entries.front() else { return };
-        if log.batch_count == 0 && self.now - first.append_time.max(log.resend_time) >= RESEND_DELAY
+        if log.batch_count == 0
+            && self.now - first.append_time.max(log.resend_time) >= RESEND_DELAY.get_value()
         {
             log.sent_end = log.start;
         }
         let Some(unsent) = log.entries.get((log.sent_end - log.start) as usize) else { return };
-        let is_due =
-            log.ordered_end > log.sent_end || self.now - unsent.append_time >= DEFERRAL_PERIOD;
+        let is_due = log.ordered_end > log.sent_end
+            || self.now - unsent.append_time >= DEFERRAL_PERIOD.get_value();
         if is_due && log.batch_count == 0 || log.get_end() - log.sent_end >= PIPELINED_BATCH_LENGTH
         {
             self.send_batch();

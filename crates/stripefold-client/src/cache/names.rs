@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, hash_map};
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Entry, InodeId, Name, ShardId};
 
 use super::{CacheRequest, Charge, ShardCache};
@@ -17,7 +17,7 @@ pub(crate) const MAX_LISTING_LENGTH: u64 = 4096;
 /// A listing costs about as much as one lookup per this many entries.
 const ENTRIES_PER_MISS: u64 = 16;
 /// A directory that was unchanged for this long may have left its shard's memory.
-const OLD_DIRECTORY_AGE: Duration = Duration::from_secs(60);
+const OLD_DIRECTORY_AGE: Tunable = Tunable::from_secs(60);
 /// The misses in such a directory that fetch no listing, unless it is very short.
 const OLD_DIRECTORY_MISS_COUNT: u64 = 2;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
@@ -242,7 +242,9 @@ impl ShardCache {
                 count => count,
             };
         // A single lookup must not read a whole directory from the disk (journal/key-value-store.md).
-        let is_old = scope.grant.is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE);
+        let is_old = scope
+            .grant
+            .is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE.get_value());
         let old_miss_count = if is_old { OLD_DIRECTORY_MISS_COUNT } else { 0 };
         let required_miss_count =
             required_miss_count.max(old_miss_count.min(granted_count / ENTRIES_PER_MISS));

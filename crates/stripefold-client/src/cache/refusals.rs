@@ -1,14 +1,13 @@
 //! Backoff from leases that a shard has refused.
 
-use std::time::Duration;
-
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::timing::Tunable;
 
-const MIN_DELAY: Duration = Duration::from_millis(200);
-const MAX_DELAY: Duration = Duration::from_secs(8);
+const MIN_DELAY: Tunable = Tunable::from_millis(200);
+const MAX_DELAY: Tunable = Tunable::from_secs(8);
 const MAX_KEY_COUNT: usize = 65_536;
 
 struct Refusal {
@@ -31,7 +30,7 @@ impl Refusals {
             Some(refusal) if now < refusal.retry_time => return,
             Some(refusal) => refusal.backoff,
             None if refusals.len() >= MAX_KEY_COUNT => return,
-            None => Backoff::new(MIN_DELAY, MAX_DELAY),
+            None => Backoff::new(MIN_DELAY.get_value(), MAX_DELAY.get_value()),
         };
         refusals.insert(key, Refusal { retry_time: now + backoff.record_failure(), backoff });
     }
@@ -41,6 +40,6 @@ impl Refusals {
     }
 
     pub fn remove_expired(&self, now: Instant) {
-        self.0.write().retain(|_, refusal| now < refusal.retry_time + MAX_DELAY);
+        self.0.write().retain(|_, refusal| now < refusal.retry_time + MAX_DELAY.get_value());
     }
 }

@@ -1,19 +1,18 @@
 //! Eviction, and the release of unused leases.
 
-use std::time::Duration;
-
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{LeaseKey, MAX_LEASES_PER_SESSION};
+use stripefold_protocol::timing::Tunable;
 
 use super::{ShardCache, UNIT_BYTES};
 
 /// How long an unused lease and its items are kept.
-const LEASE_IDLE_TIMEOUT: Duration = Duration::from_secs(1800);
+const LEASE_IDLE_TIMEOUT: Tunable = Tunable::from_secs(1800);
 /// How long an unused scope without a lease keeps its hints.
-const UNLEASED_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const UNLEASED_IDLE_TIMEOUT: Tunable = Tunable::from_secs(30);
 /// A scope without a lease keeps this much while it is in use, since a rename uses the last known entry.
 const MAX_UNLEASED_BYTES: usize = 256 << 10;
-const UNLEASED_ITEM_TIMEOUT: Duration = Duration::from_millis(200);
+const UNLEASED_ITEM_TIMEOUT: Tunable = Tunable::from_millis(200);
 /// Above this count the least recently used leases are released.
 const LEASE_COUNT_TARGET: usize = MAX_LEASES_PER_SESSION / 4 * 3;
 
@@ -64,13 +63,16 @@ impl ShardCache {
         if now < self.next_sweep {
             return;
         }
-        let mut next_sweep = now + LEASE_IDLE_TIMEOUT;
+        let mut next_sweep = now + LEASE_IDLE_TIMEOUT.get_value();
         let (mut unused_keys, mut unleased_keys) = (Vec::new(), Vec::new());
         for (&key, scope) in &self.scopes {
-            let idle_timeout =
-                if scope.grant.is_some() { LEASE_IDLE_TIMEOUT } else { UNLEASED_IDLE_TIMEOUT };
+            let idle_timeout = if scope.grant.is_some() {
+                LEASE_IDLE_TIMEOUT.get_value()
+            } else {
+                UNLEASED_IDLE_TIMEOUT.get_value()
+            };
             let expiry_time = scope.last_used + idle_timeout;
-            let is_in_use = now - scope.last_used < UNLEASED_ITEM_TIMEOUT;
+            let is_in_use = now - scope.last_used < UNLEASED_ITEM_TIMEOUT.get_value();
             let has_useless_items = scope.grant.is_none()
                 && !scope.is_requested
                 && matches!(key, LeaseKey::Contents(_))

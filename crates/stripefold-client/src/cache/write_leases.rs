@@ -2,21 +2,21 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Grant, LeaseKey};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{FileKind, InodeId};
 
 use super::{CacheRequest, ShardCache};
 
 /// Changes that follow each other within this time are a burst. An unused write lease is released
 /// this long after the burst, so that other clients can cache again.
-const BURST_INTERVAL: Duration = Duration::from_millis(200);
+const BURST_INTERVAL: Tunable = Tunable::from_millis(200);
 /// An unused write lease is released after this time even during a burst or in an owned tree.
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
+const MAX_IDLE_DURATION: Tunable = Tunable::from_secs(5);
 /// A directory that was listed within this time can belong to a recursive command.
-const TRAVERSAL_PERIOD: Duration = Duration::from_secs(2);
+const TRAVERSAL_PERIOD: Tunable = Tunable::from_secs(2);
 /// The limits of the directories that one request for a tree leases and visits.
 const MAX_TREE_REQUEST_COUNT: usize = 256;
 const MAX_TREE_VISIT_COUNT: usize = 1024;
@@ -49,7 +49,7 @@ impl ShardCache {
         let (key, now) = (LeaseKey::Contents(directory), self.now);
         if self.has_lease(key) || self.is_lease_requested(key) {
             let previous_time = self.ensure_scope(key).names.change_time.replace(now);
-            if previous_time.is_some_and(|time| now - time < BURST_INTERVAL) {
+            if previous_time.is_some_and(|time| now - time < BURST_INTERVAL.get_value()) {
                 self.request_write_lease(directory);
             }
         }
@@ -86,13 +86,15 @@ impl ShardCache {
     }
 
     fn is_removing(&self) -> bool {
-        self.write_leases.removal_time.is_some_and(|time| self.now - time < BURST_INTERVAL)
+        self.write_leases
+            .removal_time
+            .is_some_and(|time| self.now - time < BURST_INTERVAL.get_value())
     }
 
     fn is_traversed(&self, directory: InodeId) -> bool {
         let scope = self.scopes.get(&LeaseKey::Contents(directory));
         let time = scope.and_then(|scope| scope.names.listing_time);
-        time.is_some_and(|time| self.now - time < TRAVERSAL_PERIOD)
+        time.is_some_and(|time| self.now - time < TRAVERSAL_PERIOD.get_value())
     }
 
     /// Requests the write leases of `queue` and of the cached directories below it in this shard. It
@@ -200,14 +202,18 @@ impl ShardCache {
     pub fn maintain_write_leases(&mut self) -> bool {
         self.send_due_operations();
         let is_recalled = std::mem::take(&mut self.write_leases.is_recalled);
-        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL;
+        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL.get_value();
         let mut directories = std::mem::take(&mut self.write_leases.directories);
         directories.retain(|directory| {
             let key = LeaseKey::Exclusive(*directory);
             if self.scopes.get(&key).is_some_and(|scope| {
                 let is_owned = scope.grant.is_some_and(|grant| grant.owned_tree.is_some());
                 let is_kept = (is_in_burst || is_owned) && !is_recalled;
-                let idle_timeout = if is_kept { MAX_IDLE_DURATION } else { BURST_INTERVAL };
+                let idle_timeout = if is_kept {
+                    MAX_IDLE_DURATION.get_value()
+                } else {
+                    BURST_INTERVAL.get_value()
+                };
                 !scope.is_requested
                     && (scope.grant.is_none() || self.now - scope.last_used >= idle_timeout)
             }) {

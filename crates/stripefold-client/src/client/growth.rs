@@ -6,15 +6,15 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
 use stripefold_platform::Runtime;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Result};
 
 use super::Client;
 
 /// A notification that has raised the size can wait for a page whose write-back the truncation suspends.
-const SIZE_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const SIZE_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
 
 /// Where the kernel's cached pages of an open file can be padded.
 pub(super) struct Padding {
@@ -73,7 +73,8 @@ impl Padding {
         size: u64,
         truncation: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let _size_lock = runtime.run_with_timeout(SIZE_LOCK_TIMEOUT, self.size_lock.lock()).await;
+        let _size_lock =
+            runtime.run_with_timeout(SIZE_LOCK_TIMEOUT.get_value(), self.size_lock.lock()).await;
         truncation.await.map(|()| self.record_truncation(size))
     }
 }

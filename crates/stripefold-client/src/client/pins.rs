@@ -5,11 +5,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
-use stripefold_protocol::timing::{compute_pin_age, compute_pin_check_interval};
+use stripefold_protocol::timing::{Tunable, compute_pin_age, compute_pin_check_interval};
 use stripefold_protocol::{InodeId, Result, ShardId};
 use tokio::sync::{Mutex, SetOnce};
 
@@ -17,9 +16,9 @@ use super::files::OpenInodes;
 use crate::metadata::{Metadata, PinRequests, Session};
 
 /// Combines the closes of a burst into one log entry.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(5);
 /// Repeats the wakeup of a round, which skips a shard that is still busy.
-const PIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const PIN_RETRY_INTERVAL: Tunable = Tunable::from_millis(20);
 
 /// The pin of an open inode.
 pub(super) struct Pin {
@@ -64,7 +63,11 @@ impl Pin {
         let wait_until_logged = async {
             while !self.logged.initialized() {
                 metadata.pins_outdated.notify_one();
-                drop(runtime.run_with_timeout(PIN_RETRY_INTERVAL, self.logged.wait()).await);
+                drop(
+                    runtime
+                        .run_with_timeout(PIN_RETRY_INTERVAL.get_value(), self.logged.wait())
+                        .await,
+                );
             }
         };
         runtime.run_until(metadata.create_deadline(), wait_until_logged).await?;
@@ -127,7 +130,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
     let mut shards = BTreeMap::<ShardId, Arc<Mutex<ShardPins>>>::new();
     loop {
         let retention = metadata.get_garbage_retention();
-        runtime.sleep(MIN_CHECK_INTERVAL).await;
+        runtime.sleep(MIN_CHECK_INTERVAL.get_value()).await;
         let interval = compute_pin_check_interval(retention);
         drop(runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await);
         let _restoration = metadata.restoration.lock();

@@ -1,9 +1,8 @@
 //! Removal of a whole tree.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use stripefold_protocol::metadata::{GetShardStatistics, Operation};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
 };
@@ -12,8 +11,8 @@ use stripefold_rpc::ClusterClient;
 use super::Client;
 use crate::LookupReply;
 
-const DELETION_TIMEOUT: Duration = Duration::from_secs(600);
-const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const DELETION_TIMEOUT: Tunable = Tunable::from_secs(600);
+const DELETION_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 
 impl Client {
     /// Removes `name` and all below it, or nothing if `rm -r` would refuse `user` any part. Durable
@@ -53,7 +52,7 @@ impl Client {
 /// Returns once the shards have deleted the names of all trees that were removed before the call.
 pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
     let runtime = cluster.get_runtime();
-    let deadline = runtime.now() + DELETION_TIMEOUT;
+    let deadline = runtime.now() + DELETION_TIMEOUT.get_value();
     let wait_for_shard = |shard| async move {
         while runtime.now() < deadline {
             let request_deadline = runtime.now() + cluster.get_settings().request_timeout;
@@ -64,7 +63,7 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
                 .pending_removal_count
             {
                 0 => return Ok(()),
-                _ => runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL)).await,
+                _ => runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await,
             }
         }
         Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))

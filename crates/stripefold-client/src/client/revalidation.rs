@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
 
 use super::Client;
@@ -19,7 +20,7 @@ use crate::{AttributeReply, FileHandle};
 /// About as many queries take as long as the two log entries that grant and release a lease.
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
 /// A query also requests the lease of the directory, under which the kernel reads without a request.
-const DIRECTORY_LEASE_INTERVAL: Duration = Duration::from_secs(1);
+const DIRECTORY_LEASE_INTERVAL: Tunable = Tunable::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RevalidationCause {
@@ -69,7 +70,7 @@ impl Client {
             grant.is_some()
                 && grant == lease.confirmed_grant
                 && (cause == RevalidationCause::Timer
-                    || now - lease.query_time < DIRECTORY_LEASE_INTERVAL)
+                    || now - lease.query_time < DIRECTORY_LEASE_INTERVAL.get_value())
         };
         if is_covered(&open.revalidation.lease.lock()) {
             return Ok(());

@@ -1,19 +1,18 @@
 //! `statfs`.
 
-use std::time::Duration;
-
 use futures::future::{try_join, try_join_all};
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::metadata::GetShardStatistics;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{RaftGroupId, Result, ShardId};
 
 use super::Client;
 use crate::FileSystemStatistics;
 
-const STATISTICS_LIFETIME: Duration = Duration::from_secs(1);
+const STATISTICS_LIFETIME: Tunable = Tunable::from_secs(1);
 /// After this time a refresh gives way to the previous result.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+const REFRESH_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// The inode count of a cluster with more shards is extrapolated from this many.
 const MAX_SAMPLED_SHARD_COUNT: u16 = 16;
 /// There is no inode table to exhaust, but tools treat 0 free inodes as a full file system.
@@ -33,13 +32,15 @@ impl Client {
         let statistics = match *recent {
             Some(recent) if runtime.now() < recent.expiry_time => return Ok(recent.statistics),
             Some(recent) => self
-                .fetch_statistics(runtime.now() + REFRESH_TIMEOUT)
+                .fetch_statistics(runtime.now() + REFRESH_TIMEOUT.get_value())
                 .await
                 .unwrap_or(recent.statistics),
             None => self.fetch_statistics(deadline).await?,
         };
-        *recent =
-            Some(RecentStatistics { statistics, expiry_time: runtime.now() + STATISTICS_LIFETIME });
+        *recent = Some(RecentStatistics {
+            statistics,
+            expiry_time: runtime.now() + STATISTICS_LIFETIME.get_value(),
+        });
         Ok(statistics)
     }
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -10,7 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
-use stripefold_protocol::timing::MAX_BATCH_AGE;
+use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
 use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT};
 
 use super::batch::{Batch, Change, convert_changes};
@@ -18,7 +17,7 @@ use super::file::{File, FileState};
 use super::stripe_writer::StoredData;
 use crate::metadata::Session;
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Tunable = Tunable::from_secs(1);
 pub(super) const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
 
 /// The part of a commit that comes from one batch.
@@ -57,7 +56,7 @@ impl File {
         let mut has_failed = false;
         loop {
             if has_failed {
-                self.context.runtime.sleep(RETRY_DELAY).await;
+                self.context.runtime.sleep(RETRY_DELAY.get_value()).await;
             }
             while let Some(seal_time) = self.seal_first_batch_if_due() {
                 self.wait_for_ready_batch(seal_time).await;

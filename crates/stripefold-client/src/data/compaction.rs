@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Worker;
 use stripefold_protocol::metadata::Operation;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, Inode, InodeId, Result};
 
 use super::Context;
@@ -34,7 +34,7 @@ const CREDIT_PER_EXTENT: u64 = 16 << 10;
 const MAX_CREDIT: u64 = 256 << 20;
 const MAX_QUEUE_LENGTH: usize = 256;
 /// Lets a burst of writes finish first.
-const START_DELAY: Duration = Duration::from_secs(1);
+const START_DELAY: Tunable = Tunable::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Compactor(Mutex<State>);
@@ -91,7 +91,7 @@ impl Context {
     async fn run_compaction(self: Arc<Self>) {
         let mut worker = Worker::new(&self.runtime, "compact a file");
         loop {
-            self.runtime.sleep(START_DELAY).await;
+            self.runtime.sleep(START_DELAY.get_value()).await;
             let files = std::mem::take(&mut self.compactor.0.lock().queue);
             for (inode, range) in files {
                 worker.record_result(self.compact_range(inode, range).await);

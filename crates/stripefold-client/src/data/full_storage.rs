@@ -2,11 +2,11 @@
 //! it, and otherwise before that call returns.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Result};
 
 use super::Context;
@@ -19,8 +19,8 @@ use crate::space::{compute_reclamation_deadline, list_sample_nodes, query_nodes}
 /// The groups whose nodes a waiting write asks to reclaim space. Garbage is deleted on all nodes.
 const RECLAIMING_GROUP_COUNT: usize = 4;
 /// How long a write that fits into a narrow stripe waits for the room for a wide one.
-const MAX_WIDTH_WAIT: Duration = Duration::from_secs(5);
-const NARROW_STRIPE_PERIOD: Duration = Duration::from_secs(30);
+const MAX_WIDTH_WAIT: Tunable = Tunable::from_secs(5);
+const NARROW_STRIPE_PERIOD: Tunable = Tunable::from_secs(30);
 
 impl Context {
     /// Like `store_data`, but waits while garbage collection can still make room.
@@ -74,8 +74,11 @@ impl Context {
                 // Other mounts can have taken the space that was reclaimed.
                 has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
             }
-            if !can_place() && (!has_garbage || self.runtime.now() >= start + MAX_WIDTH_WAIT) {
-                *self.nodes.narrow_stripes_end.lock() = self.runtime.now() + NARROW_STRIPE_PERIOD;
+            if !can_place()
+                && (!has_garbage || self.runtime.now() >= start + MAX_WIDTH_WAIT.get_value())
+            {
+                *self.nodes.narrow_stripes_end.lock() =
+                    self.runtime.now() + NARROW_STRIPE_PERIOD.get_value();
             }
             if can_place() {
                 return true;

@@ -6,25 +6,26 @@ use stripefold_platform::{DecayingLatency, Instant};
 use stripefold_protocol::NodeId;
 use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::storage::LatencySample;
+use stripefold_protocol::timing::Tunable;
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+const MIN_HEDGE_DELAY: Tunable = Tunable::from_millis(10);
 /// These two apply until the first response of a class arrives.
-const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(40);
-const INITIAL_GAP_LIMIT: Duration = Duration::from_secs(1);
-const MIN_STALL_DELAY: Duration = Duration::from_millis(60);
+const INITIAL_HEDGE_DELAY: Tunable = Tunable::from_millis(40);
+const INITIAL_GAP_LIMIT: Tunable = Tunable::from_secs(1);
+const MIN_STALL_DELAY: Tunable = Tunable::from_millis(60);
 /// One hedge is earned per this many responses. A hedge costs up to k + m requests.
 const RESPONSES_PER_HEDGE: u32 = 100;
 const MAX_SAVED_HEDGES: u32 = 32;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
-const MARGIN_STEP: Duration = Duration::from_millis(10);
-const MAX_MARGIN: Duration = Duration::from_secs(2);
-const MARGIN_HALF_LIFE: Duration = Duration::from_secs(5);
+const MARGIN_STEP: Tunable = Tunable::from_millis(10);
+const MAX_MARGIN: Tunable = Tunable::from_secs(2);
+const MARGIN_HALF_LIFE: Tunable = Tunable::from_secs(5);
 /// The peak gap shrinks by this factor per bulk response, so that false alarms are a share of
 /// the requests at any rate.
 const PEAK_DECAY_FACTOR: f64 = 0.999;
-const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
+const PEAK_HALF_LIFE: Tunable = Tunable::from_secs(30);
 /// Stalls on three nodes within this time are attributed to overload and not to disks.
-const STALL_WINDOW: Duration = Duration::from_secs(10);
+const STALL_WINDOW: Tunable = Tunable::from_secs(10);
 
 /// Requests with comparable latency.
 #[derive(Clone, Copy, Debug)]
@@ -116,8 +117,8 @@ impl HedgePolicy {
     }
 
     pub fn get_hedge_delay(&self, class: RequestClass) -> Duration {
-        self.estimates[class.0].map_or(INITIAL_HEDGE_DELAY, |estimate| {
-            MIN_HEDGE_DELAY.max(2 * estimate.mean + 4 * estimate.deviation)
+        self.estimates[class.0].map_or(INITIAL_HEDGE_DELAY.get_value(), |estimate| {
+            MIN_HEDGE_DELAY.get_value().max(2 * estimate.mean + 4 * estimate.deviation)
         })
     }
 
@@ -137,39 +138,46 @@ impl HedgePolicy {
         now: Instant,
     ) -> bool {
         self.estimates[class.0].is_some_and(|estimate| estimate.latest_answered_start >= start)
-            && delay >= MIN_STALL_DELAY.max(4 * self.get_hedge_delay(class)) + self.get_margin(now)
+            && delay
+                >= MIN_STALL_DELAY.get_value().max(4 * self.get_hedge_delay(class))
+                    + self.get_margin(now)
     }
 
     /// How long queues and retransmissions can keep a healthy node silent during a bulk request.
     /// A hedge takes the expected latency itself, so a shorter limit would gain little.
     pub fn get_gap_limit(&self, class: RequestClass, now: Instant) -> Duration {
         let has_estimate = self.estimates[class.0].is_some();
-        let latency =
-            if has_estimate { self.get_expected_latency(class) } else { INITIAL_GAP_LIMIT };
-        latency.max(2 * self.peak_gap.get_estimate(PEAK_HALF_LIFE, now))
+        let latency = if has_estimate {
+            self.get_expected_latency(class)
+        } else {
+            INITIAL_GAP_LIMIT.get_value()
+        };
+        latency.max(2 * self.peak_gap.get_estimate(PEAK_HALF_LIFE.get_value(), now))
     }
 
     pub fn record_gap(&mut self, gap: Duration, now: Instant) {
-        self.peak_gap.update_estimate(PEAK_HALF_LIFE, now, |peak| peak.max(gap));
+        self.peak_gap.update_estimate(PEAK_HALF_LIFE.get_value(), now, |peak| peak.max(gap));
     }
 
     /// Extends the delays of the hedges that are exempt from the budget. On a saturated network
     /// healthy nodes look silent or stalled, and each such hedge would saturate it further.
     pub fn get_margin(&self, now: Instant) -> Duration {
-        self.margin.get_estimate(MARGIN_HALF_LIFE, now)
+        self.margin.get_estimate(MARGIN_HALF_LIFE.get_value(), now)
     }
 
     /// A healthy node has looked faulty for `delay`.
     pub fn record_false_alarm(&mut self, delay: Duration, now: Instant) {
         let raise = |margin: Duration| {
-            margin.max((2 * margin + MARGIN_STEP).min(2 * delay).min(MAX_MARGIN))
+            margin.max(
+                (2 * margin + MARGIN_STEP.get_value()).min(2 * delay).min(MAX_MARGIN.get_value()),
+            )
         };
-        self.margin.update_estimate(MARGIN_HALF_LIFE, now, raise);
+        self.margin.update_estimate(MARGIN_HALF_LIFE.get_value(), now, raise);
     }
 
     pub fn record_stall(&mut self, node: NodeId, delay: Duration, now: Instant) {
         let is_other_node = |stall: &Option<(NodeId, Instant)>| {
-            stall.is_some_and(|(id, time)| id != node && now - time < STALL_WINDOW)
+            stall.is_some_and(|(id, time)| id != node && now - time < STALL_WINDOW.get_value())
         };
         if self.stalls.iter().all(is_other_node) {
             self.record_false_alarm(delay, now);
@@ -211,10 +219,12 @@ mod tests {
         (0..20).for_each(|index| policy.record_stall(NodeId(index % 2), delay, now));
         assert_eq!(policy.get_margin(now), Duration::ZERO);
         policy.record_false_alarm(Duration::from_secs(10), now);
-        assert_eq!(policy.get_margin(now), MARGIN_STEP);
+        assert_eq!(policy.get_margin(now), MARGIN_STEP.get_value());
         (2..20).for_each(|index| policy.record_stall(NodeId(index), delay, now));
         assert_eq!(policy.get_margin(now), 2 * delay);
-        assert!(policy.get_margin(now + 6 * MARGIN_HALF_LIFE) < MARGIN_STEP);
+        assert!(
+            policy.get_margin(now + 6 * MARGIN_HALF_LIFE.get_value()) < MARGIN_STEP.get_value()
+        );
     }
 
     #[test]

@@ -240,7 +240,7 @@ impl ImageReader {
             let now = cluster.get_runtime().now();
             now < deadline
                 && (error.is_transient()
-                    || now < *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT))
+                    || now < *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT.get_value()))
         };
         loop {
             let reads: Vec<_> = extents.iter().map(|item| self.read_data(&item.data)).collect();

@@ -17,6 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{DecayingLatency, Instant, Runtime};
 use stripefold_protocol::latency::NodeLatency;
 use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
@@ -25,22 +26,22 @@ use super::hedge::{HedgePolicy, RequestClass};
 use super::outage::StorageOutage;
 use super::placement::GroupAffinity;
 
-const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_millis(25);
+const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(10);
+const MAX_FIRST_CHECK_DELAY: Tunable = Tunable::from_millis(25);
 /// Silence is counted in timer expirations, so that a stall of this process counts only once.
 const SILENT_CHECK_COUNT: u32 = 4;
 /// Bulk requests that are overdue in more failure domains than this point to overload, not to a fault.
 const MAX_FAULTY_DOMAIN_COUNT: usize = 3;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Tunable = Tunable::from_secs(2);
+const PROBE_INTERVAL: Tunable = Tunable::from_millis(100);
 /// How long a response overrides the node's down state in the cluster map.
-const RESPONSE_VALIDITY: Duration = Duration::from_secs(1);
+const RESPONSE_VALIDITY: Tunable = Tunable::from_secs(1);
 /// How long a stalled, failing or full disk is avoided.
-const DISK_PENALTY: Duration = Duration::from_secs(1);
+const DISK_PENALTY: Tunable = Tunable::from_secs(1);
 /// Lets a write try every node of a full cluster before the first one counts as free again.
-const FULL_PENALTY_PER_NODE: Duration = Duration::from_millis(25);
+const FULL_PENALTY_PER_NODE: Tunable = Tunable::from_millis(25);
 /// A slow node's latency decays, so that the node is tried again.
-const BULK_LATENCY_HALF_LIFE: Duration = Duration::from_secs(10);
+const BULK_LATENCY_HALF_LIFE: Tunable = Tunable::from_secs(10);
 const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
 
 /// Ordered from best to worst.
@@ -138,7 +139,7 @@ impl StorageNodes {
         let is_slow = self.cluster.get_map().policy.slow_nodes.contains(&node.id);
         let (health, is_probe_due) = self.update_node(node.id, |state| {
             let has_answered =
-                state.last_response.is_some_and(|time| now - time < RESPONSE_VALIDITY);
+                state.last_response.is_some_and(|time| now - time < RESPONSE_VALIDITY.get_value());
             let health = match state.suspicion {
                 _ if !node.is_up && !has_answered => Health::Down,
                 Some(health) => health,
@@ -158,17 +159,17 @@ impl StorageNodes {
     }
 
     pub fn set_full(&self, node: NodeId, is_full: bool) {
-        let penalty = FULL_PENALTY_PER_NODE * self.cluster.get_map().nodes.len() as u32;
-        let until =
-            self.runtime.now() + if is_full { penalty.max(DISK_PENALTY) } else { Duration::ZERO };
+        let penalty = FULL_PENALTY_PER_NODE.get_value() * self.cluster.get_map().nodes.len() as u32;
+        let until = self.runtime.now()
+            + if is_full { penalty.max(DISK_PENALTY.get_value()) } else { Duration::ZERO };
         self.update_node(node, |state| state.full_until = until);
     }
 
     /// Grows with the recent latency and with the number of this client's bulk requests to `node`.
     pub fn estimate_load(&self, node: NodeId, now: Instant) -> Duration {
         self.update_node(node, |state| {
-            let latency = state.bulk_latency.get_estimate(BULK_LATENCY_HALF_LIFE, now);
-            (latency + MIN_CHECK_INTERVAL) * (state.count_bulk_requests() as u32 + 1)
+            let latency = state.bulk_latency.get_estimate(BULK_LATENCY_HALF_LIFE.get_value(), now);
+            (latency + MIN_CHECK_INTERVAL.get_value()) * (state.count_bulk_requests() as u32 + 1)
         })
     }
 
@@ -224,7 +225,7 @@ impl StorageNodes {
             if call.class.is_bulk() {
                 let latency = &mut nodes.entry(call.node.id).or_default().bulk_latency;
                 let add_sample = |previous| (previous + (now - start)) / 2;
-                latency.update_estimate(BULK_LATENCY_HALF_LIFE, now, add_sample);
+                latency.update_estimate(BULK_LATENCY_HALF_LIFE.get_value(), now, add_sample);
             }
         }
         result.map(|(_, payload)| payload)
@@ -262,7 +263,7 @@ impl StorageNodes {
         probe_time: Instant,
         hedge_delay: Duration,
     ) -> &'static str {
-        self.runtime.sleep_until(start + hedge_delay.min(MAX_FIRST_CHECK_DELAY)).await;
+        self.runtime.sleep_until(start + hedge_delay.min(MAX_FIRST_CHECK_DELAY.get_value())).await;
         let (mut previous_check, mut arrival) = (start, start);
         loop {
             let suspicion_raised = pin!(self.suspicion_raised.notified());
@@ -280,7 +281,9 @@ impl StorageNodes {
                 arrival = now;
             }
             if self.state.lock().policy.is_stalled(call.class, start, now - arrival, now) {
-                self.update_node(call.node.id, |state| state.impaired_until = now + DISK_PENALTY);
+                self.update_node(call.node.id, |state| {
+                    state.impaired_until = now + DISK_PENALTY.get_value()
+                });
                 self.state.lock().policy.record_stall(call.node.id, now - start, now);
                 return "stalled";
             }
@@ -291,7 +294,8 @@ impl StorageNodes {
                 return "slow";
             }
             previous_check = now;
-            let interval = MIN_CHECK_INTERVAL.max((now - start) / 8).max(probe_time - now);
+            let interval =
+                MIN_CHECK_INTERVAL.get_value().max((now - start) / 8).max(probe_time - now);
             select(suspicion_raised, self.runtime.sleep(interval)).await;
         }
     }
@@ -307,7 +311,7 @@ impl StorageNodes {
         self.runtime.spawn(async move {
             let result = tokio::select! {
                 biased;
-                result = nodes.cluster.get_rpc().call(&node.address, &ProbeStorage, PROBE_TIMEOUT) => result,
+                result = nodes.cluster.get_rpc().call(&node.address, &ProbeStorage, PROBE_TIMEOUT.get_value()) => result,
                 never = nodes.watch_silence(&node) => match never {},
             };
             let error = result.map_or_else(Some, |id| (id != node.id).then_some(Error::WrongNode));
@@ -315,7 +319,7 @@ impl StorageNodes {
                 nodes.end_silence(node.id);
             }
             nodes.record_outcome(&node, start, error.as_ref());
-            let next_probe = nodes.runtime.now() + PROBE_INTERVAL;
+            let next_probe = nodes.runtime.now() + PROBE_INTERVAL.get_value();
             nodes.update_node(node.id, |state| {
                 state.silence = None;
                 state.next_probe = next_probe;
@@ -330,7 +334,8 @@ impl StorageNodes {
                 self.update_node(node.id, |state| (state.silence, state.busy_until));
             let mut silence = silence.expect("a probe is running");
             for check_count in 1.. {
-                let interval = MIN_CHECK_INTERVAL.max((self.runtime.now() - silence.start) / 16);
+                let interval =
+                    MIN_CHECK_INTERVAL.get_value().max((self.runtime.now() - silence.start) / 16);
                 self.runtime.sleep(interval).await;
                 if self.has_received_since(node, silence.start) {
                     break;
@@ -351,8 +356,8 @@ impl StorageNodes {
     fn is_suspicious(&self, silence: Silence, busy_until: Instant) -> bool {
         let (map, now) = (self.cluster.get_map(), self.runtime.now());
         let State { nodes, policy } = &*self.state.lock();
-        let min_end = silence.start + MIN_CHECK_INTERVAL * (SILENT_CHECK_COUNT - 1);
-        if now < min_end.max(busy_until + MIN_CHECK_INTERVAL) + policy.get_margin(now) {
+        let min_end = silence.start + MIN_CHECK_INTERVAL.get_value() * (SILENT_CHECK_COUNT - 1);
+        if now < min_end.max(busy_until + MIN_CHECK_INTERVAL.get_value()) + policy.get_margin(now) {
             return false;
         }
         let Some(class) = silence.bulk_class else { return true };
@@ -395,7 +400,7 @@ impl StorageNodes {
                 state.last_response = Some(now);
                 state.latest_answered_start = state.latest_answered_start.max(start);
                 if let Some(Error::Disk(_)) = error {
-                    state.impaired_until = now + DISK_PENALTY;
+                    state.impaired_until = now + DISK_PENALTY.get_value();
                 }
             }),
         }

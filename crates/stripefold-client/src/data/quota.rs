@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result};
 
@@ -13,9 +13,9 @@ use super::file::File;
 use crate::quota::{QuotaCharge, QuotaList};
 
 /// An open file notices a new quota or a move after this time.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Tunable = Tunable::from_secs(1);
 /// After this time a refresh gives way to the previous list, since an ancestor's shard can be down.
-const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
+const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(100);
 
 pub(super) struct FileQuotas {
     list: QuotaList,
@@ -84,14 +84,14 @@ impl File {
         let refresh = Box::pin(self.context.metadata.list_inode_quotas(&inode));
         let list = match previous_list {
             Some(list) => runtime
-                .run_until(now + REFRESH_TIMEOUT, refresh)
+                .run_until(now + REFRESH_TIMEOUT.get_value(), refresh)
                 .await
                 .ok()
                 .and_then(Result::ok)
                 .unwrap_or(list),
             None => refresh.await?,
         };
-        let refresh_time = runtime.now() + REFRESH_INTERVAL;
+        let refresh_time = runtime.now() + REFRESH_INTERVAL.get_value();
         self.state.lock().quotas = Some(FileQuotas { list: list.clone(), refresh_time });
         Ok(list)
     }

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_platform::{Backoff, Instant};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 
 use super::Context;
@@ -15,9 +15,9 @@ use super::file::File;
 use super::stripe_reader::{Piece, read_piece};
 
 /// How long a file that stays open is read without checking for other clients' commits.
-const MAX_INODE_AGE: Duration = Duration::from_secs(1);
+const MAX_INODE_AGE: Tunable = Tunable::from_secs(1);
 /// How long a read retries when every source has answered or refused the connection.
-pub(super) const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const REFUSAL_TIMEOUT: Tunable = Tunable::from_secs(1);
 const MAX_CONCURRENT_PIECES: usize = 64;
 
 impl File {
@@ -27,7 +27,8 @@ impl File {
         }
         let (has_appends, needs_revalidation) = {
             let state = self.state.lock();
-            let is_old = self.context.runtime.now() - state.validation_time > MAX_INODE_AGE;
+            let is_old =
+                self.context.runtime.now() - state.validation_time > MAX_INODE_AGE.get_value();
             let is_at_end = range.start >= state.inode.size && state.batches.is_empty();
             (state.has_appends(), is_old || is_at_end)
         };
@@ -82,7 +83,8 @@ impl File {
                 Err(error) => {
                     let now = runtime.now();
                     let is_refused = !error.is_transient()
-                        && now >= *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT);
+                        && now
+                            >= *refusal_deadline.get_or_insert(now + REFUSAL_TIMEOUT.get_value());
                     if is_refused || now >= deadline {
                         tracing::error!(inode = %self.id, offset = position, %error, "read failed");
                         Box::pin(self.context.nodes.record_read_failure()).await;

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Task};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ExtentData, StripeId};
 
 use super::Context;
@@ -26,7 +26,7 @@ const MIN_ENTRY_WEIGHT: usize = 16 << 10;
 /// Unused bytes between two pieces that cost less than a second request.
 const MAX_GAP_LENGTH: u32 = 32 << 10;
 /// A younger entry is not evicted, so that many streams do not evict each other's data.
-const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
+const MIN_EVICTION_AGE: Tunable = Tunable::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct Stream {
@@ -237,7 +237,9 @@ impl Context {
         entries.remove(key);
         while entries.weight + get_weight(&piece) > limit {
             match entries.by_age.first() {
-                Some(&(time, oldest)) if now - time >= MIN_EVICTION_AGE => entries.remove(oldest),
+                Some(&(time, oldest)) if now - time >= MIN_EVICTION_AGE.get_value() => {
+                    entries.remove(oldest)
+                }
                 _ => return false,
             }
         }

@@ -1,11 +1,11 @@
 //! Prefetches the small files of a directory, once several small files were read.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, SessionId, ShardId};
 
 use super::stripe_reader::Piece;
@@ -26,7 +26,7 @@ const MAX_BATCH_WEIGHT: i64 = 4 << 20;
 /// The unread files of one directory take at most this fraction of `read_ahead_size`.
 const READ_AHEAD_SHARE_DIVISOR: u64 = 4;
 /// A walk reads files if the last read was this recent.
-const WALK_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const WALK_READ_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// What a walk prefetches at a listing: so many directories, and this much of each.
 const MAX_WALK_DIRECTORY_COUNT: usize = 16;
 const MAX_WALK_BATCH_WEIGHT: i64 = 512 << 10;
@@ -37,7 +37,7 @@ const MAX_CANDIDATE_COUNT: usize = 4096;
 const CANDIDATES_PER_MISS: usize = 64;
 const MAX_DIRECTORY_COUNT: usize = 256;
 /// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Tunable = Tunable::from_secs(30);
 
 pub(super) struct SiblingFiles(Mutex<State>);
 
@@ -101,7 +101,7 @@ impl Directories {
             self.0.remove(&oldest);
         }
         let directory = self.0.entry(key).or_default();
-        if now - directory.last_use_time > IDLE_TIMEOUT
+        if now - directory.last_use_time > IDLE_TIMEOUT.get_value()
             || directory.seen_files.len() > 4 * MAX_CANDIDATE_COUNT
         {
             *directory = Directory::default();
@@ -125,7 +125,7 @@ impl Context {
         let mut state = self.sibling_files.0.lock();
         let State { credit, last_read_time, directories, .. } = &mut *state;
         for id in ids.take(MAX_WALK_DIRECTORY_COUNT) {
-            if *credit <= INITIAL_CREDIT || now - *last_read_time > WALK_READ_TIMEOUT {
+            if *credit <= INITIAL_CREDIT || now - *last_read_time > WALK_READ_TIMEOUT.get_value() {
                 break;
             }
             let directory = directories.ensure_directory((id.get_shard(), id), now);
@@ -213,7 +213,7 @@ impl Context {
         let (shard, now, mut files) = (inode.id.get_shard(), self.runtime.now(), Vec::new());
         let mut state = self.sibling_files.0.lock();
         let State { credit, miss_count, last_read_time, directories } = &mut *state;
-        if now - std::mem::replace(last_read_time, now) > IDLE_TIMEOUT {
+        if now - std::mem::replace(last_read_time, now) > IDLE_TIMEOUT.get_value() {
             (*miss_count, *credit) = (0, INITIAL_CREDIT);
         }
         let directory = directories.ensure_directory((shard, inode.parent), now);

@@ -1,7 +1,6 @@
 //! Stores bytes as stripes whose k + m fragments are all durable (I2).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
@@ -12,6 +11,7 @@ use metrics::counter;
 use stripefold_erasure::EncodedStripe;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::storage::WriteFragment;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, NodeId, Result, Stripe, StripeId,
 };
@@ -24,7 +24,7 @@ use super::nodes::{Call, StorageNodes};
 use super::placement::{Placement, SpaceClass, choose_placement};
 use crate::metadata::{Session, StripeReservation};
 
-const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(20);
+const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// Shorter uploads do not queue behind streams for `upload_permits`.
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
@@ -177,7 +177,7 @@ pub(super) async fn store_stripes<R>(
                         return Err(error);
                     }
                     last_error = error;
-                    next_attempt_time = now + PLACEMENT_RETRY_DELAY;
+                    next_attempt_time = now + PLACEMENT_RETRY_DELAY.get_value();
                 }
             }
         }

@@ -8,6 +8,7 @@ use stripefold_protocol::metadata::{
     AcknowledgeLockRecall, FileLock, LONG_POLL_DURATION, LockGrant, LockRecall, LockRecallId,
     PollLockRecalls, ReturnLocks, SessionHandle,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Result};
 
 use super::{InodeLocks, Locks};
@@ -15,10 +16,10 @@ use crate::metadata::Session;
 
 /// A grant is returned after one to two of these without a request. If this client dies, others
 /// cannot tell an unused grant from a held lock, and wait for `session_timeout`.
-const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_INTERVAL: Tunable = Tunable::from_millis(500);
 /// How long a recall waits for the first store after [`super::LockState::has_downgraded_lock`].
 /// A second user that is refused at its first lock reports that at once; later it would retry.
-const INITIALIZATION_TIMEOUT: Duration = Duration::from_millis(100);
+const INITIALIZATION_TIMEOUT: Tunable = Tunable::from_millis(100);
 
 impl Locks {
     /// Polls until the session ends, since a lost reply leaves a grant that only a recall reveals.
@@ -57,10 +58,11 @@ impl InodeLocks {
         let runtime = self.locks.metadata.get_runtime();
         let is_initializing = || {
             let state = self.state.lock();
-            runtime.now() - state.grant_time < INITIALIZATION_TIMEOUT && state.has_downgraded_lock()
+            runtime.now() - state.grant_time < INITIALIZATION_TIMEOUT.get_value()
+                && state.has_downgraded_lock()
         };
         let (start, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
-        while is_initializing() && runtime.now() - start < INITIALIZATION_TIMEOUT {
+        while is_initializing() && runtime.now() - start < INITIALIZATION_TIMEOUT.get_value() {
             backoff.wait(runtime).await;
         }
         if recall.demand.is_none() {
@@ -84,7 +86,7 @@ impl InodeLocks {
     pub(super) async fn return_idle_grants(self: Arc<Self>) {
         loop {
             let last_request_id = self.state.lock().last_request_id;
-            self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL).await;
+            self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL.get_value()).await;
             let is_idle = self.update(|state| {
                 let is_idle = state.last_request_id == last_request_id;
                 state.return_count += usize::from(is_idle);

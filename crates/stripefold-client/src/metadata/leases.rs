@@ -1,7 +1,6 @@
 //! The messages that acquire and release leases and acknowledge revocations.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -9,15 +8,16 @@ use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
     Revocation, SessionHandle,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
 
 /// How long a call waits for a lease that would save it later work.
-pub(super) const LEASE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+pub(super) const LEASE_WAIT_TIMEOUT: Tunable = Tunable::from_millis(100);
 /// Longer, because a shard that answers this late is overloaded, and a read would wait in the same queue.
-const PARENT_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
+const PARENT_LEASE_TIMEOUT: Tunable = Tunable::from_secs(1);
 
 impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
@@ -80,7 +80,7 @@ impl Metadata {
     pub async fn wait_for_lease(self: &Arc<Self>, shard: ShardId, key: LeaseKey) -> bool {
         let keys = [key];
         let answer = self.wait_for_lease_answers(shard, &keys);
-        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, answer).await);
+        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT.get_value(), answer).await);
         self.access_cache(shard, |cache| cache.has_lease(key))
     }
 
@@ -92,7 +92,7 @@ impl Metadata {
         }
         let (shard, keys) = (directory.get_shard(), [LeaseKey::Attributes(directory)]);
         let answer = self.wait_for_lease_answers(shard, &keys);
-        drop(self.get_runtime().run_with_timeout(PARENT_LEASE_TIMEOUT, answer).await);
+        drop(self.get_runtime().run_with_timeout(PARENT_LEASE_TIMEOUT.get_value(), answer).await);
         // After a revocation, the request accompanies the first read instead of following it.
         self.access_cache(shard, |cache| {
             if cache.find_stale_inode(directory).is_some_and(|inode| inode.link_count > 0) {

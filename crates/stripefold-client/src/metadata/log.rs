@@ -249,7 +249,7 @@ impl Metadata {
 
     pub(super) async fn maintain_write_leases(self: &Arc<Self>, shard: ShardId) {
         while self.access_cache(shard, ShardCache::maintain_write_leases) {
-            self.get_runtime().sleep(DEFERRAL_PERIOD).await;
+            self.get_runtime().sleep(DEFERRAL_PERIOD.get_value()).await;
         }
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Operation;
-use stripefold_protocol::timing::compute_lapse_check_interval;
+use stripefold_protocol::timing::{Tunable, compute_lapse_check_interval};
 
 use super::Metadata;
 use crate::cache::{EvictionCandidate, ShardCache};
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Tunable = Tunable::from_secs(1);
 
 impl Metadata {
     fn get_lapse_check_interval(&self) -> Duration {
@@ -53,7 +53,7 @@ impl Metadata {
         let cache_bytes = metrics::gauge!("stripefold_client_metadata_cache_bytes");
         loop {
             let previous_time = self.get_runtime().now();
-            self.get_runtime().sleep(MAINTENANCE_INTERVAL).await;
+            self.get_runtime().sleep(MAINTENANCE_INTERVAL.get_value()).await;
             self.cache_context.refusals.remove_expired(previous_time);
             for shard in self.iterate_shards() {
                 self.access_cache(shard.id, ShardCache::sweep);

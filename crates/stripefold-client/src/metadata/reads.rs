@@ -198,7 +198,11 @@ impl Metadata {
             }
         }
         // A failure leaves the inode to a later call.
-        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, join_all(fetches)).await);
+        drop(
+            self.get_runtime()
+                .run_with_timeout(LEASE_WAIT_TIMEOUT.get_value(), join_all(fetches))
+                .await,
+        );
     }
 
     /// Extents that overlap `start..end`, from the cache under a lease or else from the shard. The

@@ -15,20 +15,21 @@ use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Renewal, SessionHandle,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, NodeId, Request, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Metadata, Session};
 
 /// How often a renewal that is unanswered checks whether its node is silent.
-const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const SUSPICION_CHECK_INTERVAL: Tunable = Tunable::from_millis(50);
 /// A session searches its leader after this fraction of a renewal interval, by when `PollLeadership`
 /// has usually found it.
 const REASSIGNMENT_DELAY_DIVISOR: u32 = 3;
 /// Combines the changes of a burst of new sessions into one `PollLeadership`.
-const LEADERSHIP_POLL_DELAY: Duration = Duration::from_millis(100);
+const LEADERSHIP_POLL_DELAY: Tunable = Tunable::from_millis(100);
 /// Limits the connection attempts of all idle clients to a follower that is down.
-const LEADERSHIP_RETRY_DELAY: Duration = Duration::from_secs(2);
+const LEADERSHIP_RETRY_DELAY: Tunable = Tunable::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
@@ -117,7 +118,7 @@ impl Metadata {
     async fn poll_leadership(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         let runtime = self.get_runtime();
         loop {
-            runtime.sleep(LEADERSHIP_POLL_DELAY).await;
+            runtime.sleep(LEADERSHIP_POLL_DELAY.get_value()).await;
             let map = self.cluster.get_map();
             let mut handles = Vec::new();
             sessions.followed.lock().retain(|handle| {
@@ -139,7 +140,7 @@ impl Metadata {
                 () = sessions.followed_grown.notified() => continue,
             };
             let Ok(led_shards) = result else {
-                runtime.sleep(runtime.add_jitter(LEADERSHIP_RETRY_DELAY)).await;
+                runtime.sleep(runtime.add_jitter(LEADERSHIP_RETRY_DELAY.get_value())).await;
                 continue;
             };
             for handle in handles.into_iter().filter(|handle| led_shards.contains(&handle.shard)) {
@@ -185,7 +186,7 @@ impl Metadata {
         session: SessionHandle,
     ) -> NodeId {
         loop {
-            self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL).await;
+            self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL.get_value()).await;
             if self.cluster.is_node_suspected(node)
                 && let Ok(leader) = self.find_leader(session, self.create_deadline()).await
                 && leader != node

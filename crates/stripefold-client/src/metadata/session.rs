@@ -14,7 +14,7 @@ use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
     CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
 };
-use stripefold_protocol::timing::compute_usable_term;
+use stripefold_protocol::timing::{Tunable, compute_usable_term};
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId};
 
 pub(crate) use self::handover::SavedMetadata;
@@ -363,11 +363,11 @@ impl Metadata {
     /// Stops the client and closes its sessions, so that no other client waits for its leases.
     pub async fn close_sessions(self: &Arc<Self>) {
         /// A session that cannot be closed in this time is left to expire.
-        const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+        const CLOSE_TIMEOUT: Tunable = Tunable::from_secs(3);
         self.stop();
         let closures = self.iterate_shards().map(|shard| async {
             let session = self.end_session(shard.id, |_, _| true)?;
-            self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT).await;
+            self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT.get_value()).await;
             Some(())
         });
         join_all(closures.collect::<Vec<_>>()).await;

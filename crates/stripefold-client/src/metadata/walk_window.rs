@@ -3,20 +3,20 @@
 //! Weights are those of [`stripefold_protocol::metadata::ReadTree`].
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{DIRECTORY_WEIGHT, MAX_TREE_WEIGHT};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, ShardId};
 
 /// A listing continues a walk if its parent was listed this recently.
-const DESCENT_TIMEOUT: Duration = Duration::from_secs(2);
+const DESCENT_TIMEOUT: Tunable = Tunable::from_secs(2);
 const MAX_RECENT_COUNT: usize = 32;
 /// Lookups of so many uncached subdirectories of one directory within that time are a walk too.
 const REQUIRED_MISS_COUNT: usize = 4;
 /// A walk ends after this time without a step, and a directory unvisited for so long is skipped.
-const WALK_TIMEOUT: Duration = Duration::from_secs(10);
+const WALK_TIMEOUT: Tunable = Tunable::from_secs(10);
 const INITIAL_WINDOW: usize = 1024;
 /// The window grows by this multiple of each visited directory, which bounds the wasted reads.
 const WINDOW_GROWTH_FACTOR: usize = 8;
@@ -65,16 +65,16 @@ pub(super) struct TreeRequest {
 
 impl WalkWindow {
     fn remove_expired(&mut self, now: Instant) {
-        if now - self.last_step_time > WALK_TIMEOUT {
+        if now - self.last_step_time > WALK_TIMEOUT.get_value() {
             (self.window, self.pending) = (0, Vec::new());
         }
         if now >= self.next_expiry_time {
-            self.next_expiry_time = now + WALK_TIMEOUT / 10;
-            self.unvisited.retain(|_, item| now - item.request_time < WALK_TIMEOUT);
+            self.next_expiry_time = now + WALK_TIMEOUT.get_value() / 10;
+            self.unvisited.retain(|_, item| now - item.request_time < WALK_TIMEOUT.get_value());
             self.unvisited_weight = self.unvisited.values().map(|item| item.weight).sum();
         }
-        self.recent_listings.retain(|(time, _)| now - *time < DESCENT_TIMEOUT);
-        self.recent_misses.retain(|(time, ..)| now - *time < DESCENT_TIMEOUT);
+        self.recent_listings.retain(|(time, _)| now - *time < DESCENT_TIMEOUT.get_value());
+        self.recent_misses.retain(|(time, ..)| now - *time < DESCENT_TIMEOUT.get_value());
     }
 
     fn record_step(&mut self, now: Instant) {
@@ -108,7 +108,7 @@ impl WalkWindow {
     }
 
     pub fn is_walking(&self, now: Instant) -> bool {
-        self.window > 0 && now - self.last_step_time < DESCENT_TIMEOUT
+        self.window > 0 && now - self.last_step_time < DESCENT_TIMEOUT.get_value()
     }
 
     /// Returns true for the first lookup that finds a `directory` that was read ahead.

@@ -144,7 +144,7 @@ impl Metadata {
                 }
             }
         };
-        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT, waiting).await);
+        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT.get_value(), waiting).await);
     }
 
     fn start_tree_reads(self: &Arc<Self>, window: &mut WalkWindow, urgent_count: usize) {

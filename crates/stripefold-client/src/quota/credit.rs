@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
-use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY};
+use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::{CheckUsagePropagation, RequestQuotaCredit, Usage};
 use stripefold_protocol::{Errno, InodeId, Result};
 
@@ -14,7 +13,7 @@ use crate::metadata::Metadata;
 
 const MIN_CREDIT: Usage = Usage { bytes: 16 << 20, inode_count: 256 };
 /// Commits within this time share an element of [`State::committed`].
-const TIME_RESOLUTION: Duration = Duration::from_millis(100);
+const TIME_RESOLUTION: Tunable = Tunable::from_millis(100);
 
 pub(super) struct Credit {
     runtime: Runtime,
@@ -207,7 +206,7 @@ impl Drop for CreditShare {
         state.uncommitted -= self.amount;
         match state.committed.back_mut() {
             Some((last_time, amount)) if time <= *last_time => *amount += self.amount,
-            _ => state.committed.push_back((time + TIME_RESOLUTION, self.amount)),
+            _ => state.committed.push_back((time + TIME_RESOLUTION.get_value(), self.amount)),
         }
     }
 }

@@ -7,10 +7,10 @@ mod credit;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::usage::{GetNameCounts, Usage};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result, ShardId};
 
@@ -18,11 +18,11 @@ use self::credit::{Credit, CreditShare};
 use crate::metadata::Metadata;
 
 /// An own removal can be uncommitted, so a call that exceeds a quota then waits this long.
-const REMOVAL_DELAY: Duration = Duration::from_secs(2);
+const REMOVAL_DELAY: Tunable = Tunable::from_secs(2);
 /// Parents that were read at different times can form a cycle.
 const MAX_ANCESTOR_COUNT: usize = 65_536;
 /// After this time the read of an ancestor gives way to its last known state.
-const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
+const ANCESTOR_TIMEOUT: Tunable = Tunable::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
@@ -89,7 +89,7 @@ impl Metadata {
             return read_inode.await;
         };
         let start = self.quotas.unresponsive_shards.lock().get(&shard).copied().unwrap_or(now);
-        let deadline = start + ANCESTOR_TIMEOUT;
+        let deadline = start + ANCESTOR_TIMEOUT.get_value();
         if now >= deadline {
             return Ok(stale_inode);
         }
@@ -174,6 +174,6 @@ impl Metadata {
 
     /// Call it at a change that can lower some usage.
     pub fn record_usage_release(&self) {
-        *self.quotas.min_refusal_time.lock() = self.get_runtime().now() + REMOVAL_DELAY;
+        *self.quotas.min_refusal_time.lock() = self.get_runtime().now() + REMOVAL_DELAY.get_value();
     }
 }

@@ -12,6 +12,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
 pub(crate) use self::grant::Grant;
@@ -23,7 +24,7 @@ use crate::metadata::Metadata;
 
 /// A shard refuses a change after this time even if deletions can still return space, as they can
 /// until a dead mount's session has expired. A client therefore repeats a change that took this long.
-pub const MAX_RECLAMATION_WAIT: Duration = Duration::from_secs(10);
+pub const MAX_RECLAMATION_WAIT: Tunable = Tunable::from_secs(10);
 /// Upper estimates of what a shard stores for a commit or a create, and for one extent.
 const RECORD_BYTES: u64 = 1024;
 const EXTENT_BYTES: u64 = 256;
@@ -32,7 +33,7 @@ const FRAGMENT_OVERHEAD_BYTES: u64 = 512;
 
 /// `duration` is that of a request that has failed with `NoSpace`. The clocks' rates can differ.
 pub(crate) fn can_space_return(duration: Duration) -> bool {
-    duration >= MAX_RECLAMATION_WAIT.mul_f64(0.9)
+    duration >= MAX_RECLAMATION_WAIT.get_value().mul_f64(0.9)
 }
 
 /// The space that a change needs.

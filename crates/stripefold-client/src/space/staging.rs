@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::InodeId;
 use stripefold_protocol::space::RequestStagingCredit;
+use stripefold_protocol::timing::Tunable;
 
 use crate::metadata::{Metadata, Session};
 
-const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(2);
+const REFUSAL_PAUSE: Tunable = Tunable::from_millis(500);
+const CONTENTION_TIMEOUT: Tunable = Tunable::from_secs(2);
 const MAX_CONTENDED_DIRECTORY_COUNT: usize = 64;
 
 /// Directories whose new files are not staged. Their creates wait for the shard's log under the
@@ -29,7 +30,10 @@ impl ContendedDirectories {
     }
 
     pub fn is_contended(&self, directory: InodeId, now: Instant) -> bool {
-        self.0.lock().iter().any(|(id, time)| *id == directory && now < *time + CONTENTION_TIMEOUT)
+        self.0
+            .lock()
+            .iter()
+            .any(|(id, time)| *id == directory && now < *time + CONTENTION_TIMEOUT.get_value())
     }
 }
 
@@ -74,7 +78,7 @@ async fn request_credit(metadata: Arc<Metadata>, session: Arc<Session>) {
     let request = RequestStagingCredit { session: session.get_handle() };
     let (shard, deadline) = (request.session.shard, metadata.create_deadline());
     let bytes = metadata.get_cluster().call_leader(shard, &request, deadline).await.unwrap_or(0);
-    let pause = if bytes == 0 { REFUSAL_PAUSE } else { Duration::ZERO };
+    let pause = if bytes == 0 { REFUSAL_PAUSE.get_value() } else { Duration::ZERO };
     let mut state = session.staging_credit.0.lock();
     state.remaining_bytes = state.remaining_bytes.saturating_add(bytes);
     state.granted_bytes = bytes;

@@ -12,15 +12,16 @@ use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::space::compute_share;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::storage::{list_sample_nodes, list_storage_nodes, query_nodes};
 use crate::metadata::{Metadata, Session};
 
 /// The time between two probes while the window is closed, and while it is open.
-const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
-const RESIZE_INTERVAL: Duration = Duration::from_secs(60);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const REOPEN_INTERVAL: Tunable = Tunable::from_millis(250);
+const RESIZE_INTERVAL: Tunable = Tunable::from_secs(60);
+const PROBE_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// The cluster map rounds `used_percent`, so the reserve of such a node can be in use.
 const FULL_PERCENT: u8 = 98;
 
@@ -111,7 +112,8 @@ impl Window {
     fn is_probe_due(&self, state: &State) -> bool {
         let age =
             state.probe_time.map_or(Duration::MAX, |time| self.metadata.get_runtime().now() - time);
-        age >= REOPEN_INTERVAL && (age >= RESIZE_INTERVAL || state.find_session().is_none())
+        age >= REOPEN_INTERVAL.get_value()
+            && (age >= RESIZE_INTERVAL.get_value() || state.find_session().is_none())
     }
 
     async fn probe_if_due(&self) {
@@ -121,7 +123,10 @@ impl Window {
             state if self.is_probe_due(&state) => state.close_count,
             _ => return,
         };
-        let result = runtime.run_with_timeout(PROBE_TIMEOUT, self.compute_size()).await.flatten();
+        let result = runtime
+            .run_with_timeout(PROBE_TIMEOUT.get_value(), self.compute_size())
+            .await
+            .flatten();
         let mut state = self.state.lock();
         (state.probe_time, state.has_probe_failed) = (Some(runtime.now()), result.is_err());
         state.has_probe_result |= !matches!(result, Err(Error::Timeout));

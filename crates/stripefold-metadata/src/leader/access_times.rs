@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::FileAccess;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, Timestamp};
 use tokio::sync::OnceCell;
 
 use super::Leader;
 use crate::state::{Command, Reader, collect_reads};
 
-const GROUP_DELAY: Duration = Duration::from_millis(500);
+const GROUP_DELAY: Tunable = Tunable::from_millis(500);
 const MAX_GROUP_LENGTH: usize = 65_536;
 /// Keeps a log entry short enough not to delay mutations.
 const ACCESSES_PER_ENTRY: usize = 256;
@@ -45,7 +45,7 @@ impl Leader {
 
     /// If its request is cancelled, another request of `group` calls it again.
     async fn commit_access_group(self: &Arc<Self>, group: &Arc<AccessGroup>) -> Result<()> {
-        self.runtime.sleep(GROUP_DELAY).await;
+        self.runtime.sleep(GROUP_DELAY.get_value()).await;
         *self.access_group.lock() = Arc::default();
         let accesses: Vec<_> = group.accesses.lock().values().copied().collect();
         for chunk in accesses.chunks(ACCESSES_PER_ENTRY) {

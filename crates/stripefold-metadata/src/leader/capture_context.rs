@@ -161,7 +161,7 @@ impl NodeSession {
             *next_sequence += 1;
             match self.context.call_leader(self.handle.shard, &request).await {
                 Err(Error::Conflict) if runtime.now() < deadline => {
-                    runtime.sleep(RETRY_DELAY).await
+                    runtime.sleep(RETRY_DELAY.get_value()).await
                 }
                 result => return result,
             }

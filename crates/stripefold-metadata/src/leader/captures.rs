@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use futures::future::{select, try_join_all};
 use stripefold_protocol::metadata::{CapturePage, MAX_FREEZE_DURATION, ReadCapture, Versioned};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Result};
 
 use super::Leader;
 use crate::state::{Capture, Captures, Reader};
 
-const IDLE_DELAY: Duration = Duration::from_secs(5);
+const IDLE_DELAY: Tunable = Tunable::from_secs(5);
 /// A client sends no request to this shard while it reads a round from the others.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Tunable = Tunable::from_secs(120);
 const MAX_CONCURRENT_MATERIALIZATION_COUNT: usize = 64;
 
 impl Leader {
@@ -84,10 +85,10 @@ impl Leader {
             let expire_capture = async {
                 runtime.sleep(freeze_duration).await;
                 capture.is_frozen.store(false, Ordering::Relaxed);
-                runtime.sleep(IDLE_DELAY).await;
+                runtime.sleep(IDLE_DELAY.get_value()).await;
                 capture.is_idle.store(true, Ordering::Relaxed);
                 drop(capture);
-                runtime.sleep(IDLE_TIMEOUT).await;
+                runtime.sleep(IDLE_TIMEOUT.get_value()).await;
                 captures.end_capture(id);
             };
             select(pin!(next_request), pin!(expire_capture)).await;

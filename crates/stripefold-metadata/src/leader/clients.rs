@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::*;
 use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClientId, Error, InodeId, Name, Result, SessionId};
 
 use super::Leader;
@@ -18,7 +19,7 @@ use crate::state::find_covering_directory;
 
 const MAX_CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLED_DIRECTORY_COUNT: usize = 65_536;
-const NAME_SEARCH_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+const NAME_SEARCH_QUEUE_TIMEOUT: Tunable = Tunable::from_millis(500);
 
 #[derive(Default)]
 pub struct LoadSamples {
@@ -129,7 +130,8 @@ impl Leader {
     pub async fn find_entry_name(self: Arc<Self>, request: FindEntryName) -> Result<Option<Name>> {
         let FindEntryName { directory, inode, .. } = request;
         let lock = self.name_search_lock.lock();
-        let Ok(_guard) = self.runtime.run_with_timeout(NAME_SEARCH_QUEUE_TIMEOUT, lock).await
+        let Ok(_guard) =
+            self.runtime.run_with_timeout(NAME_SEARCH_QUEUE_TIMEOUT.get_value(), lock).await
         else {
             return Ok(None);
         };

@@ -1,23 +1,22 @@
 //! Decides which leases are worth granting.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::CacheId;
 use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::timing::Tunable;
 
 use crate::state::Contention;
 
 /// After a change, other caches get no lease for this long. The period doubles with each revocation
 /// of the key, up to `MAX_DOUBLING_COUNT` times, until the key has been idle for `RETENTION`.
-const REFUSAL_PERIOD: Duration = Duration::from_millis(100);
+const REFUSAL_PERIOD: Tunable = Tunable::from_millis(100);
 const MAX_DOUBLING_COUNT: u32 = 4;
-const RETENTION: Duration = Duration::from_secs(4);
+const RETENTION: Tunable = Tunable::from_secs(4);
 /// An urgent request needs only this time without a change, unless the key was revoked within
 /// `MIN_REVOCATION_INTERVAL`. That interval bounds the cost to a storm that has merely paused.
-const SHORT_REFUSAL_PERIOD: Duration = Duration::from_millis(10);
-const MIN_REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
+const SHORT_REFUSAL_PERIOD: Tunable = Tunable::from_millis(10);
+const MIN_REVOCATION_INTERVAL: Tunable = Tunable::from_millis(500);
 
 #[derive(Default)]
 struct History {
@@ -70,7 +69,7 @@ impl ContentionTracker {
         };
         // A recall costs much more than a revocation, so another writer has to be long gone, unless
         // a recursive command would otherwise wait for one commit per file.
-        let period = if is_urgent { REFUSAL_PERIOD } else { RETENTION };
+        let period = if is_urgent { REFUSAL_PERIOD.get_value() } else { RETENTION.get_value() };
         let history = self.0.get(&LeaseKey::Contents(directory));
         let change = history.and_then(|history| history.find_other_change(cache));
         !is_contended && change.is_none_or(|change| now - change >= period)
@@ -79,21 +78,27 @@ impl ContentionTracker {
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
         let Some(history) = self.0.get(&key) else { return false };
         let change = history.find_other_change(cache);
-        let period = REFUSAL_PERIOD * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
+        let period =
+            REFUSAL_PERIOD.get_value() * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
         change.is_some_and(|change| now - change < period)
     }
 
     /// True if `key` has been unchanged for long enough for an urgent request.
     fn is_idle(&self, now: Instant, key: LeaseKey) -> bool {
         self.0.get(&key).is_none_or(|history| {
-            let was_revoked =
-                history.last_revocation.is_some_and(|time| now - time < MIN_REVOCATION_INTERVAL);
+            let was_revoked = history
+                .last_revocation
+                .is_some_and(|time| now - time < MIN_REVOCATION_INTERVAL.get_value());
             now - history.last_change
-                >= if was_revoked { REFUSAL_PERIOD } else { SHORT_REFUSAL_PERIOD }
+                >= if was_revoked {
+                    REFUSAL_PERIOD.get_value()
+                } else {
+                    SHORT_REFUSAL_PERIOD.get_value()
+                }
         })
     }
 
     pub fn remove_idle_keys(&mut self, now: Instant) {
-        self.0.retain(|_, history| now - history.last_change < RETENTION);
+        self.0.retain(|_, history| now - history.last_change < RETENTION.get_value());
     }
 }

@@ -1,15 +1,14 @@
 //! Requests to collect garbage ahead of `garbage_retention`.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use stripefold_protocol::Result;
+use stripefold_protocol::timing::Tunable;
 use tokio::sync::Notify;
 
 use super::Leader;
 
 /// After this time a request returns, so that its node can compact what has been deleted so far.
-const COLLECTION_WAIT: Duration = Duration::from_millis(300);
+const COLLECTION_WAIT: Tunable = Tunable::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct EarlyCollection {
@@ -59,12 +58,12 @@ impl Leader {
         let (is_releasing, index) = (has_pending_releases()?, self.request_collection());
         if is_releasing {
             // Another shard can answer before it gets that garbage, so the caller has to ask again.
-            self.runtime.sleep(COLLECTION_WAIT).await;
+            self.runtime.sleep(COLLECTION_WAIT.get_value()).await;
             return Ok(false);
         }
         let Some(index) = index else { return Ok(true) };
         let collection = &self.early_collection;
-        let deadline = self.runtime.now() + COLLECTION_WAIT;
+        let deadline = self.runtime.now() + COLLECTION_WAIT.get_value();
         loop {
             let completed = collection.completed.notified();
             if collection.state.lock().collected_index >= index {

@@ -1,16 +1,16 @@
 //! Completes the grants of write leases, and recalls them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefold_protocol::metadata::{Grant, LeaseKey};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Errno, Error, Inode, InodeId, Result};
 
 use super::{Leader, RETRY_DELAY};
 use crate::state::{Command, Contention, Reader, find_covering_directory};
 
 /// How long the grant of a write lease waits for the readers that it has revoked.
-const READER_TIMEOUT: Duration = Duration::from_millis(250);
+const READER_TIMEOUT: Tunable = Tunable::from_millis(250);
 
 impl Leader {
     /// Waits until no other cache uses the read leases that `grants` exclude. Takes a write lease
@@ -21,7 +21,7 @@ impl Leader {
         grants: &mut [Option<Grant>],
         cache: CacheId,
     ) -> Result<()> {
-        let deadline = self.runtime.now() + READER_TIMEOUT;
+        let deadline = self.runtime.now() + READER_TIMEOUT.get_value();
         for (key, grant) in keys.iter().zip(grants).filter(|(_, grant)| grant.is_some()) {
             let LeaseKey::Exclusive(directory) = *key else { continue };
             let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
@@ -132,7 +132,7 @@ impl Leader {
                 .iter()
                 .all(|(session, revocation)| self.is_acknowledged(*session, *revocation))
         {
-            self.runtime.sleep(RETRY_DELAY).await;
+            self.runtime.sleep(RETRY_DELAY.get_value()).await;
             return Ok(());
         }
         self.propose(Command::ForgetRevocations(revocations)).await.map(drop)

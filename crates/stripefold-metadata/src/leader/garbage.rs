@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
-use stripefold_protocol::timing::MIN_UNLINKED_AGE;
+use stripefold_protocol::timing::{MIN_UNLINKED_AGE, Tunable};
 use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, StripeId};
 
 use super::Leader;
@@ -17,10 +16,10 @@ use super::index_clock::IndexClock;
 use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 use crate::stripe_states::{ReadImageStates, confirm_unused};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
 /// Each request makes a mount of release 0.2.0 pin all its open files.
 const PIN_REQUESTS_PER_RETENTION: u32 = 4;
-const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
+const DELETE_TIMEOUT: Tunable = Tunable::from_secs(5);
 /// Small, because client requests wait while one batch is applied.
 const ENTRY_ITEM_COUNT: usize = 256;
 /// Large, because a batch costs one request and one sync on each storage node that it touches.
@@ -69,7 +68,7 @@ impl Leader {
             collector.retention_clock.set_age(self.get_garbage_retention());
             if worker.record_result(collector.run_round().await) != Some(true) {
                 let request = self.early_collection.requested.notified();
-                drop(self.runtime.run_with_timeout(IDLE_INTERVAL, request).await);
+                drop(self.runtime.run_with_timeout(IDLE_INTERVAL.get_value(), request).await);
             }
         }
     }
@@ -126,7 +125,7 @@ impl Leader {
         let rpc = self.cluster.get_rpc();
         let deletions = batches.into_iter().map(|(id, stripes)| async move {
             let node = map.nodes.get(&id).filter(|node| node.is_up)?;
-            rpc.call(&node.address, &DeleteStripes { stripes }, DELETE_TIMEOUT)
+            rpc.call(&node.address, &DeleteStripes { stripes }, DELETE_TIMEOUT.get_value())
                 .await
                 .ok()
                 .map(|()| id)

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
@@ -12,6 +11,7 @@ use stripefold_protocol::metadata::{
     FileLock, LONG_POLL_DURATION, LockGrant, LockMode, LockRecallId, LockReply, LockRequestKind,
     MAX_LOCK_DEFERRAL, RequestLock,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 
@@ -20,10 +20,10 @@ use super::lock_recalls::LockRecalls;
 use crate::state::{Command, LockChange, LockConflict, Reply, ShardState};
 
 /// How soon a queue notices timeouts, and sessions that have lapsed or ended.
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Tunable = Tunable::from_millis(100);
 /// The client of an older request has to prove that it is alive.
-const MAX_DIRECT_GRANT_AGE: Duration = Duration::from_millis(50);
-const OFFER_DURATION: Duration = Duration::from_millis(500);
+const MAX_DIRECT_GRANT_AGE: Tunable = Tunable::from_millis(50);
+const OFFER_DURATION: Tunable = Tunable::from_millis(500);
 
 #[derive(Default)]
 pub struct LockQueues {
@@ -120,8 +120,12 @@ impl Pass<'_> {
         if is_lapsed || is_deferred || is_offered_elsewhere || has_conflict(&self.granted) {
             return Decision::Stay;
         }
-        if self.now - arrival_time > MAX_DIRECT_GRANT_AGE {
-            self.offers.push(Offer { session, lock, expiry: self.now + OFFER_DURATION });
+        if self.now - arrival_time > MAX_DIRECT_GRANT_AGE.get_value() {
+            self.offers.push(Offer {
+                session,
+                lock,
+                expiry: self.now + OFFER_DURATION.get_value(),
+            });
             return Decision::Reply(Ok(LockReply::Offered { ticket }));
         }
         self.granted.push((session, lock));
@@ -267,7 +271,9 @@ impl Leader {
             };
             join_all(grants.into_iter().map(|waiter| self.grant_lock(inode, waiter, can_widen)))
                 .await;
-            drop(self.runtime.run_with_timeout(CHECK_INTERVAL, changed.notified()).await);
+            drop(
+                self.runtime.run_with_timeout(CHECK_INTERVAL.get_value(), changed.notified()).await,
+            );
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
-use stripefold_protocol::timing::SUMMARY_INTERVAL;
+use stripefold_protocol::timing::{SUMMARY_INTERVAL, Tunable};
 use stripefold_protocol::{Result, ShardId};
 
 use super::Leader;
@@ -14,13 +14,13 @@ use super::index_clock::IndexClock;
 use crate::requests::PushSummaries;
 use crate::state::{Command, Configuration};
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+const MAINTENANCE_INTERVAL: Tunable = Tunable::from_millis(200);
 /// A round that starts this late means that the process was paused.
-const MIN_STALL: Duration = Duration::from_secs(1);
+const MIN_STALL: Tunable = Tunable::from_secs(1);
 /// A volatile file returns to its directory's lease after this time without a commit.
-const VOLATILE_PERIOD: Duration = Duration::from_secs(2);
+const VOLATILE_PERIOD: Tunable = Tunable::from_secs(2);
 /// Short, so that one unavailable home shard does not delay the reports to the others.
-const SUMMARY_TIMEOUT: Duration = Duration::from_secs(1);
+const SUMMARY_TIMEOUT: Tunable = Tunable::from_secs(1);
 
 impl Leader {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
@@ -29,7 +29,7 @@ impl Leader {
         {
             drop(self.drive_transaction(number));
         }
-        let mut volatile_clock = IndexClock::new(VOLATILE_PERIOD);
+        let mut volatile_clock = IndexClock::new(VOLATILE_PERIOD.get_value());
         let mut map = self.cluster.watch_map();
         let mut stall = Duration::ZERO;
         loop {
@@ -44,7 +44,7 @@ impl Leader {
             self.quota_ledgers.lock().remove_expired_holders(self.runtime.now());
             self.directory_writers.lock().remove_idle_directories(self.runtime.now());
 
-            let deadline = self.runtime.now() + MAINTENANCE_INTERVAL;
+            let deadline = self.runtime.now() + MAINTENANCE_INTERVAL.get_value();
             let has_new_shards = async {
                 map.wait_for(|map| map.count_writable_shards() > shard_count).await.is_ok()
             };
@@ -52,7 +52,7 @@ impl Leader {
                 return;
             }
             stall = Some(self.runtime.now() - deadline)
-                .filter(|delay| *delay >= MIN_STALL)
+                .filter(|delay| *delay >= MIN_STALL.get_value())
                 .unwrap_or_default();
         }
     }
@@ -100,7 +100,11 @@ impl Leader {
                 let request = PushSummaries { shard, summaries };
                 leader
                     .cluster
-                    .call_leader(shard, &request, leader.runtime.now() + SUMMARY_TIMEOUT)
+                    .call_leader(
+                        shard,
+                        &request,
+                        leader.runtime.now() + SUMMARY_TIMEOUT.get_value(),
+                    )
                     .await?;
                 let partitions = request
                     .summaries

@@ -65,7 +65,7 @@ impl Leader {
         };
         if !items.is_empty() {
             let all = join_all(items.into_iter().map(|item| materialize_item(item).boxed()));
-            drop(self.runtime.run_with_timeout(super::LOCKED_ENTRY_TIMEOUT, all).await);
+            drop(self.runtime.run_with_timeout(super::LOCKED_ENTRY_TIMEOUT.get_value(), all).await);
         }
     }
 
@@ -252,7 +252,7 @@ impl Leader {
         metrics::counter!("stripefold_metadata_materialized_records_total")
             .increment(record_count as u64);
         while self.read(|reader| reader.state.captures.is_materialization_frozen(directory)) {
-            self.runtime.sleep(super::RETRY_DELAY).await;
+            self.runtime.sleep(super::RETRY_DELAY.get_value()).await;
         }
         self.propose(command).await.map(drop)
     }

@@ -44,6 +44,7 @@ use stripefold_client::ImageReader;
 use stripefold_platform::{Runtime, Worker};
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{StripeState, Versioned};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
 use stripefold_rpc::ClusterClient;
@@ -70,9 +71,9 @@ use crate::state::{
 use crate::stripe_states::confirm_stripe_states;
 
 /// How long a read waits for a locked entry before the client has to ask again.
-const LOCKED_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCKED_ENTRY_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// Between the checks of a condition that nothing signals.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Tunable = Tunable::from_millis(50);
 /// The deadline of one attempt to reach another shard.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -275,7 +276,7 @@ impl Leader {
         is_long: bool,
     ) -> Result<Versioned<T>> {
         self.confirm_leadership().await?;
-        let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT;
+        let deadline = self.runtime.now() + LOCKED_ENTRY_TIMEOUT.get_value();
         loop {
             let unlocked = self.entry_unlocked.notified();
             match self.read_with_disk(read_state.clone(), is_long).await {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, Stripe};
 
 use super::Leader;
@@ -13,7 +13,7 @@ use super::packing::{PACKING_INTERVAL, PackContent, Packer};
 use crate::state::{FileRanges, GarbageItem, GarbageQueue, Reader};
 
 /// Lets the deletion of a tree reach the other files of a pack first.
-const MIN_SPARSE_AGE: Duration = Duration::from_secs(2);
+const MIN_SPARSE_AGE: Tunable = Tunable::from_secs(2);
 const MAX_BATCH_PACK_COUNT: usize = 64;
 
 impl Leader {
@@ -54,7 +54,7 @@ impl Leader {
 impl Packer {
     pub(super) async fn run_compaction(mut self) {
         let leader = self.leader.clone();
-        let mut clock = IndexClock::new(MIN_SPARSE_AGE);
+        let mut clock = IndexClock::new(MIN_SPARSE_AGE.get_value());
         let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
         let mut worker = leader.create_worker("compact a pack of shard");
         let mut max_count = MAX_BATCH_PACK_COUNT;
@@ -80,7 +80,7 @@ impl Packer {
                     metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
                 }
             }
-            leader.runtime.sleep(PACKING_INTERVAL).await;
+            leader.runtime.sleep(PACKING_INTERVAL.get_value()).await;
         }
     }
 

@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use futures::future::join_all;
 use metrics::counter;
 use parking_lot::Mutex;
 use stripefold_client::PackStore;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
 
 use super::Leader;
 use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};
 
 /// Half the interval of checkpoints, so that most staged bytes never reach the store.
-pub(super) const PACKING_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);
 /// No credit is granted while staged data can be older than this.
-const MAX_PACKING_LAG: Duration = Duration::from_secs(2);
+const MAX_PACKING_LAG: Tunable = Tunable::from_secs(2);
 /// These two limit the time for which one entry occupies the state machine.
 const MAX_PACK_FILE_COUNT: usize = 512;
 const MAX_PACK_EXTENT_COUNT: usize = 4096;
@@ -34,7 +34,7 @@ pub(super) struct Packing {
 
 impl Packing {
     pub fn new(store: Arc<PackStore>, now: Instant) -> Self {
-        let credit_end = Mutex::new(now + MAX_PACKING_LAG);
+        let credit_end = Mutex::new(now + MAX_PACKING_LAG.get_value());
         Self { store, credit_end, has_compaction_failed: AtomicBool::new(false) }
     }
 }
@@ -128,9 +128,9 @@ impl Packer {
                 counter!("stripefold_metadata_pack_failures_total").increment(1);
             }
             *leader.packing.credit_end.lock() =
-                if is_packed { start_time + MAX_PACKING_LAG } else { start_time };
+                if is_packed { start_time + MAX_PACKING_LAG.get_value() } else { start_time };
             self = self.fence_stripes().await;
-            leader.runtime.sleep_until(start_time + PACKING_INTERVAL).await;
+            leader.runtime.sleep_until(start_time + PACKING_INTERVAL.get_value()).await;
         }
     }
 

@@ -32,7 +32,7 @@ impl Leader {
     /// Waits for the end of a running restore or repair first.
     pub(super) async fn log_missing_repair(self: Arc<Self>) {
         while self.read(|reader| reader.state.get_rewrite().is_some()) {
-            self.runtime.sleep(super::RETRY_DELAY).await;
+            self.runtime.sleep(super::RETRY_DELAY.get_value()).await;
         }
         if let Err(error) = self.check_repaired() {
             tracing::error!("{error}");

@@ -2,10 +2,10 @@
 
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Errno, Error, Result, ShardId, UserCredentials};
 
 use super::Leader;
@@ -17,8 +17,8 @@ use crate::state::{
 const BATCH_LENGTH: usize = 32;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 /// The rest of a walk then becomes another step, before its coordinator repeats the request.
-const MAX_WALK_DURATION: Duration = Duration::from_secs(10);
-const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_WALK_DURATION: Tunable = Tunable::from_secs(10);
+const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
 const MAX_LINK_DROP_COUNT: usize = 64;
 
 impl Leader {
@@ -32,7 +32,7 @@ impl Leader {
         let local_items = checks.into_iter().map(WalkItem::from).collect();
         let mut walk = WalkPage { local_items, ..WalkPage::default() };
         let (mut reads, mut deadline) =
-            (FuturesUnordered::new(), self.runtime.now() + MAX_WALK_DURATION);
+            (FuturesUnordered::new(), self.runtime.now() + MAX_WALK_DURATION.get_value());
         loop {
             while reads.len() < CONCURRENT_BATCH_COUNT && !walk.local_items.is_empty() {
                 let count = walk.local_items.len();
@@ -52,7 +52,7 @@ impl Leader {
             } else {
                 self.end_write_leases(&walk.leased_items).await?;
                 walk.local_items.append(&mut walk.leased_items);
-                deadline = self.runtime.now() + MAX_WALK_DURATION;
+                deadline = self.runtime.now() + MAX_WALK_DURATION.get_value();
             }
             if self.runtime.now() > deadline {
                 let items = walk.local_items.drain(..);
@@ -119,7 +119,7 @@ impl Leader {
                     }
                 }
             }
-            self.runtime.sleep(IDLE_INTERVAL).await;
+            self.runtime.sleep(IDLE_INTERVAL.get_value()).await;
         }
     }
 }

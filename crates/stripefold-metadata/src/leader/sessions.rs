@@ -13,7 +13,7 @@ use stripefold_protocol::clients::{ClientIdentity, SessionState, SessionStatus, 
 use stripefold_protocol::metadata::{
     AcquireLeases, Grant, LeaseKey, Renewal, Revocation, SessionHandle, SessionTerms, Versioned,
 };
-use stripefold_protocol::timing::add_drift_margin;
+use stripefold_protocol::timing::{Tunable, add_drift_margin};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
@@ -23,7 +23,7 @@ use crate::state::{Command, Exposure, Reply, ShardState};
 
 /// How long a read waits for revocations. The wait for a dead holder can exceed its deadline, so that
 /// is a request of its own.
-const EXPOSURE_TIMEOUT: Duration = Duration::from_millis(20);
+const EXPOSURE_TIMEOUT: Tunable = Tunable::from_millis(20);
 const MAX_SESSION_COUNT: usize = 65_536;
 const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;
 
@@ -342,7 +342,7 @@ impl Leader {
         let Versioned { index, value: Exposure { mut value, index: entry_index } } = entries;
         if entry_index > 0 {
             let revocations = self.wait_for_directory_revocations(directory, entry_index);
-            match self.runtime.run_with_timeout(EXPOSURE_TIMEOUT, revocations).await {
+            match self.runtime.run_with_timeout(EXPOSURE_TIMEOUT.get_value(), revocations).await {
                 Ok(result) => result?,
                 Err(_) => mark_hidden(&mut value),
             }

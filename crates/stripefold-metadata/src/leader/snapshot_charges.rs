@@ -2,11 +2,11 @@
 //! the background, which also covers the snapshots of older mounts and those that a repair has kept.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_capture::{CaptureContext, resolve_path_prefix};
 use stripefold_protocol::image::FindImageTree;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, UserCredentials};
 
 use super::Leader;
@@ -14,9 +14,9 @@ use super::capture_context::NodeContext;
 use crate::requests::{ChargeHolds, CountSnapshotExtents};
 use crate::state::{Command, ImageCharge};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_INTERVAL: Tunable = Tunable::from_millis(250);
 /// An unavailable shard delays the next snapshot's charge by this time.
-const CHARGE_TIMEOUT: Duration = Duration::from_secs(2);
+const CHARGE_TIMEOUT: Tunable = Tunable::from_secs(2);
 /// Each held stripe lists the charged directories, so deeper ones are left out unless they have a quota.
 const MAX_UNLIMITED_DEPTH: usize = 16;
 
@@ -24,7 +24,7 @@ impl Leader {
     pub(super) async fn charge_snapshots(self: Arc<Self>, context: NodeContext) {
         let mut worker = self.create_worker("charge the snapshots of shard");
         loop {
-            self.runtime.sleep(CHECK_INTERVAL).await;
+            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
             if !self.cluster.get_map().is_version_active(3) || self.check_repaired().is_err() {
                 continue;
             }
@@ -58,7 +58,7 @@ impl Leader {
         while let Some(start) = next_start {
             let (request, deadline) = (
                 CountSnapshotExtents { start, root: directory },
-                self.runtime.now() + CHARGE_TIMEOUT,
+                self.runtime.now() + CHARGE_TIMEOUT.get_value(),
             );
             next_start =
                 self.cluster.call_leader(directory.get_shard(), &request, deadline).await?;
@@ -79,7 +79,7 @@ impl Leader {
         let pushes = (0..self.cluster.get_map().shard_count).map(|shard| {
             let request = ChargeHolds { shard: ShardId(shard), charge: charge.clone() };
             async move {
-                let create_deadline = || self.runtime.now() + CHARGE_TIMEOUT;
+                let create_deadline = || self.runtime.now() + CHARGE_TIMEOUT.get_value();
                 while !self.cluster.call_leader(request.shard, &request, create_deadline()).await? {
                 }
                 Ok(())

@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_capture::{CaptureContext, change_snapshots, prepare_snapshot, publish_snapshot};
 use stripefold_protocol::Result;
 use stripefold_protocol::metadata::{ScheduleFailure, SnapshotChange, SnapshotSchedule};
+use stripefold_protocol::timing::Tunable;
 
 use super::Leader;
 use super::capture_context::NodeContext;
 use crate::state::list_page;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const CHECK_INTERVAL: Tunable = Tunable::from_millis(500);
+const MAX_RETRY_DELAY: Tunable = Tunable::from_secs(60);
 
 /// By the number of the schedule.
 pub type ScheduleFailures = Mutex<BTreeMap<u64, ScheduleFailure>>;
@@ -39,7 +39,7 @@ impl Leader {
     async fn run_snapshot_schedules(&self, context: NodeContext) {
         let mut retry_times = BTreeMap::new();
         loop {
-            self.runtime.sleep(CHECK_INTERVAL).await;
+            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
             retry_times.retain(|_, time| *time > self.runtime.now());
             let due_numbers = self.read(|reader| {
                 let schedules = &reader.state.snapshot_schedules;
@@ -58,7 +58,7 @@ impl Leader {
                 };
                 tracing::warn!(key = ?schedule.key, %error, "cannot run a snapshot schedule");
                 metrics::counter!("stripefold_metadata_snapshot_failures_total").increment(1);
-                let delay = schedule.policy.interval.min(MAX_RETRY_DELAY);
+                let delay = schedule.policy.interval.min(MAX_RETRY_DELAY.get_value());
                 retry_times.insert(number, self.runtime.now() + delay);
                 let failure =
                     ScheduleFailure { key: schedule.key, time: context.choose_time(), error };

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::SessionId;
 use stripefold_protocol::space::compute_share;
+use stripefold_protocol::timing::Tunable;
 
 use super::Leader;
 
@@ -18,8 +19,8 @@ const MIN_AVAILABLE_BYTES: u64 = 128 << 20;
 /// With fewer replicas, staged data would not survive the loss of a node.
 const MIN_REPLICA_COUNT: usize = 3;
 /// How far credits can run ahead of `staging_rate`.
-const MAX_BURST: Duration = Duration::from_millis(500);
-const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_BURST: Tunable = Tunable::from_millis(500);
+const FOLLOWER_CHECK_INTERVAL: Tunable = Tunable::from_millis(500);
 
 /// Shared by the leaders of one node: the time until which its `staging_rate` is spent.
 #[derive(Default)]
@@ -30,7 +31,7 @@ impl Leader {
         let now = self.runtime.now();
         let is_admitted = self.cluster.get_settings().staging_rate.as_u64() > 0
             && now < *self.packing.credit_end.lock()
-            && *self.staging_budget.0.lock() <= now + MAX_BURST
+            && *self.staging_budget.0.lock() <= now + MAX_BURST.get_value()
             && self.disks.get_available_bytes() >= MIN_AVAILABLE_BYTES
             && self.cluster.get_map().get_replicas(self.shard.into()).len() >= MIN_REPLICA_COUNT;
         if is_admitted { compute_share(TOTAL_CREDIT_BYTES, rank).max(MIN_CREDIT_BYTES) } else { 0 }
@@ -41,13 +42,13 @@ impl Leader {
     pub(super) async fn monitor_followers(self: Arc<Self>) {
         let mut was_behind = false;
         loop {
-            self.runtime.sleep(FOLLOWER_CHECK_INTERVAL).await;
+            self.runtime.sleep(FOLLOWER_CHECK_INTERVAL.get_value()).await;
             let is_behind =
                 self.group.get_status().followers.values().any(|follower| !follower.is_caught_up);
             if std::mem::replace(&mut was_behind, is_behind) && is_behind {
-                let pause_end = self.runtime.now() + 2 * FOLLOWER_CHECK_INTERVAL;
+                let pause_end = self.runtime.now() + 2 * FOLLOWER_CHECK_INTERVAL.get_value();
                 let mut spent_until = self.staging_budget.0.lock();
-                *spent_until = (*spent_until).max(pause_end + MAX_BURST);
+                *spent_until = (*spent_until).max(pause_end + MAX_BURST.get_value());
             }
         }
     }

@@ -2,18 +2,18 @@
 //! cannot read images then, and makes way for a follower.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_protocol::image::ImageId;
 use stripefold_protocol::storage::ProbeStorage;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, NodeKind, Result};
 
 use super::Leader;
 
 /// The storage nodes are probed once a read has taken this long.
-const SLOW_READ_DURATION: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const SLOW_READ_DURATION: Tunable = Tunable::from_secs(1);
+const PROBE_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// Every stripe is readable without this many nodes.
 const MIN_PARITY_COUNT: usize = 2;
 
@@ -38,7 +38,7 @@ impl Leader {
 
     async fn watch_storage_nodes(&self) -> Infallible {
         loop {
-            self.runtime.sleep(SLOW_READ_DURATION).await;
+            self.runtime.sleep(SLOW_READ_DURATION.get_value()).await;
             self.probe_storage_nodes().await;
         }
     }
@@ -51,7 +51,7 @@ impl Leader {
         for node in map.nodes.values() {
             match (node.kind, node.is_up) {
                 (NodeKind::Storage, true) => probes.push(async move {
-                    rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT).await.is_err()
+                    rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT.get_value()).await.is_err()
                         && !rpc.has_received_since(&node.address, start)
                 }),
                 (NodeKind::Storage, false) => down_count += 1,
@@ -65,6 +65,6 @@ impl Leader {
             tracing::warn!(shard = %self.shard, silent_count, ?result, "too few storage nodes answer; transferring leadership");
         }
         // Limits the probes of concurrent reads.
-        self.runtime.sleep_until(start + PROBE_TIMEOUT).await;
+        self.runtime.sleep_until(start + PROBE_TIMEOUT.get_value()).await;
     }
 }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_PAGE_LENGTH;
-use stripefold_protocol::timing::USAGE_ROUND_INTERVAL;
+use stripefold_protocol::timing::{Tunable, USAGE_ROUND_INTERVAL};
 use stripefold_protocol::{Error, Result, ShardId};
 
 use super::{Leader, SHARD_CALL_TIMEOUT};
@@ -17,12 +17,12 @@ use crate::requests::{GetUsageIdleTime, PushUsage};
 use crate::state::{Command, Prefetch, Reader};
 
 /// Received changes are forwarded sooner: after this time per log entry of the previous round.
-const DELAY_PER_ENTRY: Duration = Duration::from_millis(20);
+const DELAY_PER_ENTRY: Tunable = Tunable::from_millis(20);
 /// Bounds the wait of a read in a shard that receives changes all the time.
 const MAX_FLUSH_ENTRY_COUNT: usize = 4;
 /// Limits the rate of a leader's [`GetUsageIdleTime`] requests.
-const POLL_DELAY_PER_SHARD: Duration = Duration::from_micros(500);
-const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+const POLL_DELAY_PER_SHARD: Tunable = Tunable::from_micros(500);
+const POLL_TIMEOUT: Tunable = Tunable::from_millis(500);
 
 /// Tells whether decreases of usage are still on their way.
 pub struct Propagation {
@@ -70,7 +70,8 @@ impl Leader {
             {
                 self.usage_round_due.notify_one();
             }
-            let min_delay = DELAY_PER_ENTRY * (1 + pushes.len() - previous_count) as u32;
+            let min_delay =
+                DELAY_PER_ENTRY.get_value() * (1 + pushes.len() - previous_count) as u32;
             let next_round =
                 self.runtime.run_until(self.runtime.now() + USAGE_ROUND_INTERVAL, async {
                     self.runtime.sleep(min_delay).await;
@@ -121,14 +122,16 @@ impl Leader {
         if latest_poll.0 <= call_time {
             let shard_count = self.cluster.get_map().shard_count;
             self.runtime
-                .sleep_until(latest_poll.0 + POLL_DELAY_PER_SHARD * shard_count.into())
+                .sleep_until(latest_poll.0 + POLL_DELAY_PER_SHARD.get_value() * shard_count.into())
                 .await;
             let start = self.runtime.now();
             let polls = FuturesUnordered::from_iter((0..shard_count).map(ShardId).map(
                 |shard| async move {
                     let request = GetUsageIdleTime { shard };
-                    let result =
-                        self.cluster.call_leader(shard, &request, start + POLL_TIMEOUT).await;
+                    let result = self
+                        .cluster
+                        .call_leader(shard, &request, start + POLL_TIMEOUT.get_value())
+                        .await;
                     result.is_ok_and(|idle_time| idle_time > self.runtime.now() - start)
                 },
             ));

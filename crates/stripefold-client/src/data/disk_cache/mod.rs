@@ -6,13 +6,13 @@ mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use metrics::counter;
 use parking_lot::Mutex;
 use stripefold_platform::{Disk, Instant, Runtime};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{BLOCK_SIZE, ClusterId, Inode, Result, Stripe, encode};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
@@ -30,8 +30,8 @@ const SLOT_LENGTH: usize = BLOCK_LENGTH + size_of::<u64>();
 /// While so many bytes wait for the disk, further ones are not cached.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// A slower read is a miss, and no further read waits for the disk until it has ended.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Tunable = Tunable::from_secs(1);
+const FLUSH_TIMEOUT: Tunable = Tunable::from_secs(5);
 
 pub(super) struct DiskCache {
     runtime: Runtime,
@@ -192,7 +192,7 @@ impl DiskCache {
         let mut read = Box::pin(async move {
             runtime.run_blocking(move || file.read_at(offset, length).ok()).await
         });
-        let result = self.runtime.run_with_timeout(READ_TIMEOUT, &mut read).await.ok();
+        let result = self.runtime.run_with_timeout(READ_TIMEOUT.get_value(), &mut read).await.ok();
         if result.is_none() {
             let stalled_read = self.stalled_reads.clone();
             self.runtime.spawn(async move { drop((read.await, stalled_read)) });
@@ -224,7 +224,7 @@ impl DiskCache {
     pub async fn flush(&self) {
         let (sender, receiver) = oneshot::channel();
         drop(self.jobs.unbounded_send(Job::Flush(sender)));
-        drop(self.runtime.run_with_timeout(FLUSH_TIMEOUT, receiver).await);
+        drop(self.runtime.run_with_timeout(FLUSH_TIMEOUT.get_value(), receiver).await);
     }
 }
 

@@ -3,7 +3,7 @@
 use stripefold_protocol::image::{ImageInode, ImageTree};
 use stripefold_protocol::metadata::{
     FoundEntry, GetInodes, Lookup, NewInode, Operation, SNAPSHOT_DIRECTORY_MODE,
-    SNAPSHOT_DIRECTORY_NAME, Snapshot, SnapshotChange, SnapshotKey,
+    SNAPSHOT_DIRECTORY_NAME, Snapshot, SnapshotChange, SnapshotKey, WaitForRevocations,
 };
 use stripefold_protocol::usage::GetQuotaUsage;
 use stripefold_protocol::{
@@ -158,10 +158,18 @@ pub async fn publish_snapshot<C: CaptureContext>(
 async fn create_snapshot_directory(context: &impl CaptureContext) -> Result<Option<InodeId>> {
     let (root, name) =
         (fetch_inode(context, InodeId::ROOT).await?, Name::new(SNAPSHOT_DIRECTORY_NAME)?);
+    let shard = get_entry_shard(root.id, &root.partitions, &name);
     if let Some(found) = look_up_name(context, &root, &name).await? {
+        // No cache may deny the directory once the snapshot's path is returned.
+        if found.is_hidden {
+            let cluster = context.get_cluster();
+            let deadline =
+                cluster.get_runtime().now() + cluster.get_settings().get_mutation_timeout();
+            let request = WaitForRevocations { shard, directory: root.id, index: u64::MAX };
+            cluster.call_leader(shard, &request, deadline).await?;
+        }
         return Ok(Some(found.entry.inode));
     }
-    let shard = get_entry_shard(root.id, &root.partitions, &name);
     let inode = NewInode::new(FileKind::Directory, SNAPSHOT_DIRECTORY_MODE, 0, 0);
     let effects = match context
         .mutate_shard(shard, Operation::Create { directory: root.id, name, inode })

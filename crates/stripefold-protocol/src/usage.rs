@@ -262,7 +262,7 @@ define_request!(1040, GetQuotaUsage => Versioned<QuotaUsage>, Role::ANY);
 /// The snapshots of a directory are those whose source was the directory or below it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaUsage {
-    /// The usage without the snapshot directory, plus `retained_bytes`.
+    /// The usage without the contents of the snapshot directory, plus `retained_bytes`.
     pub total: Usage,
     /// The stripes of its snapshots that only snapshots refer to. Each counts once.
     pub retained_bytes: u64,

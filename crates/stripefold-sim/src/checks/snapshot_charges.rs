@@ -61,7 +61,7 @@ pub async fn check_snapshot_charges(
     let mut expected =
         QuotaUsage { total: mount.client.get_usage(InodeId::ROOT).await?, ..Default::default() };
     if let Some(directory) = mount.lookup(&create_location(InodeId::ROOT, ".snapshots")).await? {
-        expected.total -= mount.client.get_usage(directory).await?;
+        expected.total -= mount.client.get_usage(directory).await? - Usage::ONE_INODE;
     }
     for ((id, length), images) in holders {
         let is_retained = images.iter().all(|image| pin_counts.get(image) == Some(&1))

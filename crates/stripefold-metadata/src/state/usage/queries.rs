@@ -50,7 +50,7 @@ impl Reader<'_> {
         })
     }
 
-    /// What the snapshot directory has reported to the root.
+    /// What the snapshot directory has reported to the root for its contents.
     fn read_snapshot_directory_usage(&self) -> Result<TreeUsage> {
         let key = build_entry_key(InodeId::ROOT, &Name::new(SNAPSHOT_DIRECTORY_NAME)?);
         let entry = self.store.get_record::<EntryRecord>(&key)?.and_then(|record| record.entry);
@@ -61,7 +61,9 @@ impl Reader<'_> {
             return Ok(TreeUsage::ZERO);
         };
         let record = self.find_inode(id)?.filter(|record| record.inode.is_read_only);
-        Ok(record.map_or(TreeUsage::ZERO, |record| record.account.reported))
+        Ok(record.map_or(TreeUsage::ZERO, |record| {
+            record.account.reported - TreeUsage::from_inode(&record.inode)
+        }))
     }
 
     pub fn read_name_counts(&self, inode: InodeId) -> Result<Vec<(InodeId, i64)>> {

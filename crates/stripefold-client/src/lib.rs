@@ -11,9 +11,7 @@ mod locks;
 mod metadata;
 mod page_cache;
 mod quota;
-mod reference_audit;
 mod space;
-mod stripe_checker;
 mod striped;
 mod types;
 
@@ -21,15 +19,9 @@ pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
     RootAccess, SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,
 };
-pub use data::{
-    DirectoryIndex, ImageLocation, ImageReader, ImageWriter, MIN_SHARED_LENGTH, PackStore,
-    StoredPack,
-};
+pub use data::{ImageWriter, MIN_SHARED_LENGTH};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
 pub use quota::QuotaCharge;
-pub use reference_audit::{ReferenceAudit, audit_references, visit_image_extents};
-pub use space::MAX_RECLAMATION_WAIT;
-pub use stripe_checker::{FragmentReport, FragmentState, StripeChecker, StripeReport};
 pub use types::*;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use stripefold_client::{ImageReader, PackStore};
 use stripefold_controller::Member;
 use stripefold_platform::{NodePlatform, Task};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClusterConfig, Error, InodeId, NodeConfig, Result, ShardId};
 use stripefold_raft::{Group, Leadership};
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::{ImageReader, PackStore};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::clock::NodeClock;

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
-use stripefold_client::MAX_RECLAMATION_WAIT;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
+use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
 use stripefold_protocol::space::compute_share;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{

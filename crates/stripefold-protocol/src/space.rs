@@ -5,8 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::SessionHandle;
+use crate::timing::Tunable;
 use crate::{ClusterMap, MIN_PARITY_COUNT, Node, Role, ShardId, define_request};
 
+/// A shard refuses a change after this time even if deletions can still return space, as they can
+/// until a dead mount's session has expired. A client therefore repeats a change that took this long.
+pub const MAX_RECLAMATION_WAIT: Tunable = Tunable::from_secs(10);
 /// Exceeds the sum of 1 / rank over the 65,536 sessions that a shard can have.
 const HARMONIC_SUM: u64 = 12;
 

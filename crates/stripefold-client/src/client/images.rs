@@ -6,11 +6,12 @@ use stripefold_protocol::image::{AttachOptions, FindImageTree, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
+use stripefold_stripes::ImageReader;
 
 use super::Client;
 use super::names::take_created_inode;
+use crate::ImageWriter;
 use crate::continuation::Continuation;
-use crate::{ImageReader, ImageWriter};
 
 impl Client {
     /// `shard` becomes the image's home, and owns the stripes that the writer stores.

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::{AttributeChanges, FileChange};
 use stripefold_protocol::{ExtentData, Result};
+use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
 use super::budget::Charge;
-use super::buffer_pool::{BufferPool, PooledBuffer};
-use super::stripe_writer::StoredData;
+use super::stored_data::StoredData;
 use super::{BaseContent, WriteBase};
 use crate::QuotaCharge;
 use crate::metadata::Session;

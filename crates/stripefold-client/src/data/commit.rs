@@ -14,7 +14,7 @@ use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT};
 
 use super::batch::{Batch, Change, convert_changes};
 use super::file::{File, FileState};
-use super::stripe_writer::StoredData;
+use super::stored_data::{StoredData, is_committable};
 use crate::metadata::Session;
 
 const RETRY_DELAY: Tunable = Tunable::from_secs(1);
@@ -168,7 +168,7 @@ impl File {
             let rewrites = commit.parts.iter_mut().filter_map(|part| {
                 let stored = part.stored.as_mut()?;
                 let (session, data) = (&session, &part.data);
-                (!stored.is_committable(&context.nodes, session)).then_some(async move {
+                (!is_committable(stored, &context.nodes, session)).then_some(async move {
                     let result = context.store_in_any_space(session, data, deadline, true).await;
                     result.map(|new| *stored = new)
                 })

@@ -12,13 +12,12 @@ use stripefold_platform::Worker;
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, Inode, InodeId, Result};
+use stripefold_stripes::{SpaceClass, concatenate};
 
 use super::Context;
 use super::batch::{Change, convert_changes};
 use super::extents::ExtentView;
-use super::placement::SpaceClass;
-use super::read::concatenate;
-use super::stripe_writer::store_data;
+use super::stored_data::{is_committable, store_data};
 
 /// A file is examined whenever its extent count passes a multiple of this.
 const TRIGGER_EXTENT_COUNT: u64 = 64;
@@ -133,7 +132,7 @@ impl Context {
         let data = concatenate(self.read_extents(view, run.clone(), deadline).await?);
         let session = self.metadata.get_session(inode.get_shard()).await?;
         let stored = store_data(self, &session, &data, deadline, SpaceClass::Unreserved).await?;
-        if !stored.is_committable(&self.nodes, &session) {
+        if !is_committable(&stored, &self.nodes, &session) {
             return Err(Error::Conflict);
         }
         let mut changes = Vec::new();

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stripefold_protocol::{InodeId, StripeId};
+use stripefold_stripes::concatenate;
 
 use super::Context;
-use super::read::concatenate;
 
 /// The memory of an entry besides its bytes.
 const ENTRY_OVERHEAD: usize = 128;

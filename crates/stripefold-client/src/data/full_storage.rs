@@ -8,11 +8,11 @@ use futures::{FutureExt, StreamExt, future};
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Result};
+use stripefold_stripes::{SpaceClass, choose_placement};
 
 use super::Context;
 use super::file::{File, FileState};
-use super::placement::{SpaceClass, choose_placement};
-use super::stripe_writer::{StoredData, store_data};
+use super::stored_data::{StoredData, store_data};
 use crate::metadata::Session;
 use crate::space::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
 

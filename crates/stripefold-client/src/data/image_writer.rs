@@ -10,6 +10,7 @@ use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageI
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{ExtentData, Result, ShardId};
 
+use super::stored_data::is_committable;
 use super::{Context, Files};
 use crate::metadata::{Session, StripeReservation};
 
@@ -55,7 +56,7 @@ impl ImageWriter {
         let (context, deadline) = (&self.context, self.context.compute_deadline());
         let stored = loop {
             let stored = context.store_in_any_space(&self.session, &data, deadline, false).await?;
-            if stored.is_committable(&context.nodes, &self.session) {
+            if is_committable(&stored, &context.nodes, &self.session) {
                 break stored;
             }
         };

@@ -8,16 +8,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
+use stripefold_stripes::{Piece, REFUSAL_TIMEOUT, concatenate, read_piece};
 
 use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
-use super::stripe_reader::{Piece, read_piece};
 
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Tunable = Tunable::from_secs(1);
-/// How long a read retries when every source has answered or refused the connection.
-pub(super) const REFUSAL_TIMEOUT: Tunable = Tunable::from_secs(1);
 const MAX_CONCURRENT_PIECES: usize = 64;
 
 impl File {
@@ -198,9 +196,4 @@ impl Context {
     pub(super) fn is_on_disk(&self, piece: &Piece) -> bool {
         self.disk_cache.get().is_some_and(|cache| cache.contains(piece))
     }
-}
-
-/// Does not copy a single part.
-pub(super) fn concatenate(parts: Vec<Bytes>) -> Bytes {
-    <[Bytes; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[part]| part)
 }

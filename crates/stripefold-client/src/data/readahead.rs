@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ExtentData, StripeId};
+use stripefold_stripes::Piece;
 
 use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
-use super::stripe_reader::Piece;
 
 const MAX_STREAM_COUNT: usize = 4;
 const MAX_WINDOW_LENGTH: u64 = 8 << 20;

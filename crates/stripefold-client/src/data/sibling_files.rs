@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, SessionId, ShardId};
+use stripefold_stripes::Piece;
 
-use super::stripe_reader::Piece;
 use super::{Context, Files};
 
 const MAX_FILE_SIZE: u64 = 512 << 10;

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use stripefold_protocol::{Extent, ExtentData, Inode, MAX_INLINE_LENGTH};
+use stripefold_stripes::concatenate;
 
 use super::batch::Change;
 use super::content_cache::ContentId;
 use super::extents::ExtentView;
 use super::file::File;
-use super::read::concatenate;
 
 pub(super) const MAX_STAGED_SIZE: u64 = 2 * MAX_INLINE_LENGTH as u64;
 

@@ -11,11 +11,11 @@ use stripefold_protocol::image::{
 };
 use stripefold_protocol::metadata::{DirectoryPosition, MAX_PAGE_LENGTH};
 use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
+use stripefold_stripes::{DirectoryIndex, ImageReader};
 
 use super::walks::{get_home_partition, list_lease_keys};
 use super::{Metadata, PartitionPage};
 use crate::cache::{MAX_LISTING_LENGTH, ShardCache, TreeState};
-use crate::{DirectoryIndex, ImageReader};
 
 /// The lock, the reply, the grant, the reply again if the grant does not validate it, and the result.
 const MAX_LEASE_STEP_COUNT: usize = 5;

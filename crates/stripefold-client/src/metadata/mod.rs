@@ -64,7 +64,7 @@ pub(crate) struct Metadata {
     pending_accesses: parking_lot::Mutex<access_times::PendingAccesses>,
     pub contended_directories: ContendedDirectories,
     /// Weak, because the data path that reads the images refers to this object.
-    pub image_reader: OnceLock<std::sync::Weak<crate::ImageReader>>,
+    pub image_reader: OnceLock<std::sync::Weak<stripefold_stripes::ImageReader>>,
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     fence: OnceLock<FenceReason>,

@@ -12,7 +12,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
 use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
 pub(crate) use self::grant::Grant;
@@ -22,9 +22,6 @@ pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, 
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
 
-/// A shard refuses a change after this time even if deletions can still return space, as they can
-/// until a dead mount's session has expired. A client therefore repeats a change that took this long.
-pub const MAX_RECLAMATION_WAIT: Tunable = Tunable::from_secs(10);
 /// Upper estimates of what a shard stores for a commit or a create, and for one extent.
 const RECORD_BYTES: u64 = 1024;
 const EXTENT_BYTES: u64 = 256;

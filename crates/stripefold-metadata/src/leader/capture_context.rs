@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use stripefold_capture::{CaptureContext, HeldStripes, OpenImage};
-use stripefold_client::{ImageReader, PackStore};
 use stripefold_platform::Task;
 use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::image::{ImageChange, ImageId};
@@ -18,6 +17,7 @@ use stripefold_protocol::{
     CacheId, ClientId, Error, ExtentData, Request, Result, ShardId, StripeId, Timestamp,
 };
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::{ImageReader, PackStore};
 
 use super::RETRY_DELAY;
 use crate::clock::NodeClock;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
-use stripefold_client::ImageLocation;
 use stripefold_protocol::image::{
     ImageRecord, ImageTarget, MAX_UNSTORED_ENTRY_LENGTH, is_image_id,
 };
 use stripefold_protocol::{Errno, Error, InodeId, Result};
+use stripefold_stripes::ImageLocation;
 
 use super::Leader;
 use crate::state::{Command, DirectoryRecords, LazyItem, LazyRun, Prefetch, Reader};

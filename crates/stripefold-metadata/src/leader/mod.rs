@@ -40,7 +40,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stripefold_client::ImageReader;
 use stripefold_platform::{Runtime, Worker};
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::{StripeState, Versioned};
@@ -48,6 +47,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId, Timestamp};
 use stripefold_raft::{Executor, Group, Leadership, TicketRequest};
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::ImageReader;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 pub use self::cold_reads::MAX_COLD_READ_COUNT;

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use futures::future::join_all;
 use metrics::counter;
 use parking_lot::Mutex;
-use stripefold_client::PackStore;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
+use stripefold_stripes::PackStore;
 
 use super::Leader;
 use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use stripefold_client::{ImageReader, PackStore, visit_image_extents};
 use stripefold_protocol::{Error, ExtentData, Membership, NodeKind, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::{ImageReader, PackStore, visit_image_extents};
 
 use super::requests::RecoveryChange;
 use super::rewriter::Rewriter;

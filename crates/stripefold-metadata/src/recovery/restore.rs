@@ -5,11 +5,11 @@ use std::io::{Read, Seek};
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefold_client::{FragmentState, StripeChecker};
 use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::{Error, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::{FragmentState, StripeChecker};
 
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{RecoveryState, UpdateRecovery};

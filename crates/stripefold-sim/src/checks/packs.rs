@@ -36,7 +36,7 @@ pub async fn check_packs(cluster: &SimulatedCluster) -> anyhow::Result<()> {
         }
     }
     // An image's packs are not compacted.
-    for (stripe, _) in stripefold_client::audit_references(cluster.get_admin()).await?.holds.keys()
+    for (stripe, _) in stripefold_stripes::audit_references(cluster.get_admin()).await?.holds.keys()
     {
         packs.remove(stripe);
     }

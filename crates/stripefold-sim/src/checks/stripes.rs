@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stripefold_client::audit_references;
 use stripefold_erasure::FragmentBlocks;
 use stripefold_protocol::storage::ReadFragment;
 use stripefold_protocol::*;
+use stripefold_stripes::audit_references;
 
 use super::{list_extents, scan_inodes};
 use crate::SimulatedCluster;

@@ -1,11 +1,12 @@
 //! Attachments, lazy directories and the lifetime of images.
 
-use stripefold_client::{OpenOptions, audit_references};
+use stripefold_client::OpenOptions;
 use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode, XattrCondition};
 use stripefold_protocol::{Errno, NodeKind, UserCredentials};
 use stripefold_sim::checks::{check_reclamation, check_references, remove_tree};
 use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolve_path};
+use stripefold_stripes::audit_references;
 
 use super::*;
 

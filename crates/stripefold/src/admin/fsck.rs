@@ -11,9 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use stripefold_client::{
-    ImageReader, PackStore, ReferenceAudit, audit_references, wait_for_removals,
-};
+use stripefold_client::wait_for_removals;
 use stripefold_protocol::image::{FindLazyDirectory, ImageId, ImageTarget};
 use stripefold_protocol::metadata::{
     DirectoryPosition, FoundEntry, GetShardStatistics, ReadDirectory, ScanInodes,
@@ -22,6 +20,7 @@ use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::{
     CacheId, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, ShardId,
 };
+use stripefold_stripes::{ImageReader, PackStore, ReferenceAudit, audit_references};
 
 use super::data_check::{DataCheck, StripeHealth};
 use super::link_check::LinkChecker;

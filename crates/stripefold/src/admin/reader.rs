@@ -1,10 +1,10 @@
 //! Reads metadata and fragments without a session or a cache.
 
-pub use stripefold_client::FragmentState;
-use stripefold_client::{StripeChecker, StripeReport};
 use stripefold_protocol::metadata::{GetExtents, GetInodes};
 use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
+pub use stripefold_stripes::FragmentState;
+use stripefold_stripes::{StripeChecker, StripeReport};
 
 use super::call_leader;
 

@@ -14,15 +14,13 @@ use parking_lot::Mutex;
 use stripefold_platform::{Disk, Instant, Runtime};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{BLOCK_SIZE, ClusterId, Inode, Result, Stripe, encode};
+use stripefold_stripes::{Piece, StorageNodes, concatenate, read_piece};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use self::index::{BlockIndex, Location};
 use self::writer::{Job, Writer};
-use super::nodes::StorageNodes;
-use super::read::concatenate;
 use super::staged_files::MAX_STAGED_SIZE;
-use super::stripe_reader::{Piece, read_piece};
 
 const BLOCK_LENGTH: usize = BLOCK_SIZE as usize;
 /// A block on the disk: its bytes, padded with zeros, and their checksum.
@@ -59,26 +57,6 @@ impl ContentKey {
 
     fn compute_checksum(self, block_number: u32, block: &[u8]) -> [u8; 8] {
         xxh3_64_with_seed(block, self.checksum_seed.wrapping_add(block_number.into())).to_le_bytes()
-    }
-}
-
-impl Piece {
-    /// Blocks are numbered through all data fragments.
-    fn get_block_numbers(&self) -> Range<u32> {
-        let fragment_index = u32::from(self.get_fragment_index());
-        let fragment_start = fragment_index * self.stripe.get_fragment_length();
-        let first_number = fragment_index * self.stripe.get_block_count();
-        first_number + (self.start - fragment_start) / BLOCK_SIZE
-            ..first_number + (self.end - fragment_start).div_ceil(BLOCK_SIZE)
-    }
-
-    /// The whole blocks, which a storage node returns anyway.
-    fn extend_to_blocks(self) -> Self {
-        let fragment_length = self.stripe.get_fragment_length();
-        let fragment_start = u32::from(self.get_fragment_index()) * fragment_length;
-        let length = (self.end - fragment_start).next_multiple_of(BLOCK_SIZE).min(fragment_length);
-        let start = self.start - (self.start - fragment_start) % BLOCK_SIZE;
-        Self { start, end: (fragment_start + length).min(self.stripe.length), ..self }
     }
 }
 

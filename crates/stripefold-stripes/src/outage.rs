@@ -6,10 +6,10 @@ use std::sync::Arc;
 use stripefold_protocol::{NodeId, NodeKind};
 use stripefold_rpc::FailedNodes;
 
-use super::nodes::{Health, StorageNodes};
+use crate::nodes::{Health, StorageNodes};
 
 #[derive(Default)]
-pub(super) struct StorageOutage {
+pub struct StorageOutage {
     reads: FailedNodes,
     writes: FailedNodes,
 }

@@ -24,12 +24,12 @@ struct IndexedEntry {
 }
 
 impl DirectoryIndex {
-    pub(super) fn new(image: ImageId, range: Range<u64>) -> Self {
+    pub fn new(image: ImageId, range: Range<u64>) -> Self {
         let (entries, names, indexes_by_name) = Default::default();
         Self { image, range, has_hard_links: false, entries, names, indexes_by_name }
     }
 
-    pub(super) fn append_entry(&mut self, position: u64, entry: &ImageEntry) -> Result<()> {
+    pub fn append_entry(&mut self, position: u64, entry: &ImageEntry) -> Result<()> {
         let descendant_count = match &entry.target {
             ImageTarget::Directory(directory) => directory.inode_count,
             _ => 0,
@@ -46,7 +46,7 @@ impl DirectoryIndex {
         Ok(())
     }
 
-    pub(super) fn sort_names(mut self) -> Self {
+    pub fn sort_names(mut self) -> Self {
         let mut indexes = Vec::from_iter(0..self.entries.len() as u32);
         indexes.sort_unstable_by_key(|index| self.get_name_bytes(*index as usize));
         self.indexes_by_name = indexes;
@@ -97,7 +97,7 @@ impl DirectoryIndex {
     }
 
     /// The entry that has `offset`, or has a descendant with it.
-    pub(super) fn find_offset(&self, offset: u64) -> Option<usize> {
+    pub fn find_offset(&self, offset: u64) -> Option<usize> {
         let index = self.entries.partition_point(|entry| u64::from(entry.inode_count) <= offset);
         (index < self.entries.len()).then_some(index)
     }

@@ -12,7 +12,7 @@ const MIN_POOLED_LENGTH: usize = 512 << 10;
 /// The buffers that stay while none is in use.
 const IDLE_BUFFER_COUNT: usize = 2;
 
-pub(super) struct BufferPool {
+pub struct BufferPool {
     buffer_capacity: usize,
     max_used_count: usize,
     state: Mutex<State>,
@@ -26,7 +26,7 @@ struct State {
 
 /// Returns to its pool when it is dropped.
 #[derive(Default)]
-pub(super) struct PooledBuffer {
+pub struct PooledBuffer {
     bytes: Vec<u8>,
     pool: Option<Arc<BufferPool>>,
 }

@@ -22,9 +22,9 @@ use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
-use super::hedge::{HedgePolicy, RequestClass};
-use super::outage::StorageOutage;
-use super::placement::GroupAffinity;
+use crate::hedge::{HedgePolicy, RequestClass};
+use crate::outage::StorageOutage;
+use crate::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(10);
 const MAX_FIRST_CHECK_DELAY: Tunable = Tunable::from_millis(25);
@@ -46,7 +46,7 @@ const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Health {
+pub enum Health {
     Healthy,
     /// The node answers, but it is slow, or its disk is stalled or failing.
     Impaired,
@@ -101,7 +101,7 @@ struct State {
     policy: HedgePolicy,
 }
 
-pub(super) struct StorageNodes {
+pub struct StorageNodes {
     pub cluster: ClusterClient,
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
@@ -114,7 +114,7 @@ pub(super) struct StorageNodes {
 }
 
 /// The parameters of a request that do not depend on its type.
-pub(super) struct Call<'a> {
+pub struct Call<'a> {
     pub node: &'a Arc<Node>,
     pub class: RequestClass,
     pub deadline: Instant,

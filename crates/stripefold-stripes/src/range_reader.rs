@@ -15,14 +15,13 @@ use stripefold_protocol::storage::{DecodeStripeRange, ReadStripeRange};
 use stripefold_protocol::{Error, Result, Stripe};
 use stripefold_rpc::CapabilityTable;
 
-use super::hedge::RequestClass;
-use super::nodes::{Call, StorageNodes};
-use super::read::concatenate;
-use super::stripe_reader::{Piece, find_preferred_holder};
+use crate::hedge::RequestClass;
+use crate::nodes::{Call, StorageNodes};
+use crate::stripe_reader::{Piece, find_preferred_holder};
 
 impl StorageNodes {
     /// The client's capabilities, unless it may read all of `stripe`.
-    pub(super) fn find_partial_access(&self, stripe: &Stripe) -> Option<&CapabilityTable> {
+    pub fn find_partial_access(&self, stripe: &Stripe) -> Option<&CapabilityTable> {
         let access = Access::StripeRead(stripe.id, 0..stripe.length);
         let table = self.cluster.get_rpc().get_capabilities();
         table.filter(|table| table.find_capability(&access).is_none())
@@ -30,7 +29,7 @@ impl StorageNodes {
 }
 
 /// Sends one request for each capability that covers a part of `piece`.
-pub(super) async fn read_permitted_ranges(
+pub async fn read_permitted_ranges(
     nodes: &Arc<StorageNodes>,
     table: &CapabilityTable,
     Piece { stripe, mut start, end }: Piece,
@@ -78,4 +77,9 @@ async fn read_range(
         )));
     }
     Ok(bytes)
+}
+
+/// Does not copy a single part.
+pub fn concatenate(parts: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[part]| part)
 }

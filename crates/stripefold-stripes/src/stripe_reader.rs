@@ -14,19 +14,37 @@ use stripefold_platform::Instant;
 use stripefold_protocol::storage::{ReadFragment, RepairFragment};
 use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe};
 
-use super::hedge::RequestClass;
-use super::nodes::{Call, Health, StorageNodes};
-use super::range_reader::read_permitted_ranges;
+use crate::hedge::RequestClass;
+use crate::nodes::{Call, Health, StorageNodes};
+use crate::range_reader::read_permitted_ranges;
 
 /// A non-empty range of a stripe's user data that lies within one data fragment.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Piece {
+pub struct Piece {
     pub stripe: Stripe,
     pub start: u32,
     pub end: u32,
 }
 
 impl Piece {
+    /// Blocks are numbered through all data fragments.
+    pub fn get_block_numbers(&self) -> Range<u32> {
+        let fragment_index = u32::from(self.get_fragment_index());
+        let fragment_start = fragment_index * self.stripe.get_fragment_length();
+        let first_number = fragment_index * self.stripe.get_block_count();
+        first_number + (self.start - fragment_start) / BLOCK_SIZE
+            ..first_number + (self.end - fragment_start).div_ceil(BLOCK_SIZE)
+    }
+
+    /// The whole blocks, which a storage node returns anyway.
+    pub fn extend_to_blocks(self) -> Self {
+        let fragment_length = self.stripe.get_fragment_length();
+        let fragment_start = u32::from(self.get_fragment_index()) * fragment_length;
+        let length = (self.end - fragment_start).next_multiple_of(BLOCK_SIZE).min(fragment_length);
+        let start = self.start - (self.start - fragment_start) % BLOCK_SIZE;
+        Self { start, end: (fragment_start + length).min(self.stripe.length), ..self }
+    }
+
     /// Splits a range of user data at the fragment boundaries.
     pub fn split_range(stripe: Stripe, offset: u32, length: u32) -> Result<Vec<Self>> {
         stripe.validate()?;
@@ -75,7 +93,7 @@ struct Source {
 
 /// Asks each source at most once. If they do not suffice, the error is `Busy` or `Timeout` if a
 /// source can still answer, `Io` during an established outage, else `Unavailable`.
-pub(super) async fn read_piece(
+pub async fn read_piece(
     nodes: &Arc<StorageNodes>,
     piece: Piece,
     deadline: Instant,
@@ -175,7 +193,7 @@ async fn read_blocks(
 }
 
 /// `None` if decoding is preferable to asking a holder of fragment `target`.
-pub(super) fn find_preferred_holder(
+pub fn find_preferred_holder(
     nodes: &Arc<StorageNodes>,
     stripe: &Stripe,
     target: u8,

@@ -9,7 +9,7 @@ use stripefold_protocol::{
     Stripe, StripeId,
 };
 
-use super::nodes::{Health, StorageNodes};
+use crate::nodes::{Health, StorageNodes};
 
 /// The search ends after this many groups unless none of them is usable.
 const SAMPLE_COUNT: usize = 16;
@@ -26,13 +26,13 @@ const AFFINITY_STRIPE_COUNT: u32 = 512;
 /// The group that receives a client's next short stripes. A random group per stripe would cost a
 /// TLS handshake for most fragments, and a connection per pair of client and node (journal/scale.md).
 #[derive(Clone, Copy, Default)]
-pub(super) struct GroupAffinity {
+pub struct GroupAffinity {
     group: PlacementGroupId,
     remaining_stripe_count: u32,
 }
 
 /// The part of the storage nodes' space that a stripe may use.
-pub(super) enum SpaceClass {
+pub enum SpaceClass {
     Unreserved,
     /// Includes the write reserve, which only `full_nodes` are known to have used up.
     Reserved {
@@ -49,7 +49,7 @@ impl SpaceClass {
 }
 
 /// Exactly k + m slots of one group, at one epoch.
-pub(super) struct Placement {
+pub struct Placement {
     pub group: Arc<PlacementGroup>,
     /// Slot indexes with their holders.
     members: Vec<(usize, Arc<Node>)>,
@@ -103,7 +103,7 @@ struct Search<'a> {
 }
 
 /// Fails with `NoSpace` if only full nodes prevent a placement or halve its k, and otherwise with `Unavailable`.
-pub(super) fn choose_placement(
+pub fn choose_placement(
     nodes: &Arc<StorageNodes>,
     length: usize,
     excluded_nodes: &[NodeId],

@@ -6,11 +6,11 @@ use stripefold_platform::Instant;
 use stripefold_protocol::{Errno, Error, ExtentData, Result, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 
-use super::nodes::StorageNodes;
-use super::placement::SpaceClass;
-use super::read::concatenate;
-use super::stripe_reader::{Piece, read_piece};
-use super::stripe_writer::{StoredData, StripeWriter, store_stripes};
+use crate::nodes::StorageNodes;
+use crate::placement::SpaceClass;
+use crate::range_reader::concatenate;
+use crate::stripe_reader::{Piece, read_piece};
+use crate::stripe_writer::{StoredData, StripeWriter, store_stripes};
 
 pub struct PackStore(StripeWriter);
 
@@ -32,7 +32,7 @@ impl PackStore {
         Self::from_nodes(StorageNodes::new(cluster))
     }
 
-    pub(super) fn from_nodes(nodes: std::sync::Arc<StorageNodes>) -> Self {
+    pub fn from_nodes(nodes: std::sync::Arc<StorageNodes>) -> Self {
         Self(StripeWriter::new(nodes, Self::MAX_PACK_LENGTH))
     }
 

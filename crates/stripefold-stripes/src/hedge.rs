@@ -29,7 +29,7 @@ const STALL_WINDOW: Tunable = Tunable::from_secs(10);
 
 /// Requests with comparable latency.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct RequestClass(usize);
+pub struct RequestClass(usize);
 
 impl RequestClass {
     pub fn for_read(length: usize) -> Self {
@@ -65,7 +65,7 @@ struct LatencyEstimate {
     latest_answered_start: Instant,
 }
 
-pub(super) struct HedgePolicy {
+pub struct HedgePolicy {
     estimates: [Option<LatencyEstimate>; LatencySample::CLASS_COUNT],
     /// The last response of each class, until a request reports it.
     samples: [Option<LatencySample>; LatencySample::CLASS_COUNT],

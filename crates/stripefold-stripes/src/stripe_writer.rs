@@ -17,12 +17,10 @@ use stripefold_protocol::{
 };
 use tokio::sync::Semaphore;
 
-use super::Context;
-use super::buffer_pool::{BufferPool, PooledBuffer};
-use super::hedge::RequestClass;
-use super::nodes::{Call, StorageNodes};
-use super::placement::{Placement, SpaceClass, choose_placement};
-use crate::metadata::{Session, StripeReservation};
+use crate::buffer_pool::{BufferPool, PooledBuffer};
+use crate::hedge::RequestClass;
+use crate::nodes::{Call, StorageNodes};
+use crate::placement::{Placement, SpaceClass, choose_placement};
 
 const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
@@ -31,7 +29,7 @@ const MIN_THROTTLED_LENGTH: usize = 512 << 10;
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
 const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
 
-pub(super) struct StripeWriter {
+pub struct StripeWriter {
     pub nodes: Arc<StorageNodes>,
     parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
@@ -49,7 +47,7 @@ impl StripeWriter {
 }
 
 /// Durable and uncommitted stripes that hold consecutive bytes.
-pub(super) struct StoredData<R = StripeReservation> {
+pub struct StoredData<R> {
     pub stripes: Vec<Stripe>,
     pub reservations: Vec<R>,
     pub placement: Placement,
@@ -72,49 +70,14 @@ impl<R> StoredData<R> {
     }
 }
 
-impl StoredData {
-    /// False if the bytes have to be stored again before `session` commits them.
-    pub fn is_committable(&self, nodes: &Arc<StorageNodes>, session: &Arc<Session>) -> bool {
-        self.reservations.first().is_some_and(|first| Arc::ptr_eq(first.get_session(), session))
-            && !self.placement.has_failed_holder(nodes)
-    }
-}
-
 struct Attempt {
     id: u32,
     late_nodes: Vec<NodeId>,
 }
 
-/// Stores `data` under stripe ids of `session`.
-pub(super) async fn store_data(
-    context: &Context,
-    session: &Arc<Session>,
-    data: &Bytes,
-    deadline: Instant,
-    class: SpaceClass,
-) -> Result<StoredData> {
-    let reserve_stripe = || {
-        let reservation = session.reserve_stripe();
-        (reservation.get_id(), reservation)
-    };
-    let stored = store_stripes(&context.writer, reserve_stripe, data, deadline, class).await?;
-    if let Some(cache) = context.disk_cache.get() {
-        let chunks = data.chunks(stored.stripes[0].length as usize);
-        stored
-            .stripes
-            .iter()
-            .zip(chunks)
-            .for_each(|(stripe, chunk)| cache.insert_stripe(*stripe, chunk));
-    }
-    if let [stripe] = stored.stripes[..] {
-        context.written_stripes.insert(stripe.id, 0, data);
-    }
-    Ok(stored)
-}
-
 /// Writes `data` again under new stripe ids whenever a fragment write fails or is late, and returns
 /// the first attempt that completes. The other attempts become orphans.
-pub(super) async fn store_stripes<R>(
+pub async fn store_stripes<R>(
     writer: &StripeWriter,
     reserve_stripe: impl Fn() -> (StripeId, R) + Copy,
     data: &Bytes,

@@ -14,13 +14,16 @@ use stripefold_protocol::image::{
     GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
     decode_image_entries,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::OnceCell;
 
-use super::read::{REFUSAL_TIMEOUT, concatenate};
-use super::{DirectoryIndex, PackStore};
+use crate::range_reader::concatenate;
+use crate::{DirectoryIndex, PackStore};
 
+/// How long a read retries when every source has answered or refused the connection.
+pub const REFUSAL_TIMEOUT: Tunable = Tunable::from_secs(1);
 const CHUNK_LENGTH: u64 = 256 << 10;
 /// Of each cache. The chunks of about 400,000 entries of a source tree.
 const CACHE_BYTES: u64 = 64 << 20;
@@ -149,7 +152,7 @@ impl ImageReader {
     }
 
     /// The entry indexes in the order in which a shard lists them, if `directory` has these entries.
-    pub(crate) async fn sort_by_hash(
+    pub async fn sort_by_hash(
         &self,
         index: &Arc<DirectoryIndex>,
         directory: InodeId,

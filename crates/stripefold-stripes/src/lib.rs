@@ -1,0 +1,27 @@
+//! Reads, writes and checks stripes, for mounts and metadata nodes. See docs/design/data-path.md.
+
+mod buffer_pool;
+mod hedge;
+mod image_index;
+mod image_reader;
+mod nodes;
+mod outage;
+mod pack_store;
+mod placement;
+mod range_reader;
+mod reference_audit;
+mod stripe_checker;
+mod stripe_reader;
+mod stripe_writer;
+
+pub use buffer_pool::{BufferPool, PooledBuffer};
+pub use image_index::DirectoryIndex;
+pub use image_reader::{ImageLocation, ImageReader, REFUSAL_TIMEOUT};
+pub use nodes::StorageNodes;
+pub use pack_store::{PackStore, StoredPack};
+pub use placement::{SpaceClass, choose_placement};
+pub use range_reader::concatenate;
+pub use reference_audit::{ReferenceAudit, audit_references, visit_image_extents};
+pub use stripe_checker::{FragmentState, StripeChecker, StripeReport};
+pub use stripe_reader::{Piece, read_piece};
+pub use stripe_writer::{StoredData, StripeWriter, store_stripes};

@@ -47,3 +47,17 @@ After that fix, 14 of 100 still failed, from a new cause:
 
 A READ that is still running at the WRITE is repeated, which needs no timeout. A stale page can outlast the reply only if
 it is a partial last page, its READ has ended before the WRITE, and the notifying thread gets no CPU for 100 ms.
+
+The model's first deadlock was its own. It started each request's task with `poll_then_spawn`, and a dead process dropped
+that task inside the waker of a future that the task shared.
+
+## Mutants
+
+| Mutant | Caught by |
+|---|---|
+| `store-last-byte` | 3 of the first 20 seeds of `kernel-files` |
+| `keep-reloaded-page` | 2 of the first 5 seeds of `kernel-files` |
+| `publish-after-lost-change` | Both tests in `paused_jobs.rs` |
+
+Random pauses rarely start within the few milliseconds in which a job has unsaved changes. Two short searches of
+`kernel-jobs` missed the undone change before it was fixed, so those tests time the pause themselves.

@@ -310,7 +310,10 @@ impl SimulatedMount {
             return Ok(content);
         }
         let content = self.read_to_end(&file).await?;
-        self.cache.insert_value(key, CachedValue::Pages(content.clone()), start, None);
+        // The adapter invalidates only the pages of the kernel model.
+        if self.kernel.is_none() {
+            self.cache.insert_value(key, CachedValue::Pages(content.clone()), start, None);
+        }
         Ok(content)
     }
 }

@@ -75,7 +75,7 @@ impl Guard {
     pub async fn is_lease_permitted(&self, scope: Scope, key: LeaseKey) -> Result<bool> {
         let permission = match key {
             LeaseKey::Attributes(_) => Permission::FindQuota,
-            LeaseKey::Contents(_) => Permission::Search,
+            LeaseKey::Contents(_) | LeaseKey::Subdirectory(..) => Permission::Search,
             LeaseKey::Exclusive(_) => Permission::Own,
             LeaseKey::Removal(..) => return Ok(false),
         };

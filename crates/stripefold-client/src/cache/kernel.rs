@@ -33,7 +33,11 @@ impl ShardCache {
         if self.find_name(partition, name) != Some(entry) {
             return Validity::default();
         }
-        self.create_validity(LeaseKey::Contents(partition.directory))
+        let key = match self.find_leased_subdirectory(partition.directory, name) {
+            Some(leased) if Some(leased) == entry => LeaseKey::for_subdirectory(partition.directory, name),
+            _ => LeaseKey::Contents(partition.directory),
+        };
+        self.create_validity(key)
     }
 
     pub(super) fn revoke_kernel_lease(&mut self, key: LeaseKey) {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Entry, InodeId, Name, ShardId};
+use stripefold_protocol::{Entry, FileKind, InodeId, Name, ShardId};
 
 use super::{CacheRequest, Charge, ShardCache};
 
@@ -20,6 +20,8 @@ const ENTRIES_PER_MISS: u64 = 16;
 const OLD_DIRECTORY_AGE: Tunable = Tunable::from_secs(60);
 /// The misses in such a directory that fetch no listing, unless it is very short.
 const OLD_DIRECTORY_MISS_COUNT: u64 = 2;
+/// About as many lookups cost as much as the lease of one name.
+const SUBDIRECTORY_MISS_COUNT: u32 = 3;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
 
 /// The part of a directory in one shard.
@@ -145,11 +147,36 @@ impl ShardCache {
         if let Some(entry) = self.log.overlay.find_name(partition.directory, name) {
             return self.is_overlay_valid(partition.directory).then_some(entry);
         }
+        if let Some(entry) = self.find_leased_subdirectory(partition.directory, name) {
+            return Some(Some(entry));
+        }
         let key = LeaseKey::Contents(partition.directory);
         let (scope, unchanged_since) = self.find_leased_scope(key)?;
         match scope.names.items.get(&create_item_key(partition.directory, name)) {
             Some(item) => (item.index >= unchanged_since).then_some(item.entry),
             None => scope.names.is_complete(partition, unchanged_since).then_some(None),
+        }
+    }
+
+    pub(super) fn find_leased_subdirectory(&mut self, directory: InodeId, name: &Name) -> Option<Entry> {
+        let (scope, _) = self.find_leased_scope(LeaseKey::for_subdirectory(directory, name))?;
+        let item = scope.names.items.get(&create_item_key(directory, name))?;
+        // Only a read after the grant proves that the name has not moved to another shard.
+        let is_valid = item.index >= scope.grant?.index;
+        item.entry.filter(|entry| is_valid && entry.kind == FileKind::Directory)
+    }
+
+    /// Leases the name of a subdirectory that path walks keep missing, as in a busy directory.
+    pub fn record_subdirectory_miss(&mut self, directory: InodeId, name: &Name) {
+        if self.has_lease(LeaseKey::Contents(directory)) {
+            return;
+        }
+        let key = LeaseKey::for_subdirectory(directory, name);
+        let count = &mut self.ensure_scope(key).names.unleased_read_count;
+        *count += 1;
+        if *count == SUBDIRECTORY_MISS_COUNT {
+            *count = 0;
+            self.request_lease(key);
         }
     }
 
@@ -273,6 +300,9 @@ impl ShardCache {
         let scope = self.ensure_scope(LeaseKey::Contents(directory));
         let item = CachedName { index, entry };
         scope.names.insert(create_item_key(directory, name), item, &mut scope.charge);
+        if let Some(scope) = self.scopes.get_mut(&LeaseKey::for_subdirectory(directory, name)) {
+            scope.names.insert(create_item_key(directory, name), item, &mut scope.charge);
+        }
     }
 
     /// Counts an own mutation of the inode `id`, or of its entry `name`, while `is_in_flight`.

@@ -69,7 +69,7 @@ impl Metadata {
         let Some((shard, directory, name)) = changed_name else { return };
         self.access_cache(shard, |cache| {
             if cache.get_last_known_entry(directory, name).is_some() != is_present {
-                cache.abandon_lease(LeaseKey::Contents(directory));
+                list_name_keys(directory, name).into_iter().for_each(|key| cache.abandon_lease(key));
             }
         });
     }
@@ -84,12 +84,17 @@ impl Metadata {
         let entry_leases = effects
             .entries
             .iter()
-            .map(|change| (change.shard, LeaseKey::Contents(change.directory)));
+            .flat_map(|change| list_name_keys(change.directory, &change.name).map(|key| (change.shard, key)));
         for (shard, key) in inode_leases.chain(entry_leases) {
             self.access_cache(shard, |cache| cache.abandon_lease(key));
         }
         effects.inodes.iter().for_each(|inode| self.page_cache.discard_version(inode.id));
     }
+}
+
+/// The leases that can cover `name`.
+fn list_name_keys(directory: InodeId, name: &Name) -> [LeaseKey; 2] {
+    [LeaseKey::Contents(directory), LeaseKey::for_subdirectory(directory, name)]
 }
 
 /// The name that `operation` in `shard` removes and the name that it adds, each with its shard and

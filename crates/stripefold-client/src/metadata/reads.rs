@@ -13,7 +13,7 @@ use stripefold_protocol::metadata::{
     LeaseKey, Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
 };
 use stripefold_protocol::{
-    Entry, Errno, Error, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
+    Entry, Errno, Error, FileKind, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
 };
 
 use super::Metadata;
@@ -124,7 +124,12 @@ impl Metadata {
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
         }
+        let can_lease_name = value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory)
+            && self.cluster.get_map().is_version_active(3);
         Ok(self.access_cache(shard, |cache| {
+            if can_lease_name {
+                cache.record_subdirectory_miss(directory, name);
+            }
             cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
             let found = value?;
             let inode = found.inode.map(|inode| {

@@ -251,7 +251,11 @@ impl Applier<'_> {
         self.events.has_unlocked_entry |= previous.is_locked;
 
         let lease_key = LeaseKey::Contents(directory);
-        if (record.is_locked || record.entry != previous.entry) && !self.revoke_lease(lease_key) {
+        let is_changed = record.is_locked || record.entry != previous.entry;
+        if is_changed && is_directory(previous.entry) {
+            self.revoke_holders(LeaseKey::for_subdirectory(directory, &name), Some(self.cache));
+        }
+        if is_changed && !self.revoke_lease(lease_key) {
             self.events.contention.push(Contention {
                 key: lease_key,
                 cache: self.cache,

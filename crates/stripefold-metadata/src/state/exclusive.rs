@@ -68,7 +68,13 @@ impl Applier<'_> {
             false => reader.list_excluded_keys(directory),
         };
         let is_free = match key {
-            LeaseKey::Contents(_) => {
+            // The end of a lazy directory revokes only `Contents`.
+            LeaseKey::Subdirectory(..)
+                if reader.find_partition(directory)?.is_none_or(|partition| partition.is_lazy) =>
+            {
+                return Ok(false);
+            }
+            LeaseKey::Contents(_) | LeaseKey::Subdirectory(..) => {
                 return Ok(!reader.has_other_exclusive_holder(directory, cache));
             }
             LeaseKey::Attributes(_) => {
@@ -114,6 +120,7 @@ impl Applier<'_> {
             for key in self.get_reader().list_excluded_keys(granted_key.get_directory())? {
                 self.revoke_holders(key, Some(writer));
             }
+            self.revoke_subdirectory_leases(granted_key.get_directory(), Some(writer));
         }
         Ok(())
     }

@@ -17,6 +17,17 @@ use super::{Applier, Contention, Reader, Table};
 const MAX_RECENT_CHANGES: usize = 8192;
 const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Contents(InodeId(0)) };
 
+/// The key under which a revocation is awaited, and its index, session and own key.
+type RevocationRow = (LeaseKey, u64, SessionId, LeaseKey);
+
+/// Whatever waits until no cache hides a directory's entries also waits for its subdirectories' names.
+fn build_revocation_row(session: SessionId, Revocation { index, key }: Revocation) -> RevocationRow {
+    match key {
+        LeaseKey::Subdirectory(directory, _) => (LeaseKey::Contents(directory), index, session, key),
+        _ => (key, index, session, key),
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Holder {
     cache: CacheId,
@@ -32,7 +43,7 @@ pub struct Leases {
     keys_by_session: BTreeMap<SessionId, BTreeSet<LeaseKey>>,
     /// A revocation stays until it is acknowledged or its session ends, even after it timed out.
     revocations: Table<(SessionId, Revocation), CacheId>,
-    revocations_by_key: BTreeSet<(LeaseKey, u64, SessionId)>,
+    revocations_by_key: BTreeSet<RevocationRow>,
     /// The index of each key's last change. Not replicated: it only shapes replies, and any larger
     /// value is correct too.
     recent_changes: FxHashMap<LeaseKey, u64>,
@@ -51,7 +62,7 @@ impl Leases {
         }
         let revocations_by_key = revocations
             .keys()
-            .map(|(session, revocation)| (revocation.key, revocation.index, *session))
+            .map(|(session, revocation)| build_revocation_row(*session, *revocation))
             .collect();
         Ok(Self {
             holders,
@@ -72,7 +83,7 @@ impl Leases {
             }
         }
         if let Some((session, revocation)) = self.revocations.observe_change(key, value)? {
-            let row = (revocation.key, revocation.index, session);
+            let row = build_revocation_row(session, revocation);
             update_set(&mut self.revocations_by_key, row, value.is_some());
         }
         Ok(())
@@ -114,7 +125,7 @@ impl Leases {
     /// Returns the numbers of read leases and of write leases.
     pub fn count_session_leases(&self, session: SessionId) -> (u64, u64) {
         let Some(keys) = self.keys_by_session.get(&session) else { return (0, 0) };
-        let write_count = keys.range(LeaseKey::Exclusive(InodeId(0))..).count();
+        let write_count = keys.range(LeaseKey::Exclusive(InodeId(0))..LeaseKey::Subdirectory(InodeId(0), 0)).count();
         ((keys.len() - write_count) as u64, write_count as u64)
     }
 
@@ -134,8 +145,8 @@ impl Leases {
         start: (u64, SessionId),
     ) -> impl Iterator<Item = (SessionId, Revocation)> {
         self.revocations_by_key
-            .range((key, start.0, start.1)..=(key, u64::MAX, SessionId(u64::MAX)))
-            .map(|&(key, index, session)| (session, Revocation { index, key }))
+            .range((key, start.0, start.1, key)..=(key, u64::MAX, SessionId(u64::MAX), key))
+            .map(|&(_, index, session, key)| (session, Revocation { index, key }))
     }
 
     pub fn has_revocations(&self, key: LeaseKey) -> bool {
@@ -157,7 +168,7 @@ impl Leases {
         let list_keys = |(first, last)| {
             let (min, max) = (SessionId(0), SessionId(u64::MAX));
             let held = self.holders.range((first, min)..=(last, max)).map(|(row, _)| row.0);
-            let revoked = self.revocations_by_key.range((first, 0, min)..=(last, u64::MAX, max));
+            let revoked = self.revocations_by_key.range((first, 0, min, first)..=(last, u64::MAX, max, last));
             held.chain(revoked.map(|row| row.0))
         };
         ranges.into_iter().flat_map(|range| list_keys(range.into_inner())).collect()
@@ -221,7 +232,7 @@ impl Leases {
         revocation: Revocation,
     ) {
         self.revocations.remove(store, (session, revocation));
-        self.revocations_by_key.remove(&(revocation.key, revocation.index, session));
+        self.revocations_by_key.remove(&build_revocation_row(session, revocation));
     }
 }
 
@@ -342,6 +353,15 @@ impl Applier<'_> {
         has_revoked
     }
 
+    /// Call it before the names of `directory` can change elsewhere, and await `Contents`.
+    pub(super) fn revoke_subdirectory_leases(&mut self, directory: InodeId, exempt_cache: Option<CacheId>) {
+        let build_row = |number| (LeaseKey::Subdirectory(directory, number), SessionId(number));
+        let rows = self.state.leases.holders.range(build_row(0)..=build_row(u64::MAX));
+        for key in rows.map(|((key, _), _)| *key).collect::<BTreeSet<_>>() {
+            self.revoke_holders(key, exempt_cache);
+        }
+    }
+
     pub(super) fn revoke_holders(&mut self, key: LeaseKey, exempt_cache: Option<CacheId>) -> bool {
         if is_image_id(key.get_directory())
             && !key.is_write_lease()
@@ -356,7 +376,7 @@ impl Applier<'_> {
             leases.remove_holder(self.store, key, session);
             let revocation = Revocation { index: self.index, key };
             leases.revocations.insert(self.store, (session, revocation), cache);
-            leases.revocations_by_key.insert((key, self.index, session));
+            leases.revocations_by_key.insert(build_revocation_row(session, revocation));
             self.events.notified_sessions.push(session);
         }
         !holders.is_empty()

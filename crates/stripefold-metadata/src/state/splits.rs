@@ -158,6 +158,7 @@ impl Applier<'_> {
             self.cache = CacheId::default();
             self.lease_keys.clear();
             self.revoke_lease(LeaseKey::Contents(directory));
+            self.revoke_subdirectory_leases(directory, None);
             self.revoke_partition_list(directory);
             let shard_count = self.state.header.configuration.shard_count;
             let is_counted = !self.is_format_1;

@@ -165,6 +165,10 @@ pub enum LeaseKey {
     /// Permits logging the removal of the directory's files in one block. Only release 0.2.0 grants
     /// it. A stored one is recalled like `Exclusive`.
     Removal(InodeId, InodeBlock),
+    /// The directory's name with this hash, while it refers to a subdirectory. It is a part of
+    /// `Contents` that survives changes of other names, and validates only what is read after the
+    /// grant. From version 3 on.
+    Subdirectory(InodeId, u64),
 }
 
 /// The inode numbers of one [`ReserveInodeNumbers`], modulo 2^44.
@@ -182,6 +186,10 @@ impl From<InodeId> for InodeBlock {
 }
 
 impl LeaseKey {
+    pub fn for_subdirectory(directory: InodeId, name: &crate::Name) -> Self {
+        Self::Subdirectory(directory, name.compute_hash(directory))
+    }
+
     pub fn for_removal(directory: InodeId, file: InodeId) -> Self {
         Self::Removal(directory, file.into())
     }
@@ -198,7 +206,8 @@ impl LeaseKey {
         let (Self::Contents(directory)
         | Self::Attributes(directory)
         | Self::Exclusive(directory)
-        | Self::Removal(directory, _)) = self;
+        | Self::Removal(directory, _)
+        | Self::Subdirectory(directory, _)) = self;
         directory
     }
 }

@@ -13,6 +13,7 @@ mod records;
 mod regions;
 mod replacement;
 mod snapshots;
+mod subdirectories;
 mod tree_removal;
 mod trees;
 mod write_back;
@@ -69,6 +70,8 @@ pub enum WorkloadKind {
     WriteBack,
     /// Exclusive creates and renames in an owned tree, while other mounts compete and take it over.
     OwnedTrees,
+    /// Subdirectories of a busy directory are replaced, while other mounts walk through them.
+    Subdirectories,
 }
 
 impl WorkloadKind {
@@ -107,6 +110,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Snapshots => Arc::new(snapshots::Snapshots::new(root, mount).await?),
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
+        WorkloadKind::Subdirectories => Arc::new(subdirectories::Subdirectories::new(root)),
         WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
     })
 }

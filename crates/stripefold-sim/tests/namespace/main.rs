@@ -2,6 +2,7 @@
 
 mod access_times;
 mod attached_trees;
+mod busy_directories;
 mod directories;
 mod early_replies;
 mod evictions;

@@ -12,6 +12,8 @@ use crate::{AttributeReply, Validity};
 
 /// From this age on, a use of the directory repeats that request in the background.
 const HOT_REFRESH_AGE: Tunable = Tunable::from_millis(250);
+/// Path walks need no times, so they pay for each request for times in advance.
+const WALKS_PER_REPORT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct DirectoryState {
@@ -25,6 +27,8 @@ pub(super) struct DirectoryState {
     is_refreshing: bool,
     /// The earliest time at which a call that needs no times causes that request.
     next_refresh_time: Instant,
+    /// Those calls since the last such request or own change.
+    walk_count: usize,
 }
 
 impl ShardCache {
@@ -121,13 +125,27 @@ impl ShardCache {
         Some(inode)
     }
 
-    /// Asks for the times and their leases in the background, so that the kernel can cache them again.
-    pub fn refresh_directory(&mut self, id: InodeId) {
-        let now = self.now;
-        let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
-        if now >= state.next_refresh_time {
-            state.next_refresh_time = now + HOT_REFRESH_AGE.get_value();
-            self.requests.push(CacheRequest::RefreshDirectory(id));
+    /// Asks for the times and their leases in the background once enough path walks have missed them,
+    /// so that the kernel can cache the directory again. That takes `report_count` requests.
+    pub fn record_walk(&mut self, inode: &Inode, report_count: usize) {
+        let (now, key) = (self.now, LeaseKey::Contents(inode.id));
+        if self.is_backing_off(key) && !self.has_lease(key) {
+            return;
+        }
+        let state = &mut self.ensure_scope(LeaseKey::Attributes(inode.id)).directory;
+        state.walk_count += 1;
+        let is_due =
+            inode.partitions.is_empty() || state.walk_count >= WALKS_PER_REPORT * report_count;
+        if is_due && now >= state.next_refresh_time {
+            (state.next_refresh_time, state.walk_count) = (now + HOT_REFRESH_AGE.get_value(), 0);
+            self.requests.push(CacheRequest::RefreshDirectory(inode.id));
+        }
+    }
+
+    /// The times of a directory that this client keeps changing would not stay valid.
+    pub fn reset_walk_count(&mut self, id: InodeId) {
+        if let Some(scope) = self.scopes.get_mut(&LeaseKey::Attributes(id)) {
+            scope.directory.walk_count = 0;
         }
     }
 
@@ -135,5 +153,8 @@ impl ShardCache {
     pub fn set_hot_time(&mut self, id: InodeId, hot_time: Option<Instant>) {
         let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
         (state.hot_time, state.is_refreshing) = (hot_time, false);
+        if hot_time.is_some() {
+            self.context.refusals.record_refusal(LeaseKey::Contents(id), self.now);
+        }
     }
 }

@@ -34,7 +34,9 @@ impl ShardCache {
             return Validity::default();
         }
         let key = match self.find_leased_subdirectory(partition.directory, name) {
-            Some(leased) if Some(leased) == entry => LeaseKey::for_subdirectory(partition.directory, name),
+            Some(leased) if Some(leased) == entry => {
+                LeaseKey::for_subdirectory(partition.directory, name)
+            }
             _ => LeaseKey::Contents(partition.directory),
         };
         self.create_validity(key)

@@ -158,7 +158,11 @@ impl ShardCache {
         }
     }
 
-    pub(super) fn find_leased_subdirectory(&mut self, directory: InodeId, name: &Name) -> Option<Entry> {
+    pub(super) fn find_leased_subdirectory(
+        &mut self,
+        directory: InodeId,
+        name: &Name,
+    ) -> Option<Entry> {
         let (scope, _) = self.find_leased_scope(LeaseKey::for_subdirectory(directory, name))?;
         let item = scope.names.items.get(&create_item_key(directory, name))?;
         // Only a read after the grant proves that the name has not moved to another shard.

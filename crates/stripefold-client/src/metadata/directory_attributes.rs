@@ -1,7 +1,7 @@
 //! Reads the times and link count of a directory from its partitions.
 //!
-//! A path walk asks for the same attributes as `stat`. So that it stays local in a directory that
-//! many clients are changing, such a directory has a new time at each call instead.
+//! A path walk needs only the mode and owner. For other calls, a directory that many clients are
+//! changing has a new time at each call, so that they stay local too.
 
 use std::sync::Arc;
 
@@ -55,19 +55,23 @@ impl Metadata {
         id: InodeId,
         needs_times: impl FnOnce() -> bool,
     ) -> Result<AttributeReply> {
-        let hot_inode = self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
-        let inode = match hot_inode {
-            Some(inode) => self.advance_times(inode),
-            None => match self.find_directory(id) {
-                Some(reply) => return Ok(reply),
-                None => match self.find_inode(id).filter(|_| !needs_times()) {
-                    Some(inode) => {
-                        self.access_cache(id.get_shard(), |cache| cache.refresh_directory(id));
-                        inode
-                    }
-                    None => Box::pin(self.fetch_directory(id)).await?,
-                },
-            },
+        if let Some(reply) = self.find_directory(id) {
+            return Ok(reply);
+        }
+        let find_hot_inode =
+            || self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
+        let inode = if !needs_times() {
+            let inode = Box::pin(self.get_parent_inode(id)).await?;
+            let is_unknown = |shard: &&ShardId| {
+                self.access_cache(**shard, |cache| cache.find_partition_attributes(id).is_none())
+            };
+            let report_count = inode.partitions.iter().filter(is_unknown).count();
+            self.access_cache(id.get_shard(), |cache| cache.record_walk(&inode, report_count));
+            inode
+        } else if let Some(inode) = find_hot_inode() {
+            self.advance_times(inode)
+        } else {
+            Box::pin(self.fetch_directory(id)).await?
         };
         Ok(AttributeReply { inode, validity: Validity::default() })
     }

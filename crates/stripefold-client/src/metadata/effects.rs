@@ -29,6 +29,8 @@ impl Metadata {
                 self.access_cache(change.shard, |cache| {
                     cache.apply_partition_change(change, has_subdirectory_changes(effects));
                 });
+                let directory = change.directory;
+                self.access_cache(directory.get_shard(), |cache| cache.reset_walk_count(directory));
             }
         }
     }
@@ -69,7 +71,9 @@ impl Metadata {
         let Some((shard, directory, name)) = changed_name else { return };
         self.access_cache(shard, |cache| {
             if cache.get_last_known_entry(directory, name).is_some() != is_present {
-                list_name_keys(directory, name).into_iter().for_each(|key| cache.abandon_lease(key));
+                list_name_keys(directory, name)
+                    .into_iter()
+                    .for_each(|key| cache.abandon_lease(key));
             }
         });
     }
@@ -81,10 +85,9 @@ impl Metadata {
         }
         let inode_leases = (effects.inodes.iter())
             .filter_map(|inode| Some((inode.id.get_shard(), inode.get_lease_key()?)));
-        let entry_leases = effects
-            .entries
-            .iter()
-            .flat_map(|change| list_name_keys(change.directory, &change.name).map(|key| (change.shard, key)));
+        let entry_leases = effects.entries.iter().flat_map(|change| {
+            list_name_keys(change.directory, &change.name).map(|key| (change.shard, key))
+        });
         for (shard, key) in inode_leases.chain(entry_leases) {
             self.access_cache(shard, |cache| cache.abandon_lease(key));
         }

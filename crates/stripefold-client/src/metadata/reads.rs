@@ -124,8 +124,9 @@ impl Metadata {
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
         }
-        let can_lease_name = value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory)
-            && self.cluster.get_map().is_version_active(3);
+        let can_lease_name =
+            value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory)
+                && self.cluster.get_map().is_version_active(3);
         Ok(self.access_cache(shard, |cache| {
             if can_lease_name {
                 cache.record_subdirectory_miss(directory, name);

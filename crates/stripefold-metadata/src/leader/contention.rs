@@ -1,10 +1,13 @@
-//! Decides which leases are worth granting.
+//! Tracks which caches change what, and so decides which leases are worth granting.
 
-use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::Instant;
-use stripefold_protocol::CacheId;
 use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{CacheId, InodeId};
 
 use crate::state::Contention;
 
@@ -17,9 +20,20 @@ const RETENTION: Tunable = Tunable::from_secs(4);
 /// `MIN_REVOCATION_INTERVAL`. That interval bounds the cost to a storm that has merely paused.
 const SHORT_REFUSAL_PERIOD: Tunable = Tunable::from_millis(10);
 const MIN_REVOCATION_INTERVAL: Tunable = Tunable::from_millis(500);
+/// A directory with this many writers is busy until it has been unchanged for `BUSY_PERIOD`. Nobody
+/// gets its lease then, because the next change would wait for every holder, even a dead one.
+const MIN_BUSY_WRITER_COUNT: usize = 6;
+const BUSY_PERIOD: Tunable = Tunable::from_secs(2);
+/// Of the changes that make a directory hot.
+const RECENT_PERIOD: Duration = Duration::from_millis(200);
+const MAX_ENTRY_CHANGE_COUNT: usize = 32;
+/// Keeps one batch of logged operations from displacing the changes of all other caches.
+const MAX_CHANGES_PER_LOG_ENTRY: usize = 4;
 
 #[derive(Default)]
 struct History {
+    /// Under a `Contents` key, the latest changes of entries, oldest first.
+    entry_changes: VecDeque<(Instant, CacheId)>,
     last_cache: CacheId,
     last_change: Instant,
     /// The last change by any other cache than `last_cache`.
@@ -29,6 +43,12 @@ struct History {
 }
 
 impl History {
+    fn is_busy(&self, now: Instant) -> bool {
+        let writers = self.entry_changes.iter().map(|(_, cache)| cache);
+        self.entry_changes.back().is_some_and(|(time, _)| now - *time < BUSY_PERIOD.get_value())
+            && writers.collect::<FxHashSet<_>>().len() >= MIN_BUSY_WRITER_COUNT
+    }
+
     /// The last change by any other cache than `cache`.
     fn find_other_change(&self, cache: CacheId) -> Option<Instant> {
         if self.last_cache == cache { self.other_change } else { Some(self.last_change) }
@@ -56,6 +76,24 @@ impl ContentionTracker {
         }
     }
 
+    pub fn record_entry_changes(&mut self, now: Instant, changes: &[(InodeId, CacheId)]) {
+        let runs = changes.chunk_by(PartialEq::eq);
+        for &(directory, cache) in runs.flat_map(|run| run.iter().take(MAX_CHANGES_PER_LOG_ENTRY)) {
+            let changes =
+                &mut self.0.entry(LeaseKey::Contents(directory)).or_default().entry_changes;
+            if changes.len() == MAX_ENTRY_CHANGE_COUNT {
+                changes.pop_front();
+            }
+            changes.push_back((now, cache));
+        }
+    }
+
+    pub fn list_recent_writers(&self, now: Instant, directory: InodeId) -> Vec<CacheId> {
+        let history = self.0.get(&LeaseKey::Contents(directory));
+        let changes = history.into_iter().flat_map(|history| &history.entry_changes);
+        changes.filter(|(time, _)| now - *time < RECENT_PERIOD).map(|(_, cache)| *cache).collect()
+    }
+
     pub fn should_grant(
         &self,
         now: Instant,
@@ -80,7 +118,7 @@ impl ContentionTracker {
         let change = history.find_other_change(cache);
         let period =
             REFUSAL_PERIOD.get_value() * (1 << history.revocation_count.min(MAX_DOUBLING_COUNT));
-        change.is_some_and(|change| now - change < period)
+        change.is_some_and(|change| now - change < period) || history.is_busy(now)
     }
 
     /// True if `key` has been unchanged for long enough for an urgent request.
@@ -89,12 +127,13 @@ impl ContentionTracker {
             let was_revoked = history
                 .last_revocation
                 .is_some_and(|time| now - time < MIN_REVOCATION_INTERVAL.get_value());
-            now - history.last_change
-                >= if was_revoked {
-                    REFUSAL_PERIOD.get_value()
-                } else {
-                    SHORT_REFUSAL_PERIOD.get_value()
-                }
+            !history.is_busy(now)
+                && now - history.last_change
+                    >= if was_revoked {
+                        REFUSAL_PERIOD.get_value()
+                    } else {
+                        SHORT_REFUSAL_PERIOD.get_value()
+                    }
         })
     }
 

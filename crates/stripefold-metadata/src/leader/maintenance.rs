@@ -42,7 +42,6 @@ impl Leader {
             self.contention.lock().remove_idle_keys(self.runtime.now());
             self.lock_queues.lock().recalls.remove_idle_polls();
             self.quota_ledgers.lock().remove_expired_holders(self.runtime.now());
-            self.directory_writers.lock().remove_idle_directories(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL.get_value();
             let has_new_shards = async {

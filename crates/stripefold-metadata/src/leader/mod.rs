@@ -6,7 +6,6 @@ mod captures;
 mod clients;
 mod cold_reads;
 mod contention;
-mod directory_writers;
 mod early_collection;
 mod early_replies;
 mod exclusive;
@@ -19,6 +18,7 @@ mod maintenance;
 mod materialization;
 mod pack_compaction;
 mod packing;
+mod partition_reports;
 mod pin_requests;
 mod quotas;
 mod recovery;
@@ -53,7 +53,6 @@ use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
-use self::directory_writers::DirectoryWriters;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
 use self::lock_queues::LockQueues;
@@ -96,7 +95,6 @@ pub struct Leader {
     /// The group that takes new accesses.
     access_group: Mutex<Arc<access_times::AccessGroup>>,
     contention: Mutex<ContentionTracker>,
-    directory_writers: Mutex<DirectoryWriters>,
     drivers: Mutex<Drivers>,
     quota_ledgers: Mutex<quotas::QuotaLedgers>,
     usage_round_due: Notify,
@@ -151,7 +149,6 @@ impl Leader {
             timers: Mutex::default(),
             access_group: Mutex::default(),
             contention: Mutex::default(),
-            directory_writers: Mutex::default(),
             drivers: Mutex::default(),
             quota_ledgers: Mutex::default(),
             usage_round_due: Notify::new(),
@@ -368,7 +365,7 @@ impl Leader {
             self.contention.lock().record(self.runtime.now(), &events.contention);
         }
         if !events.entry_changes.is_empty() {
-            self.directory_writers.lock().record_changes(self.runtime.now(), &events.entry_changes);
+            self.contention.lock().record_entry_changes(self.runtime.now(), &events.entry_changes);
         }
         for (directory, _) in events.entry_changes {
             self.load_samples.record_load(directory, DirectoryLoad::ONE_CHANGE);

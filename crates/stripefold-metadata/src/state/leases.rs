@@ -21,9 +21,14 @@ const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Conte
 type RevocationRow = (LeaseKey, u64, SessionId, LeaseKey);
 
 /// Whatever waits until no cache hides a directory's entries also waits for its subdirectories' names.
-fn build_revocation_row(session: SessionId, Revocation { index, key }: Revocation) -> RevocationRow {
+fn build_revocation_row(
+    session: SessionId,
+    Revocation { index, key }: Revocation,
+) -> RevocationRow {
     match key {
-        LeaseKey::Subdirectory(directory, _) => (LeaseKey::Contents(directory), index, session, key),
+        LeaseKey::Subdirectory(directory, _) => {
+            (LeaseKey::Contents(directory), index, session, key)
+        }
         _ => (key, index, session, key),
     }
 }
@@ -125,7 +130,9 @@ impl Leases {
     /// Returns the numbers of read leases and of write leases.
     pub fn count_session_leases(&self, session: SessionId) -> (u64, u64) {
         let Some(keys) = self.keys_by_session.get(&session) else { return (0, 0) };
-        let write_count = keys.range(LeaseKey::Exclusive(InodeId(0))..LeaseKey::Subdirectory(InodeId(0), 0)).count();
+        let write_count = keys
+            .range(LeaseKey::Exclusive(InodeId(0))..LeaseKey::Subdirectory(InodeId(0), 0))
+            .count();
         ((keys.len() - write_count) as u64, write_count as u64)
     }
 
@@ -168,7 +175,8 @@ impl Leases {
         let list_keys = |(first, last)| {
             let (min, max) = (SessionId(0), SessionId(u64::MAX));
             let held = self.holders.range((first, min)..=(last, max)).map(|(row, _)| row.0);
-            let revoked = self.revocations_by_key.range((first, 0, min, first)..=(last, u64::MAX, max, last));
+            let revoked =
+                self.revocations_by_key.range((first, 0, min, first)..=(last, u64::MAX, max, last));
             held.chain(revoked.map(|row| row.0))
         };
         ranges.into_iter().flat_map(|range| list_keys(range.into_inner())).collect()
@@ -354,7 +362,11 @@ impl Applier<'_> {
     }
 
     /// Call it before the names of `directory` can change elsewhere, and await `Contents`.
-    pub(super) fn revoke_subdirectory_leases(&mut self, directory: InodeId, exempt_cache: Option<CacheId>) {
+    pub(super) fn revoke_subdirectory_leases(
+        &mut self,
+        directory: InodeId,
+        exempt_cache: Option<CacheId>,
+    ) {
         let build_row = |number| (LeaseKey::Subdirectory(directory, number), SessionId(number));
         let rows = self.state.leases.holders.range(build_row(0)..=build_row(u64::MAX));
         for key in rows.map(|((key, _), _)| *key).collect::<BTreeSet<_>>() {

@@ -66,7 +66,8 @@ impl PooledWorkload for Subdirectories {
         for _ in 0..LOOKUP_COUNT {
             let start = mount.world.now();
             let inode = mount.lookup(&location).await?;
-            let permitted = Vec::from_iter(history.lock().list_permitted_values(start).into_iter().copied());
+            let permitted =
+                Vec::from_iter(history.lock().list_permitted_values(start).into_iter().copied());
             assert!(
                 permitted.contains(&inode),
                 "[close-to-open] {location:?} is {inode:x?}, expected {permitted:x?}"

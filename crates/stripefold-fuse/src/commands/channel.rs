@@ -40,11 +40,13 @@ impl CommandChannel {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         let directory = rustix::fs::open(path, flags, Mode::empty())
             .with_context(|| format!("cannot open directory {path:?}"))?;
-        let is_fuse = rustix::fs::fstatfs(&directory)?.f_type == libc::FUSE_SUPER_MAGIC;
         let refusal = format!("{path:?} is not on a Stripefold mount");
-        ensure!(is_fuse, refusal);
         match send_message(&directory, &Message::Open) {
             Ok(Status::Opened(token)) => Ok(Self { directory, token }),
+            // Not earlier, because `statfs` asks many shards.
+            _ if rustix::fs::fstatfs(&directory)?.f_type != libc::FUSE_SUPER_MAGIC => {
+                bail!(refusal)
+            }
             Err(error) if !matches!(error.downcast_ref(), Some(&(Errno::NOTTY | Errno::NOSYS))) => {
                 Err(error.context(format!("cannot reach the mount of {path:?}")))
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::Result;
-use stripefold_protocol::metadata::{GetPartitionReport, HotThreshold, PartitionReport, Versioned};
+use stripefold_protocol::metadata::{GetPartitionReport, PartitionReport, Versioned};
 
 use super::Leader;
 

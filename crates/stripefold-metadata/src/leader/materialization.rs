@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use stripefold_protocol::image::{
-    ImageRecord, ImageTarget, MAX_UNSTORED_ENTRY_LENGTH, is_image_id,
+    ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH, MAX_UNSTORED_ENTRY_LENGTH, is_image_id,
 };
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 use stripefold_stripes::ImageLocation;
@@ -17,6 +17,7 @@ use crate::state::{Command, DirectoryRecords, LazyItem, LazyRun, Prefetch, Reade
 
 /// The records and extents of one entry. Limits the time for which it occupies the state machine.
 const MAX_BATCH_WEIGHT: usize = 2048;
+const MAX_BATCH_RUN_COUNT: usize = 64;
 
 type Completion = Shared<oneshot::Receiver<Result<()>>>;
 
@@ -170,7 +171,7 @@ impl Leader {
             });
             // A pin must not fail on a full disk, because the purges wait for it.
             if let LazyItem::Name(..) = item {
-                self.admit_records(&path[0]).await?;
+                self.disks.admit_records(1, count_bytes(&path[0]) as usize).await?;
             }
             self.log_records(directory, path.len(), Command::MaterializePath(path)).await?;
             return Ok(true);
@@ -224,23 +225,36 @@ impl Leader {
 
     /// Returns false if `directory` is not lazy.
     async fn materialize_batch(self: &Arc<Self>, directory: InodeId) -> Result<bool> {
-        let read_run = move |reader: Reader<'_>| match reader.find_lazy_directory(directory)? {
-            Some(source) => {
-                Ok(Some((source.image, reader.find_run(directory, 0)?.ok_or(Errno::Io)?)))
-            }
-            None => Ok(None),
+        let read_runs = move |reader: Reader<'_>| {
+            Ok((
+                reader.find_lazy_directory(directory)?,
+                reader.list_runs(directory, 0, MAX_BATCH_RUN_COUNT)?,
+            ))
         };
-        let Some((image, run)) = self.read_store(read_run).await? else { return Ok(false) };
-        let read = self.image_reader.read_records(image, run.range, MAX_BATCH_WEIGHT);
-        let (records, first_id) = (self.read_image(image, read).await?, run.ids.start);
-        let batch = DirectoryRecords { directory, records, first_id, is_entry_complete: false };
-        self.admit_records(&batch).await?;
-        self.log_records(directory, batch.records.len(), Command::Materialize(batch)).await?;
+        let (Some(source), runs) = self.read_store(read_runs).await? else { return Ok(false) };
+        let end = runs.first().ok_or(Errno::Io)?.range.start + MAX_IMAGE_RECORD_LENGTH as u64;
+        let (mut batches, mut record_count, mut free_weight) = (Vec::new(), 0, MAX_BATCH_WEIGHT);
+        for run in runs {
+            if free_weight == 0 || run.range.start >= end {
+                break;
+            }
+            let read = self.image_reader.read_records(source.image, run.range, free_weight);
+            let (records, first_id) = (self.read_image(source.image, read).await?, run.ids.start);
+            let extent_count: usize =
+                records.iter().map(|(_, record)| record.get_extents().len()).sum();
+            free_weight = free_weight.saturating_sub(records.len() + extent_count);
+            record_count += records.len();
+            batches.push(DirectoryRecords {
+                directory,
+                records,
+                first_id,
+                is_entry_complete: false,
+            });
+        }
+        let byte_count = batches.iter().map(count_bytes).sum::<u64>();
+        self.disks.admit_records(record_count, byte_count as usize).await?;
+        self.log_records(directory, record_count, Command::Materialize(batches)).await?;
         Ok(true)
-    }
-
-    async fn admit_records(&self, batch: &DirectoryRecords) -> Result<()> {
-        self.disks.admit_records(batch.records.len(), count_bytes(batch) as usize).await
     }
 
     async fn log_records(

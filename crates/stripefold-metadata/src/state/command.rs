@@ -95,7 +95,7 @@ pub enum Command {
         request: ApplyLog,
     },
     InitializeCapabilityKey([u8; 32]),
-    Materialize(super::DirectoryRecords),
+    Materialize(Vec<super::DirectoryRecords>),
     ReleaseImages(Vec<(GarbageItem<super::ImageResource>, bool)>),
     PurgeHolds(Vec<GarbageItem<stripefold_protocol::image::ImageId>>),
     /// Applies usage changes and batches those of other shards. Lists the confirmed batches.

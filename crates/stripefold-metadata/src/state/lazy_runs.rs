@@ -119,10 +119,21 @@ impl Reader<'_> {
 
     /// The first run of `directory` that ends after `position`.
     pub fn find_run(&self, directory: InodeId, position: u64) -> Result<Option<LazyRun>> {
-        let Some(source) = self.find_image_source(directory)? else { return Ok(None) };
+        Ok(self.list_runs(directory, position, 1)?.pop())
+    }
+
+    /// The first runs of `directory` that end after `position`.
+    pub fn list_runs(
+        &self,
+        directory: InodeId,
+        position: u64,
+        max_count: usize,
+    ) -> Result<Vec<LazyRun>> {
+        let Some(source) = self.find_image_source(directory)? else { return Ok(Vec::new()) };
         let last_run = Some(source.get_last_run(directory))
             .filter(|run| run.range.end > position.max(run.range.start));
-        Ok(self.list_stored_runs(directory, position, 1)?.pop().or(last_run))
+        let runs = self.list_stored_runs(directory, position, max_count)?;
+        Ok(runs.into_iter().chain(last_run).take(max_count).collect())
     }
 
     pub(super) fn list_stored_runs(

@@ -110,7 +110,11 @@ impl Applier<'_> {
     pub(super) fn materialize_path(&mut self, path: Vec<DirectoryRecords>) -> Result<()> {
         // The new directories could be beyond the reach of a fence.
         path.first().map(|top| self.get_reader().check_no_fence(top.directory)).transpose()?;
-        path.into_iter().try_for_each(|records| self.materialize_records(records))
+        self.materialize_batches(path)
+    }
+
+    pub(super) fn materialize_batches(&mut self, batches: Vec<DirectoryRecords>) -> Result<()> {
+        batches.into_iter().try_for_each(|records| self.materialize_records(records))
     }
 
     /// Stores a file whose name is removed with the tree of `ancestor`, for a client that has it open.
@@ -141,7 +145,7 @@ impl Applier<'_> {
     }
 
     /// Keeps its progress when it fails. `LazyDirectory` names a directory that has to advance first.
-    pub(super) fn materialize_records(&mut self, request: DirectoryRecords) -> Result<()> {
+    fn materialize_records(&mut self, request: DirectoryRecords) -> Result<()> {
         let DirectoryRecords { directory, mut records, first_id, is_entry_complete } = request;
         let (reader, position) = (self.get_reader(), records.first().map_or(0, |row| row.0.start));
         let Some(mut source) = reader.find_lazy_directory(directory)? else { return Ok(()) };

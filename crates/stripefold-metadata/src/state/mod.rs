@@ -470,7 +470,7 @@ impl<'a> Applier<'a> {
             Command::SkipInodeNumbers => self.skip_inode_numbers(),
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,
-            Command::Materialize(records) => self.materialize_records(records)?,
+            Command::Materialize(batches) => self.materialize_batches(batches)?,
             Command::MaterializePath(path) => self.materialize_path(path)?,
             Command::MaterializeUnlinked { ancestor, file } => {
                 self.materialize_unlinked(ancestor, file)?

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefold_client::wait_for_removals;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::metadata::{RenameMode, Snapshot, SnapshotKey};
@@ -170,7 +171,7 @@ impl Clones {
         self.trees.lock()[tree.index] = vec![None];
         let Some((location, file, model)) = open_file else { return Ok(()) };
         let settings = mount.client.get_cluster().get_settings().clone();
-        stripefold_client::wait_for_removals(mount.client.get_cluster()).await?;
+        wait_for_removals(mount.client.get_cluster()).await?;
         let delay = world.generate_duration(Duration::ZERO..=2 * settings.garbage_retention);
         world.sleep(settings.lease_term + delay).await;
         let (content, found) = (mount.read_to_end(&file).await?, mount.lookup(&location).await?);
@@ -201,6 +202,15 @@ impl Clones {
             match tree.model.0[path].clone() {
                 Some(file) if world.generate_bool(0.8) => {
                     self.change_file(mount, &mut tree, path, file).await?
+                }
+                None if world.generate_bool(0.3) => {
+                    let prefix = format!("{path}/");
+                    tree.model.0.retain(|other, _| other != path && !other.starts_with(&prefix));
+                    self.permit_state(&tree);
+                    let location = locate_path(mount, tree.root, path).await?;
+                    mount.remove_tree(&location, &UserCredentials::ROOT).await?;
+                    // The removal itself does not wait during an outage, or before version 3.
+                    wait_for_removals(mount.client.get_cluster()).await?
                 }
                 _ => self.move_to_other_tree(mount, &mut tree, path).await?,
             }

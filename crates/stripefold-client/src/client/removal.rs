@@ -1,6 +1,7 @@
 //! Removal of a whole tree.
 
-use futures::future::join_all;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{GetShardStatistics, Operation};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
@@ -57,11 +58,12 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
         while runtime.now() < deadline {
             let request_deadline = runtime.now() + cluster.get_settings().request_timeout;
             let request = GetShardStatistics { shard };
-            match cluster
-                .call_leader(shard, &request, request_deadline)
-                .await?
-                .pending_removal_count
-            {
+            let statistics = cluster.call_leader(shard, &request, request_deadline).await?;
+            match statistics.pending_removal_count {
+                // It deletes nothing until then, and the other shards can be waiting for it.
+                _ if statistics.needs_repair => {
+                    return Err(Error::Unavailable(format!("shard {shard} needs a repair")));
+                }
                 0 => return Ok(()),
                 _ => runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await,
             }
@@ -69,5 +71,6 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
         Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
     };
     let shards = (0..cluster.get_map().shard_count).map(ShardId);
-    join_all(shards.map(wait_for_shard)).await.into_iter().collect()
+    let waits = FuturesUnordered::from_iter(shards.map(wait_for_shard));
+    waits.try_collect().await
 }

@@ -23,6 +23,8 @@ use crate::{
 
 const MAX_IDLE_TREE_COUNT: usize = 5;
 const MAX_SNAPSHOT_COUNT: usize = 2;
+/// A procedure can set a retention that exceeds the timeout of a step.
+const MAX_OPEN_DURATION: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(super) struct Clones {
@@ -172,7 +174,9 @@ impl Clones {
         let Some((location, file, model)) = open_file else { return Ok(()) };
         let settings = mount.client.get_cluster().get_settings().clone();
         wait_for_removals(mount.client.get_cluster()).await?;
-        let delay = world.generate_duration(Duration::ZERO..=2 * settings.garbage_retention);
+        let delay = world.generate_duration(
+            Duration::ZERO..=MAX_OPEN_DURATION.min(2 * settings.garbage_retention),
+        );
         world.sleep(settings.lease_term + delay).await;
         let (content, found) = (mount.read_to_end(&file).await?, mount.lookup(&location).await?);
         let link_count = mount.client.get_attributes(file.inode).await?.inode.link_count;

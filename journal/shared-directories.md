@@ -54,6 +54,19 @@ A run of 10 s, in which the directories split, gave 5,328, 2,906 and **only 4,06
 | Unlink after a split | Most of the first 8,192 files have their inode in another shard than their name, so no lease covers both | Two commits under the lock: 16 / 5 ms = 3,200 for those files |
 | 21.2 round trips; target 20 | The lock is FIFO, so 8 threads rename in turn and then all create, `fstat`, close and prefetch while it is idle | 8 x 1.5 + 1.5 + 1 + 1.5 + 1 = 17. A commit takes 1.7, and the first files wait for leases |
 
+## Removed again
+
+These changes made a right answer depend on a guess, so they were removed, and the gains above with them. Each patch
+restores one of them on the named commit. To restore all, start from `e10c3f5` and apply them in this order.
+
+| Patch | Applies to | Why it was removed |
+|---|---|---|
+| [exclusive-create-lookup.patch](../experiments/exclusive-create-lookup.patch) | `e10c3f5` | It answered "absent" if `/proc/TID/stack` had the names of certain kernel functions, which any compiler can inline |
+| [rename-lookups.patch](../experiments/rename-lookups.patch) | `5228e30` | The same for a rename's target. The prefetch of the source guessed the call from the order of its requests |
+| [early-creates.patch](../experiments/early-creates.patch) | `7dfb8ac` | The kernel saw a create succeed before the shard had decided, so `inotify` reported creates that failed. A lost race also used up the call's one repetition after `ESTALE` |
+
+The shard still executes `CreateReserved`, which mounts of 0.2.0 send.
+
 ## Not built
 
 | Option | Reason |

@@ -5,9 +5,10 @@
 //! is an ancestor. Where that error would reach the caller, the reply has an *alias*: a new kernel id
 //! of the same directory, which gets a dentry of its own. Neither is cached while both exist.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{FileKind, Inode, InodeId};
 
 use crate::directory::Sequence;
@@ -17,10 +18,10 @@ use crate::{Coherence, KernelId, Location, ReplyKind, Request, SystemCall, Threa
 /// The upper 16 bits of an inode id are its shard, and no cluster has this one.
 const FIRST_ALIAS: u64 = 0xffff << 48;
 /// How long a LOOKUP waits for the pending changes whose locks a move needs.
-const LOCK_TIMEOUT: Tunable = Tunable::from_millis(100);
+const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 /// After this time without a change, a move is unlikely to fail.
-const IDLE_DURATION: Tunable = Tunable::from_millis(50);
-const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+const IDLE_DURATION: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
 const MAX_DEPTH: usize = 4096;
 
@@ -211,19 +212,22 @@ impl Coherence {
             return self.record_repetition(thread);
         }
         let runtime = self.0.client.get_runtime();
-        let deadline = runtime.now() + LOCK_TIMEOUT.get_value();
+        let deadline = runtime.now() + LOCK_TIMEOUT;
         let is_locked = || {
             let state = self.0.state.lock();
             let parent = state.directories.get(&old_parent);
-            state.mutex_holder_count > 0 || parent.is_some_and(|parent| parent.change_count > 0)
+            state.mutex_holder_count > 0
+                || parent.is_some_and(|parent| {
+                    parent.change_count > 0 || parent.is_purging || parent.is_probing
+                })
         };
         // The first pause lets the thread fall asleep, so that its system call can be read.
-        runtime.sleep(POLL_INTERVAL.get_value()).await;
+        runtime.sleep(POLL_INTERVAL).await;
         while is_locked() {
             if runtime.now() >= deadline {
                 return;
             }
-            runtime.sleep(POLL_INTERVAL.get_value()).await;
+            runtime.sleep(POLL_INTERVAL).await;
         }
         self.poll_threads(|thread| thread.reply.can_displace(id, parent));
         let system_call = self.0.threads.read_system_call(thread);
@@ -232,9 +236,7 @@ impl Coherence {
             Some(SystemCall::Other) => true,
             Some(SystemCall::Create | SystemCall::Bind) => false,
             // A change needs its one repetition for the gate, too.
-            _ => state
-                .last_change_time
-                .is_none_or(|time| runtime.now() - time >= IDLE_DURATION.get_value()),
+            _ => state.last_change_time.is_none_or(|time| runtime.now() - time >= IDLE_DURATION),
         };
         if is_safe
             && !state.aliases.can_be_ancestor(id, parent)

@@ -1,17 +1,22 @@
 //! Changes that this mount makes, during which the kernel holds the locks of their directories.
 
+use std::time::Duration;
+
 use stripefold_client::Validity;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
-use crate::directory::{Expiry, HazardKind, LeasedName};
+use crate::directory::{
+    CachedAnswer, Expiry, Hazard, HazardKind, LastChange, LeasedName, Sequence,
+};
 use crate::state::State;
-use crate::{Coherence, KernelId, Location, Request, ThreadId};
+use crate::{Coherence, KernelId, Location, Request, SHORT_NAME_TIMEOUT, ThreadId};
 
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
-pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
+pub const UNCACHED_DURATION: Duration = Duration::from_secs(1);
+/// How long a directory's names have short timeouts after a hidden caller has changed it.
+const SHORT_TIMEOUTS_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Change {
@@ -55,13 +60,19 @@ impl Change {
 
 impl Coherence {
     pub fn begin_change(&self, request: &Request, change: &Change) {
-        self.update_state(|state| {
+        let has_sent_change = self.update_state(|state| {
             state.end_path_walk(request.thread);
             state.mutex_holder_count += change.count_mutex_holders();
             for directory in change.list_directories() {
-                state.ensure_directory(directory).begin_change();
+                state.name_count -= state.ensure_directory(directory).begin_change();
             }
+            let thread = state.threads.entry(request.thread).or_default();
+            std::mem::replace(&mut thread.has_sent_change, true)
         });
+        // The thread's first request can have preceded an `execve`.
+        if !has_sent_change {
+            self.read_call_visibility(request.thread);
+        }
     }
 
     /// Call it before the timeouts of the reply are granted.
@@ -81,7 +92,9 @@ impl Coherence {
             }
             state.last_change_time = Some(now);
             state.mutex_holder_count -= change.count_mutex_holders();
-            change.list_directories().for_each(|directory| state.end_change(request, directory));
+            change
+                .list_directories()
+                .for_each(|directory| state.end_change(request, change, directory));
         });
     }
 
@@ -100,41 +113,82 @@ impl Coherence {
 }
 
 impl State {
-    fn find_name(&self, (directory, name): &Location) -> Option<LeasedName> {
+    pub fn find_name(&self, (directory, name): &Location) -> Option<LeasedName> {
         self.directories.get(directory)?.names.get(name).copied()
     }
 
     pub fn end_path_walk(&mut self, thread: ThreadId) {
         if let Some(record) = self.threads.get_mut(&thread) {
-            (record.repeated_call, record.move_attempt) = (None, None);
+            (record.repeated_call, record.move_attempt, record.lookups) = (None, None, None);
         }
     }
 
     /// Another client can build on a new name before the kernel has applied the reply that makes it.
     pub fn hide_previous_name(&mut self, directory: InodeId, name: &Name) {
         let location = (self.aliases.get_kernel_id(directory), name.clone());
-        let Some(directory) = self.directories.get(&location.0) else { return };
-        if directory.names.contains_key(name)
-            || directory.hazards.values().any(|hazard| hazard.name == *name)
-        {
-            let expiry = match directory.change_count {
-                0 => Expiry::At(self.compute_expiry_time()),
-                _ => Expiry::AfterReply,
-            };
-            self.add_hazard(location, HazardKind::Replaced, expiry);
+        if self.directories.get(&location.0).is_none_or(|directory| directory.change_count == 0) {
+            self.add_replaced_name(location, 0);
+        } else if self.find_expiry_time(&location).is_some() {
+            self.add_hazard(location, HazardKind::Replaced, Expiry::AfterReply);
         }
     }
 
-    fn end_change(&mut self, request: &Request, id: KernelId) {
-        let (sequence, expiry_time) = (self.create_sequence(), self.compute_expiry_time());
+    fn end_change(&mut self, request: &Request, change: &Change, id: KernelId) {
+        let (sequence, Request { thread, arrival, .. }) = (self.create_sequence(), request);
         let directory = self.ensure_directory(id);
-        let hazards = directory.end_change(sequence, expiry_time);
-        let is_open = directory.is_open();
-        self.actions.has_progress |= !is_open;
-        // Threads outside the PID namespace share one record.
-        if let Some(thread) = self.threads.get_mut(&request.thread).filter(|_| request.thread != 0)
-        {
-            thread.reply.hazards.extend(hazards.into_iter().map(|hazard| (id, hazard)));
+        directory.change_count -= 1;
+        (directory.change_end, directory.lock_event) = (sequence, sequence);
+        let names = change.list_locations().filter(|location| location.0 == id);
+        let names = names.map(|(_, name)| name.clone()).collect();
+        directory.last_change = Some(LastChange { thread: *thread, arrival: *arrival, names });
+        let replaced =
+            directory.hazards.iter().filter(|(_, hazard)| hazard.kind == HazardKind::Replaced);
+        let replaced: Vec<_> = replaced.map(|(key, hazard)| (*key, hazard.clone())).collect();
+        for (key, Hazard { name, start, .. }) in replaced {
+            let hazard = self.add_replaced_name((id, name), *thread);
+            hazard.into_iter().for_each(|hazard| hazard.start = start);
+            self.ensure_directory(id).hazards.remove(&key);
+        }
+        if self.threads.get(thread).is_some_and(|thread| thread.is_call_hidden == Some(true)) {
+            self.shorten_timeouts(id);
+        }
+        self.actions.has_progress |= !self.is_open(id);
+    }
+
+    /// The next change of a hidden caller can have to wait for the timeout of any name in `id`.
+    fn shorten_timeouts(&mut self, id: KernelId) {
+        let now = self.kernel.read_clock();
+        let directory = self.ensure_directory(id);
+        let end =
+            std::mem::replace(&mut directory.short_timeouts_until, now + SHORT_TIMEOUTS_DURATION);
+        if end <= now && directory.names.values().any(|name| name.timeout > SHORT_NAME_TIMEOUT) {
+            self.revoke_directory(id);
+        }
+    }
+
+    /// The hazards of a positive dentry at `location`.
+    fn list_dentry_hazards(&self, (directory, name): &Location) -> Vec<Hazard> {
+        let is_positive = |hazard: &&Hazard| {
+            hazard.name == *name
+                && hazard.kind != HazardKind::Replaced
+                && hazard.answer.as_ref().is_none_or(|answer| answer.get_target().is_some())
+        };
+        let hazards = self.directories.get(directory).map(|directory| directory.hazards.values());
+        hazards.into_iter().flatten().filter(is_positive).cloned().collect()
+    }
+
+    /// The records stay, because the kernel has the previous state until it applies the reply.
+    fn replace_name(&mut self, (directory, name): &Location) {
+        let directory = self.ensure_directory(*directory);
+        if let Some(record) = directory.names.get_mut(name) {
+            (record.entry, record.is_replaced) = (None, true);
+        }
+        for hazard in directory.hazards.values_mut().filter(|hazard| hazard.name == *name) {
+            if let (HazardKind::Revoked | HazardKind::Unleased(_), Expiry::At(_)) =
+                (hazard.kind, hazard.expiry)
+            {
+                (hazard.kind, hazard.answer) = (HazardKind::Replaced, None);
+            }
         }
     }
 
@@ -142,41 +196,35 @@ impl State {
     fn apply_change(&mut self, change: &Change, validities: &[Validity], now: Instant) {
         let moves = change.list_moves();
         let describe_source = |(source, _): &(&Location, &Location)| {
-            let hazards = self
-                .directories
-                .get(&source.0)
-                .into_iter()
-                .flat_map(|directory| directory.hazards.values());
-            let hazards = hazards
-                .filter(|hazard| hazard.name == source.1 && hazard.kind != HazardKind::Replaced);
-            (self.find_name(source), hazards.map(|hazard| hazard.start).min())
+            let expiry = Expiry::At(self.find_expiry_time(source)?);
+            let hazards = self.list_dentry_hazards(source);
+            Some((self.find_name(source), hazards, expiry, self.list_source_inodes(source)))
         };
         let sources: Vec<_> = moves.iter().map(describe_source).collect();
-        // The records stay, because the kernel has the previous state until it applies the reply.
-        for (directory, name) in change.list_locations() {
-            let record = self.ensure_directory(*directory).names.get_mut(name);
-            record.into_iter().for_each(|record| record.entry = None);
+        for location in change.list_locations() {
+            self.replace_name(location);
+            self.remove_sources(location, Sequence::MAX);
         }
-        for (((source, target), (record, hazard_start)), validity) in
-            moves.iter().zip(sources).zip(validities)
+        for (((source, target), description), validity) in moves.iter().zip(sources).zip(validities)
         {
-            let expiry = Expiry::At(self.compute_expiry_time());
-            if let Some(start) = hazard_start {
-                if moves.len() > 1 {
-                    self.min_exact_location_period = self.period + 1;
-                }
-                self.add_hazard(Location::clone(target), HazardKind::Revoked, expiry).1.start =
-                    start;
+            // The dentry keeps its timeout.
+            let Some((record, hazards, expiry, inodes)) = description else { continue };
+            inodes.into_iter().for_each(|inode| self.record_source(target, inode));
+            for Hazard { start, answer, .. } in hazards {
+                let (_, hazard) =
+                    self.add_hazard(Location::clone(target), HazardKind::Revoked, expiry);
+                hazard.start = start;
+                hazard.answer = answer.map(|answer| CachedAnswer::Target(answer.get_target()));
             }
-            if let Some(LeasedName { entry: Some(entry), deadline, .. }) = record
-                && !self.record_name(target, Some(entry), validity, deadline, now)
+            if let Some(LeasedName { entry: Some(entry), timeout, deadline, .. }) = record
+                && !self.record_name(target, Some(entry), validity, (timeout, deadline), now)
             {
-                // The dentry keeps its timeout.
-                self.record_leased_location(entry.inode, target);
-                self.add_hazard(Location::clone(target), HazardKind::Unleased(entry.inode), expiry);
+                let kind = HazardKind::Unleased(entry.inode);
+                self.add_hazard(Location::clone(target), kind, expiry).1.answer =
+                    Some(CachedAnswer::Target(Some(entry.inode)));
                 if validity.get_timeout(now).is_zero() {
                     self.ensure_directory(source.0).uncached_until =
-                        self.kernel.read_clock() + UNCACHED_DURATION.get_value();
+                        self.kernel.read_clock() + UNCACHED_DURATION;
                 }
             }
         }

@@ -5,17 +5,22 @@
 //! walk sends a GETATTR for its permission check, and that GETATTR waits for the hazards.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
-use stripefold_protocol::{Entry, InodeId, Name};
+use stripefold_protocol::{Entry, Inode, InodeId, Name};
 
 use crate::{KernelId, NameInvalidation, ThreadId};
 
 /// The lock is taken once per name, so a batch shows progress about every 100 us.
 const PURGE_BATCH_LENGTH: usize = 128;
+
+/// The concurrent lookups with which one GETATTR verifies revoked names.
+const VERIFICATION_BATCH_LENGTH: usize = 16;
 
 /// Orders the events of one mount.
 pub type Sequence = u64;
@@ -30,6 +35,47 @@ pub struct LeasedName {
     pub deadline: Instant,
     /// The kernel has applied its last reply by the end of this sweep period.
     pub period: u64,
+    /// The longest timeout of those replies.
+    pub timeout: Duration,
+    /// An own change has ended the timeout, and no later reply has set one.
+    pub is_replaced: bool,
+}
+
+/// What the kernel can answer for a name.
+#[derive(Clone)]
+pub enum CachedAnswer {
+    /// `None` for an absent name.
+    Target(Option<InodeId>),
+    Attributes(Arc<Inode>),
+}
+
+impl CachedAnswer {
+    pub fn get_target(&self) -> Option<InodeId> {
+        match self {
+            Self::Target(target) => *target,
+            Self::Attributes(inode) => Some(inode.id),
+        }
+    }
+
+    pub fn is_current(&self, current: Option<&Arc<Inode>>) -> bool {
+        match self {
+            Self::Target(target) => *target == current.map(|inode| inode.id),
+            Self::Attributes(inode) => Some(inode) == current,
+        }
+    }
+}
+
+/// A change whose reply the kernel may not have applied yet.
+pub struct LastChange {
+    pub thread: ThreadId,
+    pub arrival: Sequence,
+    pub names: Vec<Name>,
+}
+
+/// A call that has got `ESTALE`, and can take the directory lock again.
+pub struct Repetition {
+    pub start: Sequence,
+    pub deadline: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +107,9 @@ pub struct Hazard {
     pub expiry: Expiry,
     /// A path walk that began earlier is concurrent with the change, and need not wait.
     pub start: Sequence,
+    /// `None` if it is unknown, or known to be wrong.
+    #[serde(skip)]
+    pub answer: Option<CachedAnswer>,
 }
 
 impl Hazard {
@@ -79,11 +128,10 @@ impl Hazard {
 }
 
 /// What a GETATTR of the directory has to do next.
-#[derive(Debug, PartialEq, Eq)]
 pub enum Gate {
     Pass,
-    /// Check that each name still has its target.
-    Verify(Vec<(Sequence, Name, InodeId)>),
+    /// Compare the answer of each hazard with the shard's.
+    Verify(Vec<(Sequence, Name, CachedAnswer)>),
     /// A pending change holds the directory lock, so no invalidation can run.
     WaitForChange,
     /// `can_hold_lock` is true if the waiting thread itself can be what blocks the purge.
@@ -101,8 +149,14 @@ pub struct Directory {
     /// The end of the last change.
     pub change_end: Sequence,
     /// A change or an invalidation has held the lock at this event or later.
-    lock_event: Sequence,
+    pub lock_event: Sequence,
+    pub last_change: Option<LastChange>,
     pub is_purging: bool,
+    pub is_probing: bool,
+    /// Held by the GETATTR that is verifying the revoked names.
+    pub verification_lock: Arc<tokio::sync::Mutex<()>>,
+    /// What a rename can have resolved as its source, each with the event of its last reply.
+    pub sources: BTreeMap<(Name, InodeId), Sequence>,
     /// A GETATTR of a lock holder has blocked the purge of the present hazards.
     pub has_deadlocked: bool,
     /// The last own change of the directory's times. Earlier requests get no attribute timeout.
@@ -114,8 +168,10 @@ pub struct Directory {
     pub attribute_grant: Sequence,
     /// No name gets a timeout before this time.
     pub uncached_until: Instant,
-    /// Nor while one of these threads repeats a call, until the paired time.
-    pub repeating_threads: FxHashMap<ThreadId, Instant>,
+    /// Nor while one of these threads repeats a call, which also goes for the attributes.
+    pub repeating_threads: FxHashMap<ThreadId, Repetition>,
+    /// Names get only short timeouts before this time.
+    pub short_timeouts_until: Instant,
 }
 
 impl Directory {
@@ -123,28 +179,50 @@ impl Directory {
         self.hazards.is_empty()
     }
 
-    /// For a GETATTR that arrived at `arrival` and has verified the hazards `verified`.
-    pub fn check_gate(&mut self, arrival: Sequence, verified: &[Sequence], now: Instant) -> Gate {
-        let mut unleased = Vec::new();
-        for (&id, hazard) in &self.hazards {
-            match hazard.kind {
-                _ if hazard.start > arrival || hazard.is_expired(now) => {}
-                HazardKind::Unleased(_) if verified.contains(&id) => {}
-                HazardKind::Unleased(inode) => unleased.push((id, hazard.name.clone(), inode)),
+    /// The hazards that hold a GETATTR that arrived at `arrival` and has verified those in `verified`.
+    fn list_blocking_hazards(
+        &self,
+        arrival: Sequence,
+        verified: &FxHashSet<Sequence>,
+        now: Instant,
+    ) -> impl Iterator<Item = (&Sequence, &Hazard)> {
+        self.hazards.iter().filter(move |(id, hazard)| {
+            hazard.start <= arrival && !hazard.is_expired(now) && !verified.contains(id)
+        })
+    }
+
+    /// If `is_verifying`, the GETATTR verifies revoked names instead of waiting for their purge.
+    pub fn check_gate(
+        &mut self,
+        arrival: Sequence,
+        verified: &FxHashSet<Sequence>,
+        is_verifying: bool,
+        now: Instant,
+    ) -> Gate {
+        let (mut checks, can_hold_lock) = (Vec::new(), arrival > self.lock_event);
+        for (&id, hazard) in self.list_blocking_hazards(arrival, verified, now) {
+            let answer = match (hazard.kind, &hazard.answer) {
+                (HazardKind::Unleased(inode), _) => &CachedAnswer::Target(Some(inode)),
                 _ if self.change_count > 0 => return Gate::WaitForChange,
-                _ => return Gate::WaitForPurge { can_hold_lock: arrival > self.lock_event },
+                (_, Some(answer)) if is_verifying && can_hold_lock => answer,
+                _ => return Gate::WaitForPurge { can_hold_lock },
+            };
+            if checks.len() < VERIFICATION_BATCH_LENGTH {
+                checks.push((id, hazard.name.clone(), answer.clone()));
             }
         }
         self.remove_expired_hazards(now);
-        if unleased.is_empty() { Gate::Pass } else { Gate::Verify(unleased) }
+        if checks.is_empty() { Gate::Pass } else { Gate::Verify(checks) }
     }
 
-    /// The shard has shown that the `Unleased` name `id` has changed.
+    /// The shard has shown that the answer of the hazard `id` is wrong.
     pub fn contradict(&mut self, id: Sequence) {
         if let Some(hazard) = self.hazards.get_mut(&id) {
-            hazard.kind = match hazard.expiry {
-                Expiry::AfterReply => HazardKind::Contradicted,
-                Expiry::At(_) => HazardKind::Revoked,
+            hazard.answer = None;
+            hazard.kind = match (hazard.kind, hazard.expiry) {
+                (HazardKind::Unleased(_), Expiry::AfterReply) => HazardKind::Contradicted,
+                (HazardKind::Unleased(_), Expiry::At(_)) => HazardKind::Revoked,
+                (kind, _) => kind,
             };
         }
     }
@@ -163,24 +241,18 @@ impl Directory {
         None
     }
 
-    pub fn begin_change(&mut self) {
+    /// Returns the number of names that it has dropped.
+    pub fn begin_change(&mut self) -> usize {
         self.change_count += 1;
         // The new lock holder proves that the previous change is applied.
         self.hazards.retain(|_, hazard| hazard.kind != HazardKind::Replaced);
-    }
-
-    /// Returns the `Replaced` hazards, whose names time out by `expiry_time`.
-    pub fn end_change(&mut self, sequence: Sequence, expiry_time: Instant) -> Vec<Sequence> {
-        self.change_count -= 1;
-        (self.change_end, self.lock_event) = (sequence, sequence);
-        let mut ids = Vec::new();
-        for (&id, hazard) in &mut self.hazards {
-            if hazard.kind == HazardKind::Replaced {
-                hazard.expiry = Expiry::At(expiry_time);
-                ids.push(id);
+        let name_count = self.names.len();
+        for name in self.last_change.take().into_iter().flat_map(|change| change.names) {
+            if self.names.get(&name).is_some_and(|record| record.is_replaced) {
+                self.names.remove(&name);
             }
         }
-        ids
+        name_count - self.names.len()
     }
 
     pub fn list_purge_batch(&self) -> Vec<(Sequence, &Hazard, NameInvalidation)> {

@@ -40,6 +40,9 @@ impl Coherence {
             state.sequence = state.sequence.max(saved.sequence);
             state.longest_name_timeout = saved.longest_name_timeout;
             (state.aliases, state.threads) = (saved.aliases, saved.threads);
+            for thread in state.threads.values_mut() {
+                thread.reply.name_timeout = saved.longest_name_timeout;
+            }
             for (id, hazards) in saved.hazards {
                 if hazards
                     .values()

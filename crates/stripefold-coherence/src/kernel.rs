@@ -17,6 +17,9 @@ impl From<InodeId> for KernelId {
     }
 }
 
+/// The timeout of a name that a path walk may have to wait for.
+pub const SHORT_NAME_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A directory and a name in it.
 pub type Location = (KernelId, Name);
 
@@ -72,6 +75,9 @@ pub trait Threads: Send + Sync + 'static {
 
     /// True only if `thread` is not between receiving a reply and applying it.
     fn is_idle(&self, thread: ThreadId) -> bool;
+
+    /// Whether [`Self::read_system_call`] has no answer for `thread`, or `None` while it is running.
+    fn is_call_hidden(&self, thread: ThreadId) -> Option<bool>;
 
     /// The call in which `thread` waits for a reply.
     fn read_system_call(&self, thread: ThreadId) -> Option<SystemCall>;

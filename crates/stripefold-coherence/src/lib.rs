@@ -11,15 +11,17 @@ mod gate;
 mod handover;
 mod kernel;
 mod moved_sources;
+mod repetitions;
 mod replies;
+mod sources;
 mod state;
-mod system_calls;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_client::{Client, KernelCache, LeaseId};
-use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 use tokio::sync::Notify;
 
@@ -30,7 +32,7 @@ pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
 
-const SWEEP_INTERVAL: Tunable = Tunable::from_secs(2);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The owner of what the kernel caches for one mount.
 #[derive(Clone)]
@@ -69,7 +71,7 @@ impl Coherence {
         shared.client.set_kernel_cache(Arc::new(weak.clone()));
         shared.client.get_runtime().spawn(async move {
             while weak.call(Self::sweep).is_some() {
-                runtime.sleep(SWEEP_INTERVAL.get_value()).await;
+                runtime.sleep(SWEEP_INTERVAL).await;
             }
         });
         Self(shared)
@@ -79,18 +81,33 @@ impl Coherence {
     /// applied its previous reply.
     pub fn begin_request(&self, thread: ThreadId) -> Request {
         let pending_reply = Arc::new(());
-        let (arrival, previous_arrival, is_new) = self.update_state(|state| {
+        let (arrival, previous_arrival, is_new, is_call_hidden) = self.update_state(|state| {
             state.confirm_reply(thread);
             let arrival = state.create_sequence();
             let is_new = !state.threads.contains_key(&thread);
             let record = state.threads.entry(thread).or_default();
             record.pending_reply = Arc::downgrade(&pending_reply);
-            (arrival, std::mem::replace(&mut record.request, arrival), is_new)
+            (
+                arrival,
+                std::mem::replace(&mut record.request, arrival),
+                is_new,
+                record.is_call_hidden,
+            )
         });
         if is_new && thread != 0 && self.0.threads.is_observable(thread) {
             self.0.state.lock().threads.entry(thread).or_default().is_observable = true;
         }
+        if is_call_hidden.is_none() {
+            self.read_call_visibility(thread);
+        }
         Request { thread, arrival, previous_arrival, _pending_reply: pending_reply }
+    }
+
+    fn read_call_visibility(&self, thread: ThreadId) {
+        let is_hidden = self.0.threads.is_call_hidden(thread);
+        let mut state = self.0.state.lock();
+        state.threads.entry(thread).or_default().is_call_hidden = is_hidden;
+        state.has_hidden_callers |= is_hidden == Some(true);
     }
 
     /// False if a GETATTR of a directory from `thread` can only be a permission check.
@@ -111,12 +128,16 @@ impl Coherence {
             let mut state = self.0.state.lock();
             (update(&mut state), std::mem::take(&mut state.actions))
         };
-        let Actions { invalid_attributes, ended_hazards, purges, removals, has_progress } = actions;
+        let Actions { invalid_attributes, ended_hazards, purges, probes, removals, has_progress } =
+            actions;
         invalid_attributes.into_iter().for_each(|id| self.0.kernel.invalidate_attributes(id));
         for (directory, id) in ended_hazards {
             self.0.state.lock().ensure_directory(directory).hazards.remove(&id);
         }
         purges.into_iter().for_each(|directory| self.start_purge(directory));
+        if !probes.is_empty() {
+            self.0.client.get_runtime().spawn(self.clone().forget_sources(probes));
+        }
         for (directory, name) in removals {
             let removal =
                 self.0.kernel.invalidate_names(directory, vec![(name, NameInvalidation::Remove)]);
@@ -145,9 +166,20 @@ impl Coherence {
         self.poll_threads(|thread| !thread.reply.is_empty() || thread.repeated_call.is_some());
         let first_period = self.update_state(State::begin_period);
         let directories: Vec<_> = self.0.state.lock().directories.keys().copied().collect();
+        let mut probes = BTreeSet::new();
         for id in directories {
-            self.0.state.lock().sweep_directory(id, first_period);
+            let mut state = self.0.state.lock();
+            state.sweep_directory(id, first_period);
+            if !state.list_uncached_sources(id).is_empty() {
+                probes.insert(id);
+            }
         }
+        self.update_state(|state| {
+            let threads = state.threads.values();
+            let old_threads = threads.filter(|thread| thread.request < state.previous_period_start);
+            probes.extend(old_threads.filter_map(Thread::find_source_directory));
+            state.actions.probes.extend(probes);
+        });
     }
 }
 

@@ -1,17 +1,23 @@
 //! Renames whose source another mount has just moved to their target.
 //!
 //! The kernel resolves the source and then the target. If it finds one inode under both, it takes
-//! them for hard links, and reports success without a RENAME. See journal/moved-sources.md.
+//! them for hard links, and reports success without a RENAME. So a LOOKUP that can be that of such a
+//! target gets `ESTALE`. See journal/moved-sources.md.
 
-use stripefold_client::{EntryReply, LookupReply};
-use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, FileKind, InodeId, Result};
+use std::time::Duration;
 
-use crate::directory::{Directory, Sequence};
-use crate::state::State;
-use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
+use stripefold_client::LookupReply;
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
 
-const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+use crate::directory::{Expiry, HazardKind, Sequence};
+use crate::state::{State, Thread};
+use crate::{Coherence, KernelId, Location, Request, SystemCall};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Limits the wait for the lock of a source's directory, which the waiting call itself can hold.
+const MAX_POLL_COUNT: u32 = 200;
+/// Each attempt fails only if another mount exchanges the names again.
+const MAX_LOOKUP_ATTEMPTS: usize = 8;
 
 #[derive(Clone)]
 struct ResolvedName {
@@ -26,167 +32,172 @@ pub struct LookupHistory {
     last: ResolvedName,
     /// The LOOKUP of another name directly before those of `last.location`.
     preceding: Option<ResolvedName>,
-    /// `last` was answered with `ESTALE`.
-    is_refused: bool,
 }
 
-fn has_single_name(entry: &EntryReply) -> bool {
-    let inode = &entry.attributes.inode;
-    inode.link_count <= 1 || inode.kind == FileKind::Directory
-}
-
-fn find_inode_id(reply: &LookupReply) -> Option<InodeId> {
+fn find_inode(reply: &LookupReply) -> Option<&Inode> {
     match reply {
-        LookupReply::Found(entry) => Some(entry.attributes.inode.id),
+        LookupReply::Found(entry) => Some(&entry.attributes.inode),
         LookupReply::Absent(_) => None,
     }
 }
 
+fn has_inode(reply: &LookupReply, id: InodeId) -> bool {
+    find_inode(reply).is_some_and(|inode| inode.id == id)
+}
+
+fn remove_validity(mut reply: LookupReply) -> LookupReply {
+    match &mut reply {
+        LookupReply::Absent(validity) => *validity = Default::default(),
+        LookupReply::Found(entry) => {
+            (entry.validity, entry.attributes.validity) = Default::default()
+        }
+    }
+    reply
+}
+
 impl Coherence {
-    /// Call it with the `reply` to each LOOKUP. Returns one that does not make the kernel skip a
-    /// RENAME.
-    pub async fn hide_moved_source(
-        &self,
-        request: &Request,
-        location: &Location,
-        reply: LookupReply,
-    ) -> Result<LookupReply> {
-        let (inode, thread) = (find_inode_id(&reply), request.thread);
-        let (source, is_same_call, has_cached_source) = {
-            let mut state = self.0.state.lock();
-            let source = state.record_lookup(request, location, inode)?;
-            let is_same_call = (source.as_ref())
-                .is_some_and(|source| state.is_unchanged_since(location.0, source.arrival));
-            let is_cached =
-                |id| state.is_delayed(request) || state.has_other_location(id, location);
-            (source, is_same_call, inode.is_some_and(is_cached))
-        };
-        let LookupReply::Found(entry) = &reply else { return Ok(reply) };
-        let is_renaming = || self.0.threads.read_system_call(thread) == Some(SystemCall::Rename);
-        if source.is_none() && !has_cached_source || !is_renaming() {
-            return Ok(reply);
+    /// The answer to a LOOKUP. It never makes the kernel skip a RENAME.
+    pub async fn lookup_name(&self, request: &Request, location: &Location) -> Result<LookupReply> {
+        let mut reply = self.0.client.lookup(self.get_inode_id(location.0), &location.1).await?;
+        for _ in 0..MAX_LOOKUP_ATTEMPTS {
+            let sources = self.0.state.lock().record_lookup(request, location, find_inode(&reply));
+            let Some(inode) = find_inode(&reply).filter(|_| !sources.is_empty()) else {
+                return Ok(reply);
+            };
+            match Box::pin(self.check_sources(request, location, inode.id, sources)).await? {
+                Some(other_reply) => reply = other_reply,
+                None => return Ok(reply),
+            }
         }
-        // The move has ended the lease, so a later call would have begun with a GETATTR.
-        let is_unleased = entry.validity.get_timeout(self.0.client.get_runtime().now()).is_zero();
-        let is_target = is_unleased && (is_same_call || !self.can_repeat_call(thread));
-        if let Some(source) = source.filter(|_| is_target) {
-            return Box::pin(self.lookup_previous_target(&source, location)).await;
-        }
-        if has_single_name(entry) {
-            self.0.state.lock().end_failed_repetition(thread);
-            // `location` can be the source instead. The repeated call sends a LOOKUP for both names.
-            self.release_lock(thread, location.0, false).inspect_err(|_| {
-                let mut state = self.0.state.lock();
-                let history = state.threads.entry(thread).or_default().lookups.as_mut();
-                history.into_iter().for_each(|history| history.is_refused = true);
-            })?;
-        }
-        Ok(reply)
+        Err(Errno::Stale.into())
     }
 
-    /// Returns for `target` what the name of `source` refers to now: nothing after a rename, and the
-    /// previous target after an exchange. The shard resolves both names again for the RENAME.
-    async fn lookup_previous_target(
+    /// Returns another reply unless `inode` is a safe answer for `target`.
+    async fn check_sources(
         &self,
-        source: &ResolvedName,
+        request: &Request,
         target: &Location,
-    ) -> Result<LookupReply> {
-        let (client, runtime) = (&self.0.client, self.0.client.get_runtime());
-        let deadline = runtime.now() + client.get_cluster().get_longest_lease_term();
-        let (directory, name) = &source.location;
-        loop {
-            let mut reply = client.lookup(self.get_inode_id(*directory), name).await?;
-            if find_inode_id(&reply) != source.inode {
-                match &mut reply {
-                    LookupReply::Absent(validity) => *validity = Default::default(),
-                    LookupReply::Found(entry) => {
-                        (entry.validity, entry.attributes.validity) = Default::default()
-                    }
-                }
-                return Ok(reply);
-            }
-            let reply = client.lookup(self.get_inode_id(target.0), &target.1).await?;
-            let is_contradictory = find_inode_id(&reply) == source.inode
-                && matches!(&reply, LookupReply::Found(entry) if has_single_name(entry));
-            if !is_contradictory || runtime.now() >= deadline {
-                return Ok(reply);
-            }
-            // The revocation of the source has not arrived, or the names were exchanged again.
-            runtime.sleep(POLL_INTERVAL.get_value()).await;
+        inode: InodeId,
+        sources: Vec<Location>,
+    ) -> Result<Option<LookupReply>> {
+        // The thread has sent its request, and is about to sleep.
+        while self.0.threads.is_call_hidden(request.thread).is_none() {
+            self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
         }
+        let call = self.0.threads.read_system_call(request.thread);
+        if call.is_some_and(|call| call != SystemCall::Rename) {
+            return Ok(None);
+        }
+        for source in sources {
+            let reply = self.fetch_name(&source).await?;
+            if has_inode(&reply, inode) {
+                continue;
+            }
+            // That is what the target was before the other mount's rename or exchange. The shard
+            // resolves both names again for the RENAME.
+            if self.0.state.lock().is_rename_target(request, target.0) {
+                return Ok(Some(remove_validity(reply)));
+            }
+            self.update_state(|state| state.invalidate_source(&source));
+            // A LOOKUP holds the lock of its own directory.
+            let can_wait = call.is_none() && source.0 != target.0;
+            if !can_wait || !self.wait_for_unlock(request, source.0).await {
+                return Err(self.release_locks(request.thread, call, vec![source.0, target.0]));
+            }
+        }
+        let reply = self.fetch_name(target).await?;
+        Ok(Some(reply).filter(|reply| !has_inode(reply, inode)))
+    }
+
+    /// The revocation of a name can arrive after its new name has become visible.
+    async fn fetch_name(&self, (directory, name): &Location) -> Result<LookupReply> {
+        match self.0.client.lookup_uncached(self.get_inode_id(*directory), name).await {
+            Err(Error::Posix(Errno::Stale | Errno::NotFound)) => {
+                Ok(LookupReply::Absent(Default::default()))
+            }
+            result => result,
+        }
+    }
+
+    /// Returns true on evidence that the thread of `request` does not hold the lock of `id`.
+    async fn wait_for_unlock(&self, request: &Request, id: KernelId) -> bool {
+        let is_unlocked = || {
+            let mut state = self.0.state.lock();
+            let directory = state.ensure_directory(id);
+            directory.change_count > 0 || directory.lock_event > request.arrival
+        };
+        for _ in (0..MAX_POLL_COUNT).take_while(|_| !is_unlocked()) {
+            self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
+        }
+        is_unlocked()
+    }
+}
+
+impl Thread {
+    /// The directory of its last request, if that can have resolved the source of a rename.
+    pub fn find_source_directory(&self) -> Option<KernelId> {
+        let last = &self.lookups.as_ref()?.last;
+        (last.inode.is_some() && self.request <= last.arrival).then_some(last.location.0)
+    }
+
+    /// The lock of `id` has been free after `end`.
+    pub fn forget_lookups(&mut self, id: KernelId, end: Sequence) {
+        self.lookups
+            .take_if(|LookupHistory { last, .. }| last.location.0 == id && last.arrival < end);
     }
 }
 
 impl State {
-    /// Returns the directly preceding LOOKUP if it has found `inode` under another name. Fails with
-    /// `Stale` if the kernel has ignored that error, as it does for a revalidation.
+    /// Returns the other names under which the call of `request` can have found `inode`.
     fn record_lookup(
         &mut self,
         request: &Request,
         location: &Location,
-        inode: Option<InodeId>,
-    ) -> Result<Option<ResolvedName>> {
+        inode: Option<&Inode>,
+    ) -> Vec<Location> {
         let thread = self.threads.entry(request.thread).or_default();
-        let history = thread.lookups.take();
-        if let Some(LookupHistory { last, .. }) = &history
-            && last.inode.is_none()
-            && last.location != *location
-        {
-            thread.failed_lookup = last.arrival;
-        }
         let is_adjacent =
-            |history: &LookupHistory| history.last.arrival == request.previous_arrival;
-        let preceding = match history.filter(is_adjacent) {
-            Some(LookupHistory { last, preceding, is_refused }) if last.location == *location => {
-                if is_refused && self.is_unchanged_since(location.0, last.arrival) {
-                    return Err(Errno::Stale.into());
-                }
-                preceding
-            }
+            |history: &LookupHistory| history.last.arrival >= request.previous_arrival;
+        // The kernel follows a failed revalidation with another LOOKUP.
+        let preceding = match thread.lookups.take().filter(is_adjacent) {
+            Some(history) if history.last.location == *location => history.preceding,
             history => history.map(|history| history.last),
         };
-        let source =
-            preceding.as_ref().filter(|name| inode.is_some() && name.inode == inode).cloned();
-        let last = ResolvedName { location: location.clone(), inode, arrival: request.arrival };
-        self.threads.entry(request.thread).or_default().lookups =
-            Some(LookupHistory { last, preceding, is_refused: false });
-        Ok(source)
-    }
-
-    /// A rename looks up no other name after an absent one, so its repetition has ended.
-    fn end_failed_repetition(&mut self, id: ThreadId) {
-        let thread = self.threads.entry(id).or_default();
-        if thread.failed_lookup > thread.repetition_start {
-            thread.repeated_call = None;
+        if request.thread != 0 {
+            let (inode, arrival) = (inode.map(|inode| inode.id), request.arrival);
+            let last = ResolvedName { location: location.clone(), inode, arrival };
+            thread.lookups = Some(LookupHistory { last, preceding: preceding.clone() });
         }
-    }
-
-    /// True if `id` has had no own change and no reply with an attribute timeout since `arrival`.
-    fn is_unchanged_since(&self, id: KernelId, arrival: Sequence) -> bool {
-        arrival > self.previous_period_start
-            && self.directories.get(&id).is_none_or(|directory| {
-                directory.change_count == 0
-                    && arrival > directory.change_end.max(directory.attribute_grant)
-            })
-    }
-
-    /// True if a sweep can have forgotten a name that the call of `request` found in the kernel's cache.
-    fn is_delayed(&self, request: &Request) -> bool {
-        request.arrival < self.previous_period_start || self.period < self.min_timely_period
-    }
-
-    /// True if the kernel can resolve another name than `location` to `inode` without a LOOKUP.
-    fn has_other_location(&self, inode: InodeId, location: &Location) -> bool {
-        let Some((other, period)) = self.leased_locations.get(&inode) else { return false };
-        let can_hold_inode = |directory: &Directory| {
-            let entry = directory.names.get(&other.1).and_then(|leased| leased.entry);
-            entry.map_or(!directory.hazards.is_empty(), |entry| entry.inode == inode)
+        let Some(inode) = inode else { return Vec::new() };
+        let preceding =
+            preceding.filter(|name| name.inode == Some(inode.id)).map(|name| name.location);
+        // The kernel never has one directory in two parents.
+        let is_possible = |source: &&Location| {
+            *source != location && (inode.kind != FileKind::Directory || source.0 == location.0)
         };
-        *period < self.min_exact_location_period
-            || other != location && self.directories.get(&other.0).is_some_and(can_hold_inode)
+        let can_be_cached = !self.is_rename_target(request, location.0);
+        let cached = self.list_source_locations(inode.id).filter(|_| can_be_cached);
+        preceding.iter().chain(cached).filter(is_possible).cloned().collect()
     }
 
-    pub(crate) fn record_leased_location(&mut self, inode: InodeId, location: &Location) {
-        self.leased_locations.insert(inode, (location.clone(), self.period));
+    /// True if `request` directly follows another LOOKUP, although any other call than a rename
+    /// would have sent a GETATTR of its directory `id` in between.
+    fn is_rename_target(&self, request: &Request, id: KernelId) -> bool {
+        let find_proof = || {
+            let preceding =
+                self.threads.get(&request.thread)?.lookups.as_ref()?.preceding.as_ref()?;
+            let directory = self.directories.get(&id)?;
+            let start = directory.repeating_threads.get(&request.thread)?.start;
+            Some(directory.attribute_grant < start && start < preceding.arrival)
+        };
+        find_proof() == Some(true)
+    }
+
+    /// Starts the purge of `source`, for which a repeated call then waits in its path walk.
+    fn invalidate_source(&mut self, source: &Location) {
+        self.revoke_directory(source.0);
+        let expiry = Expiry::At(self.compute_expiry_time(POLL_INTERVAL * MAX_POLL_COUNT));
+        self.add_hazard(source.clone(), HazardKind::Revoked, expiry);
+        self.actions.purges.push(source.0);
     }
 }

@@ -8,7 +8,7 @@ use stripefold_protocol::{Entry, FileKind, InodeId};
 
 use crate::directory::LeasedName;
 use crate::state::{SentEntry, State};
-use crate::{Coherence, KernelId, Location, Request};
+use crate::{Coherence, KernelId, Location, Request, SHORT_NAME_TIMEOUT};
 
 /// About 100 MB. Further names get no timeout.
 const MAX_NAME_COUNT: usize = 1 << 20;
@@ -65,7 +65,7 @@ impl Coherence {
             if !state.begin_grant(request, ReplyKind::Lookup, location.0) {
                 return Duration::ZERO;
             }
-            let timeout = state.grant_name(&location, None, validity, now);
+            let timeout = state.grant_name(request, &location, None, validity, now);
             let name_lease = validity.list_leases().next().filter(|_| !timeout.is_zero());
             let entry = SentEntry {
                 name: location.1,
@@ -129,6 +129,11 @@ impl State {
                 (inode.id.into(), false)
             }
         };
+        // No other request can be attributed to a thread outside the PID namespace.
+        if request.thread == 0 && kind == ReplyKind::Lookup {
+            self.record_source(&location, inode.id);
+            self.actions.probes.push(location.0);
+        }
         let mut timeouts =
             EntryTimeouts { id, name_timeout: Duration::ZERO, attribute_timeout: Duration::ZERO };
         if !self.begin_grant(request, kind, location.0) {
@@ -141,13 +146,13 @@ impl State {
             timeouts.attribute_timeout = self.grant_attributes(request, id, attributes, now);
         }
         let entry = Some(Entry { inode: inode.id, kind: inode.kind });
-        timeouts.name_timeout = self.grant_name(&location, entry, validity, now);
+        timeouts.name_timeout = self.grant_name(request, &location, entry, validity, now);
 
         let name_lease = validity.list_leases().next().filter(|_| !timeouts.name_timeout.is_zero());
         let attribute_leases = attributes.validity.list_leases();
         let entry = SentEntry {
             name: location.1.clone(),
-            target: Some(id),
+            target: Some((id, inode.clone())),
             name_lease,
             attribute_leases: attribute_leases
                 .filter(|_| !timeouts.attribute_timeout.is_zero())
@@ -186,7 +191,11 @@ impl State {
         }
         if inode.kind == FileKind::Directory {
             let is_outdated = request.arrival < self.ensure_directory(id).times_change;
-            if is_outdated || !self.is_open(id) || self.aliases.has_twin(id) {
+            if is_outdated
+                || !self.is_open(id)
+                || self.aliases.has_twin(id)
+                || self.has_repeating_thread(id)
+            {
                 return Duration::ZERO;
             }
             let thread = if self.has_unapplied_attributes(id) { 0 } else { request.thread };
@@ -205,16 +214,25 @@ impl State {
 
     fn grant_name(
         &mut self,
+        request: &Request,
         location: &Location,
         entry: Option<Entry>,
         validity: &Validity,
         now: Instant,
     ) -> Duration {
-        let timeout = validity.get_timeout(now).min(self.kernel.get_max_name_timeout());
-        if !self.record_name(location, entry, validity, now + timeout, now) {
+        let mut timeout = validity.get_timeout(now).min(self.kernel.get_max_name_timeout());
+        // A hidden caller cannot be made to release the directory lock for the purge.
+        if self.threads.entry(request.thread).or_default().is_call_hidden == Some(true)
+            || self.kernel.read_clock() < self.ensure_directory(location.0).short_timeouts_until
+        {
+            timeout = timeout.min(SHORT_NAME_TIMEOUT);
+        }
+        if !self.record_name(location, entry, validity, (timeout, now + timeout), now) {
             return Duration::ZERO;
         }
         self.longest_name_timeout = self.longest_name_timeout.max(timeout);
+        let reply = &mut self.threads.entry(request.thread).or_default().reply;
+        reply.name_timeout = reply.name_timeout.max(timeout);
         timeout
     }
 
@@ -224,21 +242,24 @@ impl State {
         location @ (directory, name): &Location,
         entry: Option<Entry>,
         validity: &Validity,
-        deadline: Instant,
+        (timeout, deadline): (Duration, Instant),
         now: Instant,
     ) -> bool {
-        let timeout = validity.get_timeout(now);
-        let is_covered = !timeout.is_zero()
-            && deadline <= now + timeout
+        let remaining_term = validity.get_timeout(now);
+        let is_covered = !remaining_term.is_zero()
+            && deadline <= now + remaining_term
             && self.name_count < MAX_NAME_COUNT
             && !self.aliases.has_twin(*directory);
         let Some(lease) = validity.list_leases().next().filter(|_| is_covered) else {
             return false;
         };
         self.leases.entry(lease).or_default().directory = Some(*directory);
-        entry.into_iter().for_each(|entry| self.record_leased_location(entry.inode, location));
-        let record = LeasedName { lease, entry, deadline, period: self.period };
-        let previous = self.ensure_directory(*directory).names.insert(name.clone(), record);
+        entry.into_iter().for_each(|entry| self.record_source(location, entry.inode));
+        let previous = self.find_name(location);
+        let timeout = previous.map_or(timeout, |previous| previous.timeout.max(timeout));
+        let record =
+            LeasedName { lease, entry, deadline, period: self.period, timeout, is_replaced: false };
+        self.ensure_directory(*directory).names.insert(name.clone(), record);
         self.name_count += usize::from(previous.is_none());
         true
     }

@@ -1,6 +1,6 @@
 //! What the kernel may hold, and the transitions that a revocation or a thread causes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{Inode, InodeId, Name};
 
 use crate::aliases::{Aliases, MoveAttempt};
-use crate::directory::{Directory, Expiry, Hazard, HazardKind, Sequence};
+use crate::directory::{CachedAnswer, Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_sources::LookupHistory;
-use crate::{KernelId, Location, Notifications, SWEEP_INTERVAL, SystemCall, ThreadId};
+use crate::{KernelId, Location, Notifications, SystemCall, ThreadId};
 
 /// What the kernel may hold under one lease.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub struct Holdings {
 pub struct SentEntry {
     pub name: Name,
     /// `None` for an absent name.
-    pub target: Option<KernelId>,
+    pub target: Option<(KernelId, Arc<Inode>)>,
     /// `None` if the name has no timeout, or has become a hazard.
     pub name_lease: Option<LeaseId>,
     pub attribute_leases: Vec<LeaseId>,
@@ -46,6 +46,9 @@ pub struct SentReply {
     pub placements: Vec<(KernelId, KernelId)>,
     /// The hazards that depend on the application of the reply.
     pub hazards: Vec<(KernelId, Sequence)>,
+    /// The longest of `entries`.
+    #[serde(skip)]
+    pub name_timeout: Duration,
 }
 
 impl SentReply {
@@ -80,12 +83,11 @@ pub struct Thread {
     pub move_attempt: Option<MoveAttempt>,
     #[serde(skip)]
     pub lookups: Option<LookupHistory>,
-    /// When `repeated_call` was set.
+    /// Whether `/proc` hides its system call. `None` until that is known in this sweep period.
     #[serde(skip)]
-    pub repetition_start: Sequence,
-    /// The last LOOKUP that found nothing, and that one of another name has followed.
+    pub is_call_hidden: Option<bool>,
     #[serde(skip)]
-    pub failed_lookup: Sequence,
+    pub has_sent_change: bool,
 }
 
 impl Thread {
@@ -103,6 +105,7 @@ pub struct Actions {
     /// The hazards that end with those invalidations.
     pub ended_hazards: Vec<(KernelId, Sequence)>,
     pub purges: Vec<KernelId>,
+    pub probes: Vec<KernelId>,
     /// The former dentries of directories that have an alias now.
     pub removals: Vec<Location>,
     pub has_progress: bool,
@@ -120,12 +123,10 @@ pub struct State {
     pub last_change_time: Option<Instant>,
     /// The leased names of all directories.
     pub name_count: usize,
-    /// The last name of each inode that got a timeout, and the period of that reply.
-    pub leased_locations: FxHashMap<InodeId, (Location, u64)>,
-    /// An own exchange of revoked names can have outdated the `leased_locations` of earlier periods.
-    pub min_exact_location_period: u64,
-    /// Requests of earlier periods can have waited in the kernel while this process was stopped.
-    pub min_timely_period: u64,
+    /// The `sources` of all directories by inode. `None` only bounds a range.
+    pub sources: BTreeSet<(InodeId, Option<Location>)>,
+    /// `/proc` has hidden the system call of some thread.
+    pub has_hidden_callers: bool,
     pub longest_name_timeout: Duration,
     pub period: u64,
     /// The end of each recent period, the latest last.
@@ -147,9 +148,8 @@ impl State {
             aliases: Aliases::default(),
             mutex_holder_count: 0,
             name_count: 0,
-            leased_locations: FxHashMap::default(),
-            min_exact_location_period: 0,
-            min_timely_period: 0,
+            sources: BTreeSet::new(),
+            has_hidden_callers: false,
             longest_name_timeout: Duration::ZERO,
             period: 0,
             period_ends: VecDeque::new(),
@@ -180,15 +180,28 @@ impl State {
             .get(&id)
             .into_iter()
             .flat_map(|directory| &directory.repeating_threads);
-        threads.any(|(thread, deadline)| {
+        threads.any(|(thread, repetition)| {
             self.threads.get(thread).is_some_and(|thread| thread.repeated_call.is_some())
-                && self.kernel.read_clock() < *deadline
+                && self.kernel.read_clock() < repetition.deadline
         })
     }
 
-    /// The time by which every name timeout that has started so far has ended.
-    pub fn compute_expiry_time(&self) -> Instant {
-        self.kernel.read_clock() + self.longest_name_timeout + MAX_KERNEL_TIMEOUT_DELAY
+    /// The time by which a `timeout` that has started has ended.
+    pub fn compute_expiry_time(&self, timeout: Duration) -> Instant {
+        self.kernel.read_clock() + timeout + MAX_KERNEL_TIMEOUT_DELAY
+    }
+
+    /// The time by which each timeout that has started at `location` has ended.
+    pub fn find_expiry_time(&self, (directory, name): &Location) -> Option<Instant> {
+        let directory = self.directories.get(directory)?;
+        let hazards = directory.hazards.values().filter(|hazard| hazard.name == *name);
+        let times = hazards.filter_map(|hazard| match (hazard.expiry, hazard.kind) {
+            (Expiry::At(time), _) => Some(time),
+            (Expiry::AfterReply, HazardKind::Replaced) => None,
+            (Expiry::AfterReply, _) => Some(self.compute_expiry_time(self.longest_name_timeout)),
+        });
+        let record = directory.names.get(name);
+        times.chain(record.map(|record| self.compute_expiry_time(record.timeout))).max()
     }
 
     pub fn close_directory(&mut self, directory: KernelId) {
@@ -226,28 +239,73 @@ impl State {
         let id = self.create_sequence();
         let directory = self.ensure_directory(directory);
         directory.has_deadlocked &= !directory.is_open();
-        (id, directory.hazards.entry(id).or_insert(Hazard { name, kind, expiry, start: id }))
+        (
+            id,
+            directory.hazards.entry(id).or_insert(Hazard {
+                name,
+                kind,
+                expiry,
+                start: id,
+                answer: None,
+            }),
+        )
     }
 
     /// Adds hazards that depend on the last reply to a thread.
-    fn add_reply_hazards(&mut self, hazards: Vec<(ThreadId, Location, HazardKind)>) {
-        for (thread, location, kind) in hazards {
-            let (directory, (id, _)) =
+    fn add_reply_hazards(&mut self, hazards: Vec<(ThreadId, Location, HazardKind, CachedAnswer)>) {
+        for (thread, location, kind, answer) in hazards {
+            let (directory, (id, hazard)) =
                 (location.0, self.add_hazard(location, kind, Expiry::AfterReply));
+            hazard.answer = Some(answer);
             self.threads.entry(thread).or_default().reply.hazards.push((directory, id));
         }
+    }
+
+    /// The records describe the names after the last change, and the kernel can have those before it.
+    fn revoke_previous_names(&mut self, directory: KernelId) {
+        let Some(change) = self.ensure_directory(directory).last_change.take() else { return };
+        let is_applied = change.thread != 0
+            && self
+                .threads
+                .get(&change.thread)
+                .is_some_and(|thread| thread.request > change.arrival);
+        for name in change.names.iter().filter(|_| !is_applied) {
+            self.add_replaced_name((directory, name.clone()), change.thread);
+        }
+    }
+
+    /// Hides what the kernel holds at `location` until `thread` has applied the reply to its change.
+    pub fn add_replaced_name(
+        &mut self,
+        location: Location,
+        thread: ThreadId,
+    ) -> Option<&mut Hazard> {
+        let (directory, expiry) = (location.0, Expiry::At(self.find_expiry_time(&location)?));
+        let (id, _) = self.add_hazard(location, HazardKind::Replaced, expiry);
+        // Threads outside the PID namespace share one record.
+        if thread != 0 {
+            self.threads.entry(thread).or_default().reply.hazards.push((directory, id));
+        }
+        self.ensure_directory(directory).hazards.get_mut(&id)
     }
 
     /// Turns the names of `directory` under `lease`, or else all of them, into hazards.
     fn revoke_names(&mut self, directory: KernelId, lease: Option<LeaseId>) {
         self.close_directory(directory);
         let is_revoked = |other: LeaseId| lease.is_none_or(|lease| lease == other);
-        let expiry = Expiry::At(self.compute_expiry_time());
+        self.revoke_previous_names(directory);
+        let min_expiry_time = self.compute_expiry_time(Duration::ZERO);
         let names = &mut self.ensure_directory(directory).names;
         let names: Vec<_> = names.extract_if(|_, name| is_revoked(name.lease)).collect();
         self.name_count -= names.len();
-        for (name, _) in names {
-            self.add_hazard((directory, name), HazardKind::Revoked, expiry);
+        for (name, record) in names {
+            let expiry = Expiry::At(min_expiry_time + record.timeout);
+            self.add_hazard((directory, name), HazardKind::Revoked, expiry).1.answer =
+                Some(CachedAnswer::Target(record.entry.map(|entry| entry.inode)));
+        }
+        // A hidden caller gets `ESTALE` for the new name of an inode whose old name is still cached.
+        if self.has_hidden_callers && !self.ensure_directory(directory).sources.is_empty() {
+            self.actions.purges.push(directory);
         }
 
         let mut hazards = Vec::new();
@@ -255,9 +313,11 @@ impl State {
             for entry in reply.entries.iter_mut().filter(|_| reply.directory == Some(directory)) {
                 if entry.name_lease.take_if(|lease| is_revoked(*lease)).is_some() {
                     let location = (directory, entry.name.clone());
-                    hazards.push((id, location.clone(), HazardKind::Revoked));
+                    let answer =
+                        CachedAnswer::Target(entry.target.as_ref().map(|target| target.1.id));
+                    hazards.push((id, location.clone(), HazardKind::Revoked, answer.clone()));
                     if let Some((inode, _)) = reply.revalidation {
-                        hazards.push((id, location, HazardKind::Unleased(inode)));
+                        hazards.push((id, location, HazardKind::Unleased(inode), answer));
                     }
                 }
             }
@@ -271,14 +331,16 @@ impl State {
         let mut hazards = Vec::new();
         for (&id, Thread { reply, .. }) in &mut self.threads {
             for entry in &mut reply.entries {
-                if let Some((directory, inode)) = reply.directory.zip(entry.target)
+                if let Some((directory, (inode, attributes))) =
+                    reply.directory.zip(entry.target.as_ref())
                     && is_revoked(directory, &entry.attribute_leases)
                 {
                     entry.attribute_leases.clear();
                     hazards.push((
                         id,
                         (directory, entry.name.clone()),
-                        HazardKind::RevokedAttributes(inode),
+                        HazardKind::RevokedAttributes(*inode),
+                        CachedAnswer::Attributes(attributes.clone()),
                     ));
                     // A descriptor can reach the inode without a path walk.
                     self.actions.purges.push(directory);
@@ -312,7 +374,8 @@ impl State {
                     moves.iter().find(|(source, _)| locations.contains(source))
             {
                 locations.push(Location::clone(target));
-                hazards.push((id, Location::clone(target), HazardKind::Unleased(*inode)));
+                let answer = CachedAnswer::Target(Some(*inode));
+                hazards.push((id, Location::clone(target), HazardKind::Unleased(*inode), answer));
             }
         }
         self.add_reply_hazards(hazards);
@@ -321,8 +384,9 @@ impl State {
     /// `thread` has applied its last reply.
     pub fn confirm_reply(&mut self, thread: ThreadId) {
         let Some(thread) = self.threads.get_mut(&thread) else { return };
-        for (directory, id) in std::mem::take(&mut thread.reply).hazards {
-            let expiry_time = self.compute_expiry_time();
+        let SentReply { hazards, name_timeout, .. } = std::mem::take(&mut thread.reply);
+        for (directory, id) in hazards {
+            let expiry_time = self.compute_expiry_time(name_timeout);
             if let Some(inode) = self.ensure_directory(directory).confirm_reply(id, expiry_time) {
                 self.actions.invalid_attributes.push(inode);
                 self.actions.ended_hazards.push((directory, id));
@@ -357,37 +421,39 @@ impl State {
             if thread.request < old_request_end && thread.pending_reply.strong_count() > 0 {
                 thread.request = 0;
             }
+            // `execve` can replace a program with a 32-bit one.
+            thread.is_call_hidden = None;
             thread.request >= old_request_end
+                || thread.find_source_directory().is_some()
                 || thread.pending_reply.strong_count() > 0
                 || !thread.reply.is_empty()
                 || (thread.repeated_call.is_some() && thread.is_observable)
         });
-        if self.period_ends.back().is_some_and(|end| now - *end > 2 * SWEEP_INTERVAL.get_value()) {
-            self.min_timely_period = self.period + 2;
-        }
         self.period_ends.push_back(now);
         let timeout = self.longest_name_timeout + MAX_KERNEL_TIMEOUT_DELAY;
         while self.period_ends.pop_front_if(|end| *end + timeout <= now).is_some() {}
-        let first_period = self.period - self.period_ends.len() as u64;
-        self.leased_locations.retain(|_, (_, period)| *period + 1 >= first_period);
-        first_period
+        self.period - self.period_ends.len() as u64
     }
 
     /// Forgets what has timed out. `first_period` is the result of [`Self::begin_period`].
     pub fn sweep_directory(&mut self, id: KernelId, first_period: u64) {
         let (now, has_repeating_thread) = (self.kernel.read_clock(), self.has_repeating_thread(id));
         let Some(directory) = self.directories.get_mut(&id) else { return };
-        directory.repeating_threads.retain(|_, deadline| has_repeating_thread && now < *deadline);
+        directory
+            .repeating_threads
+            .retain(|_, repetition| has_repeating_thread && now < repetition.deadline);
         self.name_count -= directory.names.extract_if(|_, name| name.period < first_period).count();
         directory.remove_expired_hazards(now);
         let is_in_use = !directory.names.is_empty()
             || !directory.is_open()
             || directory.is_purging
+            || directory.is_probing
+            || !directory.sources.is_empty()
             || directory.change_count > 0
             || directory.change_end >= self.previous_period_start
             || directory.attribute_grant >= self.previous_period_start
             || has_repeating_thread
-            || now < directory.uncached_until;
+            || now < directory.uncached_until.max(directory.short_timeouts_until);
         if !is_in_use {
             self.directories.remove(&id);
         }

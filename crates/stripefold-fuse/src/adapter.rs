@@ -80,9 +80,6 @@ impl Adapter {
     ) -> Arc<Self> {
         let invalidator = Invalidator::new(host.clone(), options.root, root_node);
         let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open(host)));
-        if !threads.can_read_system_calls() {
-            invalidator.shorten_name_timeouts("kernel.yama.ptrace_scope hides system calls");
-        }
         let runtime = client.get_runtime().clone();
         let adapter = Arc::new(Self {
             coherence: Coherence::start(client.clone(), kernel, threads.clone()),
@@ -128,9 +125,7 @@ impl Adapter {
     }
 
     pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {
-        let directory = self.coherence.get_inode_id(location.0);
-        let reply = self.client.lookup(directory, &location.1).await?;
-        let reply = self.coherence.hide_moved_source(request, &location, reply).await?;
+        let reply = self.coherence.lookup_name(request, &location).await?;
         if let LookupReply::Found(entry) = &reply {
             self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
             self.announce_growth(entry.attributes.inode.id).await;

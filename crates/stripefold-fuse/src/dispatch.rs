@@ -250,7 +250,10 @@ impl Call {
     }
 
     async fn wait_for_fatal_signal(&self) {
-        self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
+        // A process that closes its files as it dies has already taken its signal.
+        if !matches!(self.opcode, Opcode::Flush) {
+            self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
+        }
         loop {
             self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL.get_value()).await;
             if self.adapter.processes.has_fatal_signal(self.caller.thread_id) {

@@ -8,16 +8,13 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
-use stripefold_coherence::{KernelId, NameInvalidation, Notifications};
+use stripefold_coherence::{KernelId, NameInvalidation, Notifications, SHORT_NAME_TIMEOUT};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::admission::{Admission, Gate};
 use crate::kernel::{Device, Host, Notification};
 use crate::root_binding::BOUND_ROOT_NODE;
-
-/// The name timeout of a mount on which path walks have to wait for timeouts.
-const SHORT_NAME_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Invalidator(Arc<State>);

@@ -77,13 +77,6 @@ impl ProcessTable {
         Self { host, is_usable }
     }
 
-    /// False if Yama lets only root read the system call of an unrelated process.
-    pub fn can_read_system_calls(&self) -> bool {
-        let scope = self.host.read_proc_file("sys/kernel/yama/ptrace_scope").unwrap_or_default();
-        scope.trim().parse().unwrap_or(0)
-            <= if rustix::process::geteuid().is_root() { 2 } else { 0 }
-    }
-
     /// `uid` and `gid` are those in the request in which the thread waits. A thread that `/proc` does
     /// not show has unknown groups and no capabilities.
     pub fn read_credentials(&self, thread_id: ThreadId, uid: u32, gid: u32) -> UserCredentials {
@@ -147,6 +140,11 @@ impl Threads for ProcessTable {
                 .is_some_and(|state| state.starts_with(['S', 'T', 't', 'Z', 'X'])),
             None => self.host.has_exited(thread_id),
         }
+    }
+
+    fn is_call_hidden(&self, thread_id: ThreadId) -> Option<bool> {
+        let line = self.read_file(thread_id, "syscall").unwrap_or_default();
+        (!line.starts_with("running")).then(|| parse_system_call(&line).is_none())
     }
 
     fn read_system_call(&self, thread_id: ThreadId) -> Option<SystemCall> {

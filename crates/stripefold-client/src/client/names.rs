@@ -19,7 +19,7 @@ impl Client {
         let reply = match self.find_cached_name(directory, name) {
             Some(reply) => reply,
             None => {
-                let attempt = || self.fetch_name(directory, name);
+                let attempt = || self.fetch_name(directory, name, true);
                 Box::pin(self.0.metadata.follow_splits(attempt)).await?
             }
         };
@@ -29,6 +29,11 @@ impl Client {
             self.0.metadata.end_directory_lookup(attributes.inode.id);
         }
         Ok(reply)
+    }
+
+    /// Asks the shard even if a lease covers `name`.
+    pub async fn lookup_uncached(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+        self.0.metadata.follow_splits(|| self.fetch_name(directory, name, false)).await
     }
 
     /// The result of `lookup`, if the name is present and no message is needed.
@@ -56,11 +61,17 @@ impl Client {
         Some(self.create_lookup_reply(partition, name, inode))
     }
 
-    async fn fetch_name(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
+    async fn fetch_name(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        should_use_cache: bool,
+    ) -> Result<LookupReply> {
         let metadata = &self.0.metadata;
         let partition = metadata.locate_name(directory, name);
-        let mut cached =
-            metadata.access_cache(partition.shard, |cache| cache.find_name(partition, name));
+        let mut cached = metadata
+            .access_cache(partition.shard, |cache| cache.find_name(partition, name))
+            .filter(|_| should_use_cache);
         if let Some(Some(Entry { inode, kind: FileKind::Directory })) = cached {
             metadata.begin_directory_lookup(directory, inode).await;
         }

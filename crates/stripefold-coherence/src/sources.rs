@@ -1,0 +1,108 @@
+//! The names under which a rename in progress can have found an inode without telling the mount.
+//!
+//! A rename holds the lock of its source's directory. So a name stops being a possible source once the
+//! kernel no longer caches it and that lock has been free, however long that takes.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use stripefold_protocol::{InodeId, Name};
+
+use crate::directory::Sequence;
+use crate::state::State;
+use crate::{Coherence, KernelId, Location, NameInvalidation};
+
+/// Invalidating a name without a dentry only takes the directory lock.
+const PROBE_NAME: &[u8] = b"\x01stripefold lock probe";
+/// Each probe interrupts the parallel lookups in its directory.
+const PROBE_INTERVAL: Duration = Duration::from_millis(1);
+
+impl Coherence {
+    /// Forgets the uncached sources in `directories`.
+    pub(crate) async fn forget_sources(self, directories: Vec<KernelId>) {
+        for id in directories {
+            if std::mem::replace(&mut self.0.state.lock().ensure_directory(id).is_probing, true) {
+                continue;
+            }
+            while self.probe_lock(id).await {
+                self.0.client.get_runtime().sleep(PROBE_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns true if `id` has new uncached sources.
+    async fn probe_lock(&self, id: KernelId) -> bool {
+        let (start, names) =
+            self.update_state(|state| (state.create_sequence(), state.list_uncached_sources(id)));
+        let probe = (Name::new(PROBE_NAME).expect("the name is valid"), NameInvalidation::Remove);
+        // This fails only after the unmount.
+        drop(self.0.kernel.invalidate_names(id, vec![probe]).await);
+        self.update_state(|state| {
+            names.into_iter().for_each(|name| state.remove_sources(&(id, name), start));
+            state.threads.values_mut().for_each(|thread| thread.forget_lookups(id, start));
+            state.actions.has_progress = true;
+            let has_sources = !state.list_uncached_sources(id).is_empty();
+            state.ensure_directory(id).is_probing = has_sources;
+            has_sources
+        })
+    }
+}
+
+impl State {
+    pub fn record_source(&mut self, location: &Location, inode: InodeId) {
+        let sequence = self.create_sequence();
+        let sources = &mut self.ensure_directory(location.0).sources;
+        if sources.insert((location.1.clone(), inode), sequence).is_none() {
+            self.sources.insert((inode, Some(location.clone())));
+        }
+    }
+
+    pub fn list_source_locations(&self, inode: InodeId) -> impl Iterator<Item = &Location> {
+        let sources =
+            self.sources.range((inode, None)..).take_while(move |source| source.0 == inode);
+        sources.flat_map(|(_, location)| location)
+    }
+
+    pub fn list_source_inodes(&self, (id, name): &Location) -> Vec<InodeId> {
+        let range = (name.clone(), InodeId(0))..=(name.clone(), InodeId(u64::MAX));
+        let sources = self.directories.get(id).map(|directory| directory.sources.range(range));
+        sources.into_iter().flatten().map(|((_, inode), _)| *inode).collect()
+    }
+
+    /// Removes the sources at `location` whose last reply preceded `end`.
+    pub fn remove_sources(&mut self, location: &Location, end: Sequence) {
+        for inode in self.list_source_inodes(location) {
+            let (directory, key) = (self.ensure_directory(location.0), (location.1.clone(), inode));
+            if directory.sources[&key] < end {
+                directory.sources.remove(&key);
+                self.sources.remove(&(inode, Some(location.clone())));
+            }
+        }
+    }
+
+    pub fn list_uncached_sources(&self, id: KernelId) -> Vec<Name> {
+        let Some(directory) = self.directories.get(&id) else { return Vec::new() };
+        let hazards: FxHashSet<_> = directory.hazards.values().map(|hazard| &hazard.name).collect();
+        let is_leased = |name| directory.names.get(name).is_some_and(|name| name.entry.is_some());
+        let names = directory.sources.keys().map(|(name, _)| name);
+        names.filter(|name| !is_leased(*name) && !hazards.contains(name)).cloned().collect()
+    }
+
+    /// The locations that have no timeout after `invalidations`, unless a later reply sets one.
+    pub fn list_purged_sources(
+        &self,
+        id: KernelId,
+        invalidations: &[(Name, NameInvalidation)],
+    ) -> Vec<Location> {
+        let revalidations = self.threads.values().flat_map(|thread| &thread.reply.revalidation);
+        let restorable: FxHashSet<_> = revalidations.flat_map(|(_, locations)| locations).collect();
+        let select_location = |(name, invalidation): &(Name, NameInvalidation)| {
+            let location = (id, name.clone());
+            let is_final =
+                *invalidation == NameInvalidation::Remove || !restorable.contains(&location);
+            let is_leased = self.find_name(&location).is_some_and(|name| name.entry.is_some());
+            (is_final && !is_leased).then_some(location)
+        };
+        invalidations.iter().filter_map(select_location).collect()
+    }
+}

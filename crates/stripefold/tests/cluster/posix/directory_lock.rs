@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, WAIT_TIMEOUT, wait_until};
 
 /// Less than every entry timeout with `lease_term=30s`.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -112,6 +113,29 @@ fn concurrent_changes_of_a_stable_directory_do_not_wait_for_entry_timeouts() {
 fn concurrent_changes_of_a_stable_split_directory_do_not_wait_for_entry_timeouts() {
     let builder = TestCluster::configure().with_setting("lease_term=30s");
     check_concurrent_actions(&builder.with_setting("directory_split_entries=4").start(), &CHANGES);
+}
+
+#[test]
+fn changes_of_hidden_callers_do_not_wait_for_the_timeouts_of_visible_ones() {
+    let cluster = TestCluster::configure().with_setting("lease_term=300s");
+    let cluster = cluster.with_setting("session_timeout=300s").with_lifetime(WAIT_TIMEOUT).start();
+    let program = cluster.get_state_directory().join("changes");
+    fs::write(program.with_extension("c"), include_str!("fixtures/hidden_changes.c")).unwrap();
+    run_script(cluster.get_state_directory(), "cc -o changes changes.c");
+    for round in 0..4 {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(round.to_string()));
+        fs::create_dir(&a).unwrap();
+        warm_caches(|| assert!(!a.join("remote").exists() && !a.join("absent").exists()));
+        let mut children =
+            [(); 4].map(|()| Command::new(&program).current_dir(&a).spawn().unwrap());
+        wait_until("the changes have started", || a.join("started").exists());
+        save_file(b.join("remote"), "").unwrap();
+        assert!(a.join("remote").exists());
+        save_file(b.join("stop"), "").unwrap();
+        for child in &mut children {
+            assert!(child.wait().unwrap().success(), "round {round}");
+        }
+    }
 }
 
 #[test]

@@ -220,6 +220,13 @@ fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost_need
             })
         };
         save_file(a.join(&source), "first").unwrap();
+        if round % 4 >= 2 {
+            let link = format!("link-{round}");
+            fs::hard_link(a.join(&source), a.join(&link)).unwrap();
+            let has_names =
+                |root: &PathBuf| root.join(&source).exists() && root.join(&link).exists();
+            warm_caches(|| assert!(directories.iter().all(has_names)));
+        }
         assert_one_winner(rename_on_all_threads(RenameFlags::empty()), libc::ENOENT);
 
         save_file(a.join(&source), "second").unwrap();

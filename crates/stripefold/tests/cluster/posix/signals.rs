@@ -1,7 +1,9 @@
 //! Signals that arrive during a call.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -25,7 +27,11 @@ fn fatal_signal_ends_a_call_that_the_cluster_does_not_answer() {
     let [a, _] = cluster.get_mounts();
     run_script(&a, "mkdir directory");
     warm_caches(|| assert!(!a.join("directory/new").exists()));
+    let file = fs::File::create(a.join("file")).unwrap();
+    let mut writer = Command::new("cat").stdin(Stdio::piped()).stdout(file).spawn().unwrap();
     METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    // The kernel reports no signal for the `close` of a process that is already dying.
+    writer.stdin.as_ref().unwrap().write_all(b"uncommitted").unwrap();
     for signal in [libc::SIGTERM, libc::SIGKILL] {
         // The handled signal comes first, and the kernel reports only that one to the mount.
         let script = r#"trap : USR1; : > "$A/directory/new""#;
@@ -39,6 +45,9 @@ fn fatal_signal_ends_a_call_that_the_cluster_does_not_answer() {
         wait_until("the process exits", || child.try_wait().unwrap().is_some());
         assert_eq!(child.wait().unwrap().signal(), Some(signal));
     }
+    writer.kill().unwrap();
+    wait_until("the writer exits", || writer.try_wait().unwrap().is_some());
+    assert_eq!(writer.wait().unwrap().signal(), Some(libc::SIGKILL));
     METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
     save_file(a.join("directory/other"), "content").unwrap();
     // Whether or not the create took effect, the kernel's cache agrees with the directory.

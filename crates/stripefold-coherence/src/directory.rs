@@ -14,6 +14,7 @@ use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Entry, Inode, InodeId, Name};
 
+use crate::sources::{Source, to_source_range};
 use crate::{KernelId, NameInvalidation, ThreadId};
 
 /// The lock is taken once per name, so a batch shows progress about every 100 us.
@@ -113,7 +114,7 @@ pub struct Hazard {
 }
 
 impl Hazard {
-    fn is_expired(&self, now: Instant) -> bool {
+    pub fn is_expired(&self, now: Instant) -> bool {
         matches!(self.expiry, Expiry::At(time) if time <= now)
     }
 
@@ -155,8 +156,8 @@ pub struct Directory {
     pub is_probing: bool,
     /// Held by the GETATTR that is verifying the revoked names.
     pub verification_lock: Arc<tokio::sync::Mutex<()>>,
-    /// What a rename can have resolved as its source, each with the event of its last reply.
-    pub sources: BTreeMap<(Name, InodeId), Sequence>,
+    /// What a rename can have resolved as its source.
+    pub sources: BTreeMap<(Name, InodeId), Source>,
     /// A GETATTR of a lock holder has blocked the purge of the present hazards.
     pub has_deadlocked: bool,
     /// The last own change of the directory's times. Earlier requests get no attribute timeout.
@@ -269,6 +270,19 @@ impl Directory {
     }
 
     pub fn remove_expired_hazards(&mut self, now: Instant) {
-        self.hazards.retain(|_, hazard| !hazard.is_expired(now));
+        let expired: Vec<_> =
+            self.hazards.extract_if(.., |_, hazard| hazard.is_expired(now)).collect();
+        for (_, Hazard { name, expiry, .. }) in expired {
+            if let Expiry::At(time) = expiry {
+                self.record_expiry(&name, time);
+            }
+        }
+    }
+
+    /// A timeout of `name` has ended by `time`.
+    pub fn record_expiry(&mut self, name: &Name, time: Instant) {
+        for (_, source) in self.sources.range_mut(to_source_range(name)) {
+            source.expiry_time = source.expiry_time.max(time);
+        }
     }
 }

@@ -12,8 +12,9 @@ use stripefold_client::LookupReply;
 use stripefold_protocol::{Error, Name, Result};
 
 use crate::changes::UNCACHED_DURATION;
-use crate::directory::{CachedAnswer, Expiry, Gate, HazardKind, Sequence};
-use crate::{Coherence, KernelId, Request, SHORT_NAME_TIMEOUT, SystemCall};
+use crate::directory::{CachedAnswer, Gate, HazardKind, Sequence};
+use crate::state::State;
+use crate::{Coherence, KernelId, Request, SHORT_NAME_TIMEOUT, SystemCall, ThreadId};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,6 +32,7 @@ impl Coherence {
         self.0.client.revoke_lapsed_leases();
         let is_open = self.update_state(|state| {
             state.confirm_move(request, id);
+            state.record_getattr_time(request.thread, self.0.kernel.read_clock());
             state.is_open(id)
         });
         if is_open { Ok(()) } else { Box::pin(self.wait_for_hazards(request, id)).await }
@@ -51,6 +53,7 @@ impl Coherence {
             let (now, is_verifying) = (self.0.kernel.read_clock(), verification_guard.is_some());
             let (gate, has_deadlocked, has_only_replaced) = {
                 let mut state = self.0.state.lock();
+                state.record_getattr_time(request.thread, now);
                 let directory = state.ensure_directory(id);
                 let gate = directory.check_gate(request.arrival, &verified, is_verifying, now);
                 let mut kinds = directory.hazards.values().map(|hazard| hazard.kind);
@@ -118,17 +121,18 @@ impl Coherence {
         let is_first_attempt = self.is_first_attempt(request.thread, call);
         // A wrong name ends with its timeout, unless its reply is unconfirmed. The thread of that reply
         // can be waiting for the lock too, and then only an error ends the wait.
-        let is_unbounded = || {
-            let mut state = self.0.state.lock();
-            let mut hazards = state.ensure_directory(id).hazards.values();
-            hazards.any(|hazard| hazard.expiry == Expiry::AfterReply && hazard.answer.is_none())
-        };
+        let list_unconfirmed_threads = || self.0.state.lock().list_threads_with_wrong_replies(id);
         let lease_term = self.0.client.get_cluster().get_settings().get_effective_lease_term();
         let should_release = match call {
             Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY),
             Some(call) if is_first_attempt && call != SystemCall::Bind => true,
-            None if is_first_attempt => age >= SHORT_NAME_TIMEOUT && is_unbounded(),
-            _ => age >= lease_term && is_unbounded(),
+            None if is_first_attempt && age < 2 * lease_term => {
+                age >= 2 * SHORT_NAME_TIMEOUT
+                    && list_unconfirmed_threads()
+                        .into_iter()
+                        .any(|id| self.0.threads.is_blocked(id))
+            }
+            _ => age >= 2 * lease_term && !list_unconfirmed_threads().is_empty(),
         };
         if !should_release {
             return Ok(age >= VERIFICATION_DELAY);
@@ -175,5 +179,18 @@ impl Coherence {
                 state.actions.has_progress = true;
             });
         }
+    }
+}
+
+impl State {
+    fn list_threads_with_wrong_replies(&self, id: KernelId) -> Vec<ThreadId> {
+        let is_wrong = |(directory, hazard): &(KernelId, Sequence)| {
+            let hazard =
+                self.directories.get(directory).and_then(|state| state.hazards.get(hazard));
+            *directory == id && hazard.is_some_and(|hazard| hazard.answer.is_none())
+        };
+        let threads =
+            self.threads.iter().filter(|(_, thread)| thread.reply.hazards.iter().any(is_wrong));
+        threads.map(|(id, _)| *id).collect()
     }
 }

@@ -76,6 +76,9 @@ pub trait Threads: Send + Sync + 'static {
     /// True only if `thread` is not between receiving a reply and applying it.
     fn is_idle(&self, thread: ThreadId) -> bool;
 
+    /// True if `thread` is in an uninterruptible sleep, as while it waits for a directory lock.
+    fn is_blocked(&self, thread: ThreadId) -> bool;
+
     /// Whether [`Self::read_system_call`] has no answer for `thread`, or `None` while it is running.
     fn is_call_hidden(&self, thread: ThreadId) -> Option<bool>;
 

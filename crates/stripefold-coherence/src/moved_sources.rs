@@ -7,15 +7,16 @@
 use std::time::Duration;
 
 use stripefold_client::LookupReply;
+use stripefold_platform::Instant;
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
 
 use crate::directory::{Expiry, HazardKind, Sequence};
 use crate::state::{State, Thread};
-use crate::{Coherence, KernelId, Location, Request, SystemCall};
+use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Limits the wait for the lock of a source's directory, which the waiting call itself can hold.
-const MAX_POLL_COUNT: u32 = 200;
+/// How long a LOOKUP waits for the lock of an uncached source's directory, which its own call can hold.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 /// Each attempt fails only if another mount exchanges the names again.
 const MAX_LOOKUP_ATTEMPTS: usize = 8;
 
@@ -99,9 +100,13 @@ impl Coherence {
                 return Ok(Some(remove_validity(reply)));
             }
             self.update_state(|state| state.invalidate_source(&source));
+            let timeout = match call.is_some() && self.is_first_attempt(request.thread, call) {
+                true => 3 * POLL_INTERVAL,
+                false => self.0.state.lock().longest_name_timeout + LOCK_TIMEOUT,
+            };
             // A LOOKUP holds the lock of its own directory.
-            let can_wait = call.is_none() && source.0 != target.0;
-            if !can_wait || !self.wait_for_unlock(request, source.0).await {
+            if source.0 == target.0 || !self.wait_for_unlock(request, &source, inode, timeout).await
+            {
                 return Err(self.release_locks(request.thread, call, vec![source.0, target.0]));
             }
         }
@@ -119,17 +124,31 @@ impl Coherence {
         }
     }
 
-    /// Returns true on evidence that the thread of `request` does not hold the lock of `id`.
-    async fn wait_for_unlock(&self, request: &Request, id: KernelId) -> bool {
-        let is_unlocked = || {
-            let mut state = self.0.state.lock();
-            let directory = state.ensure_directory(id);
-            directory.change_count > 0 || directory.lock_event > request.arrival
-        };
-        for _ in (0..MAX_POLL_COUNT).take_while(|_| !is_unlocked()) {
+    /// Returns true on evidence that the thread of `request` does not hold the lock of the directory of
+    /// `source`. Waits until `source` has timed out, so that a repeated call cannot find it.
+    async fn wait_for_unlock(
+        &self,
+        request: &Request,
+        source: &Location,
+        inode: InodeId,
+        timeout: Duration,
+    ) -> bool {
+        let start = self.0.kernel.read_clock();
+        loop {
+            let now = self.0.kernel.read_clock();
+            let (is_unlocked, is_cached) = self.update_state(|state| {
+                let directory = state.ensure_directory(source.0);
+                let is_unlocked =
+                    directory.change_count > 0 || directory.lock_event > request.arrival;
+                (is_unlocked, state.is_cached_after(source, inode, now))
+            });
+            if is_unlocked
+                || now - start >= if is_cached { timeout } else { timeout.min(LOCK_TIMEOUT) }
+            {
+                return is_unlocked;
+            }
             self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
         }
-        is_unlocked()
     }
 }
 
@@ -148,6 +167,12 @@ impl Thread {
 }
 
 impl State {
+    pub(crate) fn record_getattr_time(&mut self, id: ThreadId, now: Instant) {
+        if let Some(thread) = self.threads.get_mut(&id).filter(|_| id != 0) {
+            thread.getattr_time = now;
+        }
+    }
+
     /// Returns the other names under which the call of `request` can have found `inode`.
     fn record_lookup(
         &mut self,
@@ -168,6 +193,8 @@ impl State {
             let last = ResolvedName { location: location.clone(), inode, arrival };
             thread.lookups = Some(LookupHistory { last, preceding: preceding.clone() });
         }
+        // A rename sends no GETATTR between resolving its source and its target.
+        let getattr_time = thread.getattr_time;
         let Some(inode) = inode else { return Vec::new() };
         let preceding =
             preceding.filter(|name| name.inode == Some(inode.id)).map(|name| name.location);
@@ -176,8 +203,12 @@ impl State {
             *source != location && (inode.kind != FileKind::Directory || source.0 == location.0)
         };
         let can_be_cached = !self.is_rename_target(request, location.0);
-        let cached = self.list_source_locations(inode.id).filter(|_| can_be_cached);
-        preceding.iter().chain(cached).filter(is_possible).cloned().collect()
+        let cached = self.list_source_locations(inode.id).filter(|source| {
+            can_be_cached
+                && is_possible(source)
+                && self.is_cached_after(source, inode.id, getattr_time)
+        });
+        preceding.iter().filter(is_possible).chain(cached).cloned().collect()
     }
 
     /// True if `request` directly follows another LOOKUP, although any other call than a rename
@@ -196,7 +227,7 @@ impl State {
     /// Starts the purge of `source`, for which a repeated call then waits in its path walk.
     fn invalidate_source(&mut self, source: &Location) {
         self.revoke_directory(source.0);
-        let expiry = Expiry::At(self.compute_expiry_time(POLL_INTERVAL * MAX_POLL_COUNT));
+        let expiry = Expiry::At(self.compute_expiry_time(LOCK_TIMEOUT));
         self.add_hazard(source.clone(), HazardKind::Revoked, expiry);
         self.actions.purges.push(source.0);
     }

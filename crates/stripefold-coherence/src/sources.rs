@@ -3,9 +3,11 @@
 //! A rename holds the lock of its source's directory. So a name stops being a possible source once the
 //! kernel no longer caches it and that lock has been free, however long that takes.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use stripefold_platform::Instant;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::directory::Sequence;
@@ -16,6 +18,17 @@ use crate::{Coherence, KernelId, Location, NameInvalidation};
 const PROBE_NAME: &[u8] = b"\x01stripefold lock probe";
 /// Each probe interrupts the parallel lookups in its directory.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
+
+pub struct Source {
+    /// The event of its last reply.
+    sequence: Sequence,
+    /// The end of its timeouts that are no longer recorded as a name or a hazard.
+    pub expiry_time: Instant,
+}
+
+pub fn to_source_range(name: &Name) -> RangeInclusive<(Name, InodeId)> {
+    (name.clone(), InodeId(0))..=(name.clone(), InodeId(u64::MAX))
+}
 
 impl Coherence {
     /// Forgets the uncached sources in `directories`.
@@ -40,9 +53,10 @@ impl Coherence {
         self.update_state(|state| {
             names.into_iter().for_each(|name| state.remove_sources(&(id, name), start));
             state.threads.values_mut().for_each(|thread| thread.forget_lookups(id, start));
-            state.actions.has_progress = true;
             let has_sources = !state.list_uncached_sources(id).is_empty();
-            state.ensure_directory(id).is_probing = has_sources;
+            let directory = state.ensure_directory(id);
+            (directory.is_probing, directory.lock_event) =
+                (has_sources, directory.lock_event.max(start));
             has_sources
         })
     }
@@ -50,9 +64,9 @@ impl Coherence {
 
 impl State {
     pub fn record_source(&mut self, location: &Location, inode: InodeId) {
-        let sequence = self.create_sequence();
+        let (sequence, expiry_time) = (self.create_sequence(), self.kernel.read_clock());
         let sources = &mut self.ensure_directory(location.0).sources;
-        if sources.insert((location.1.clone(), inode), sequence).is_none() {
+        if sources.insert((location.1.clone(), inode), Source { sequence, expiry_time }).is_none() {
             self.sources.insert((inode, Some(location.clone())));
         }
     }
@@ -64,8 +78,10 @@ impl State {
     }
 
     pub fn list_source_inodes(&self, (id, name): &Location) -> Vec<InodeId> {
-        let range = (name.clone(), InodeId(0))..=(name.clone(), InodeId(u64::MAX));
-        let sources = self.directories.get(id).map(|directory| directory.sources.range(range));
+        let sources = self
+            .directories
+            .get(id)
+            .map(|directory| directory.sources.range(to_source_range(name)));
         sources.into_iter().flatten().map(|((_, inode), _)| *inode).collect()
     }
 
@@ -73,11 +89,24 @@ impl State {
     pub fn remove_sources(&mut self, location: &Location, end: Sequence) {
         for inode in self.list_source_inodes(location) {
             let (directory, key) = (self.ensure_directory(location.0), (location.1.clone(), inode));
-            if directory.sources[&key] < end {
+            if directory.sources[&key].sequence < end {
                 directory.sources.remove(&key);
                 self.sources.remove(&(inode, Some(location.clone())));
             }
         }
+    }
+
+    /// True if the kernel can have resolved `location` to `inode` from its cache after `time`.
+    pub fn is_cached_after(&self, (id, name): &Location, inode: InodeId, time: Instant) -> bool {
+        let Some(directory) = self.directories.get(id) else { return false };
+        directory.sources.get(&(name.clone(), inode)).is_some_and(|source| {
+            source.expiry_time > time
+                || directory.names.get(name).is_some_and(|name| name.entry.is_some())
+                || directory
+                    .hazards
+                    .values()
+                    .any(|hazard| hazard.name == *name && !hazard.is_expired(time))
+        })
     }
 
     pub fn list_uncached_sources(&self, id: KernelId) -> Vec<Name> {

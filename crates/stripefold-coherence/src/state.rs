@@ -88,6 +88,9 @@ pub struct Thread {
     pub is_call_hidden: Option<bool>,
     #[serde(skip)]
     pub has_sent_change: bool,
+    /// The last time at which it was waiting for a GETATTR, on the kernel's clock.
+    #[serde(skip)]
+    pub getattr_time: Instant,
 }
 
 impl Thread {
@@ -192,13 +195,16 @@ impl State {
     }
 
     /// The time by which each timeout that has started at `location` has ended.
-    pub fn find_expiry_time(&self, (directory, name): &Location) -> Option<Instant> {
-        let directory = self.directories.get(directory)?;
-        let hazards = directory.hazards.values().filter(|hazard| hazard.name == *name);
-        let times = hazards.filter_map(|hazard| match (hazard.expiry, hazard.kind) {
-            (Expiry::At(time), _) => Some(time),
-            (Expiry::AfterReply, HazardKind::Replaced) => None,
-            (Expiry::AfterReply, _) => Some(self.compute_expiry_time(self.longest_name_timeout)),
+    pub fn find_expiry_time(&self, (id, name): &Location) -> Option<Instant> {
+        let directory = self.directories.get(id)?;
+        let hazards = directory.hazards.iter().filter(|(_, hazard)| hazard.name == *name);
+        let times = hazards.filter_map(|(key, hazard)| match hazard.expiry {
+            Expiry::At(time) => Some(time),
+            Expiry::AfterReply => {
+                let mut replies = self.threads.values().map(|thread| &thread.reply);
+                let reply = replies.find(|reply| reply.hazards.contains(&(*id, *key)))?;
+                Some(self.compute_expiry_time(reply.name_timeout))
+            }
         });
         let record = directory.names.get(name);
         times.chain(record.map(|record| self.compute_expiry_time(record.timeout))).max()
@@ -442,7 +448,10 @@ impl State {
         directory
             .repeating_threads
             .retain(|_, repetition| has_repeating_thread && now < repetition.deadline);
-        self.name_count -= directory.names.extract_if(|_, name| name.period < first_period).count();
+        let names: Vec<_> =
+            directory.names.extract_if(|_, name| name.period < first_period).collect();
+        self.name_count -= names.len();
+        names.iter().for_each(|(name, _)| directory.record_expiry(name, now));
         directory.remove_expired_hazards(now);
         let is_in_use = !directory.names.is_empty()
             || !directory.is_open()

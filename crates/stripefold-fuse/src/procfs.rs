@@ -142,6 +142,11 @@ impl Threads for ProcessTable {
         }
     }
 
+    fn is_blocked(&self, thread_id: ThreadId) -> bool {
+        let status = self.read_file(thread_id, "status").unwrap_or_default();
+        find_field(&status, "State:").is_some_and(|state| state.starts_with('D'))
+    }
+
     fn is_call_hidden(&self, thread_id: ThreadId) -> Option<bool> {
         let line = self.read_file(thread_id, "syscall").unwrap_or_default();
         (!line.starts_with("running")).then(|| parse_system_call(&line).is_none())

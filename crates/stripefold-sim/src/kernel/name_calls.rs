@@ -156,7 +156,12 @@ impl Thread {
             }
             let moved = self.look_up_locked(source, is_forced).await?;
             let inode = moved.get_inode()?;
-            let replaced = self.look_up_locked(target, true).await?;
+            let replaced = self.look_up_locked(target, is_forced || !is_exchange).await?;
+            match replaced.get_inode() {
+                Ok(other) if other.id == inode.id => return Ok(()),
+                Err(error) if is_exchange => return Err(error),
+                _ => {}
+            }
             for parent in parents {
                 self.check_permission(parent).await?;
             }

@@ -44,6 +44,7 @@ pub struct ThreadState {
     last_request_id: u64,
     request_count: u64,
     next_delay: Duration,
+    is_preempted: bool,
 }
 
 /// A thread of root, which exits when this is dropped. A system call must be polled to its end.
@@ -93,8 +94,10 @@ impl Thread {
         });
         let result = reply.await;
         let delay = self.access_state(|state| std::mem::take(&mut state.next_delay));
+        self.access_state(|state| state.is_preempted = true);
         self.kernel.world.sleep(delay).await;
         self.kernel.preempt_thread().await;
+        self.access_state(|state| state.is_preempted = false);
         result
     }
 
@@ -134,7 +137,13 @@ impl Kernel {
         match (name, thread.visibility, thread.system_call) {
             (_, Visibility::Lost | Visibility::Hidden, _) => None,
             ("status", _, system_call) => {
-                let state = if is_waiting || system_call.is_none() { 'S' } else { 'R' };
+                let state = if is_waiting || system_call.is_none() {
+                    'S'
+                } else if thread.is_preempted {
+                    'R'
+                } else {
+                    'D'
+                };
                 Some(format!("State:\t{state}\nUid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nGroups:\t0\n"))
             }
             ("syscall", Visibility::Full, Some((number, flags))) if is_waiting => {
@@ -150,9 +159,6 @@ impl Host for Kernel {
     fn read_proc_file(&self, path: &str) -> Option<String> {
         match Vec::from_iter(path.split('/'))[..] {
             ["self", "status"] => Some("NSpid:\t1\n".to_owned()),
-            ["sys", "kernel", "yama", "ptrace_scope"] => {
-                (self.options.visibility == Visibility::NoSystemCalls).then(|| "3\n".to_owned())
-            }
             [_, "task", id, name] => self.read_thread_file(id.parse().ok()?, name),
             _ => None,
         }

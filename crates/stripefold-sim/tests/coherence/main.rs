@@ -2,6 +2,7 @@
 //! `STRIPEFOLD_COHERENCE_SEEDS=1000` searches longer.
 
 mod paused_jobs;
+mod renames;
 mod scenarios;
 mod workload;
 
@@ -27,13 +28,16 @@ fn run_seed(seed: u64, plan: Plan) -> Result<Statistics, String> {
     Simulation::new(seed).try_run(|world| run_workload(world, plan))
 }
 
+fn get_seed_count(default_count: u64) -> u64 {
+    std::env::var("STRIPEFOLD_COHERENCE_SEEDS")
+        .map_or(default_count, |count| count.parse().unwrap())
+}
+
 fn run_seeds(default_count: u64, plan: Plan) -> Vec<Statistics> {
-    let count = std::env::var("STRIPEFOLD_COHERENCE_SEEDS")
-        .map_or(default_count, |count| count.parse().unwrap());
     let run = |seed| {
         run_seed(seed, plan).unwrap_or_else(|failure| panic!("seed {seed} of {plan:?}: {failure}"))
     };
-    (0..count).map(run).collect()
+    (0..get_seed_count(default_count)).map(run).collect()
 }
 
 #[test]
@@ -49,6 +53,15 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
     }
     for path in ["delayed_walks", "repeated_changes", "directory_aliases"] {
         assert!(counters.get_total(&format!("stripefold_fuse_{path}_total")) > 0, "no {path}");
+    }
+}
+
+#[test]
+fn hidden_callers_wait_only_for_short_timeouts() {
+    let kernel = KernelOptions { visibility: Visibility::UnknownSystemCalls, ..HEALTHY.kernel };
+    for Statistics { longest_call, .. } in run_seeds(3, Plan { kernel, ..HEALTHY }) {
+        // A rename can wait for a timeout of 500 ms in each of its directories.
+        assert!(longest_call < LEASE_TERM * 3 / 4, "[stall] a call took {longest_call:?}");
     }
 }
 

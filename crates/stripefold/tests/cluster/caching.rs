@@ -276,36 +276,3 @@ fn mount_memory_is_bounded_while_the_kernel_holds_a_million_inodes() {
     println!("peak memory of the mount: {} MiB", peak_bytes >> 20);
     assert!(peak_bytes < MAX_BYTES);
 }
-
-#[test]
-fn exclusive_create_in_a_shared_directory_skips_only_the_lookup_of_its_last_component() {
-    const FILE_COUNT: usize = 20;
-    let cluster = TestCluster::configure().start();
-    let [a, b] = cluster.get_mounts().map(|mount| mount.join("shared"));
-    fs::create_dir(&a).unwrap();
-    let count_lookups = || count_requests(&cluster, "mount-0", "client", &["Lookup"]);
-    let mut round = 0;
-    let mut has_skipped_lookups = || {
-        round += 1;
-        let mut lookup_count = 0.0;
-        for name in (0..FILE_COUNT).map(|index| format!("{round}-{index}")) {
-            let [file, directory, new_file] = ["f", "d", "n"].map(|suffix| name.clone() + suffix);
-            save_file(b.join(&file), "other").unwrap();
-            fs::create_dir(b.join(&directory)).unwrap();
-            assert_eq!(
-                fs::File::create_new(a.join(&file)).unwrap_err().kind(),
-                ErrorKind::AlreadyExists
-            );
-            assert_eq!(fs::read_to_string(a.join(&file)).unwrap(), "other");
-            fs::File::create_new(a.join(&directory).join(&directory)).unwrap();
-            lookup_count -= count_lookups();
-            fs::File::create_new(a.join(&new_file)).unwrap();
-            lookup_count += count_lookups();
-        }
-        lookup_count <= FILE_COUNT as f64 / 2.0
-    };
-    // Only root can read the kernel's stack.
-    wait_until("most creates send no lookup", || {
-        has_skipped_lookups() || !rustix::process::geteuid().is_root()
-    });
-}

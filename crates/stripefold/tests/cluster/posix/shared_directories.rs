@@ -11,14 +11,10 @@ use std::time::Duration;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::support::*;
-use crate::harness::{TestCluster, get_mount_isolation, wait_until};
+use crate::harness::TestCluster;
 
 const THREAD_COUNT: usize = 6;
-const MIN_ROUND_COUNT: usize = 10;
-
-fn can_read_threads() -> bool {
-    rustix::process::geteuid().is_root() && get_mount_isolation().is_none()
-}
+const ROUND_COUNT: usize = 20;
 
 /// Runs `action` at once on threads that alternate between `directories`.
 fn run_on_all_threads<T: Send>(
@@ -37,9 +33,8 @@ fn run_on_all_threads<T: Send>(
     })
 }
 
-/// Repeats `run_round` in a directory that both mounts keep changing, until the first mount has
-/// counted each of `metrics` several times.
-fn run_rounds(cluster: &TestCluster, metrics: &[&str], run_round: impl Fn(&[PathBuf; 2], usize)) {
+/// Repeats `run_round` in a directory that both mounts keep changing.
+fn run_rounds(cluster: &TestCluster, run_round: impl Fn(&[PathBuf; 2], usize)) {
     let directories = cluster.get_mounts().map(|mount| mount.join("shared"));
     fs::create_dir_all(&directories[0]).unwrap();
     let change_directory = |index: usize, _| {
@@ -47,16 +42,8 @@ fn run_rounds(cluster: &TestCluster, metrics: &[&str], run_round: impl Fn(&[Path
         std::os::unix::fs::symlink("target", &path).unwrap();
         fs::remove_file(path).unwrap();
     };
-    let mut round_count = 0;
     repeat_during(2, change_directory, || {
-        wait_until(&format!("the mount has counted {metrics:?}"), || {
-            (round_count..round_count + MIN_ROUND_COUNT)
-                .for_each(|round| run_round(&directories, round));
-            round_count += MIN_ROUND_COUNT;
-            let is_counted =
-                |name| cluster.read_metric("mount-0", &format!("stripefold_{name}")) >= 10.0;
-            !can_read_threads() || metrics.iter().all(is_counted)
-        })
+        (0..ROUND_COUNT).for_each(|round| run_round(&directories, round))
     });
 }
 
@@ -71,7 +58,7 @@ fn assert_one_winner(results: Vec<io::Result<()>>, expected_errno: i32) {
 #[test]
 fn exclusive_creates_have_one_winner_before_and_after_a_split() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=48").start();
-    run_rounds(&cluster, &[], |directories, round| {
+    run_rounds(&cluster, |directories, round| {
         let results = run_on_all_threads(directories, |directory, index| {
             let lock_result = File::create_new(directory.join(format!("lock-{round}")));
             let log_path = directory.join(format!("log-{round}"));
@@ -98,7 +85,7 @@ fn exclusive_creates_have_one_winner_before_and_after_a_split() {
 #[test]
 fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name_needs_root() {
     require_root();
-    run_rounds(&TestCluster::start(), &[], |[a, b], round| {
+    run_rounds(&TestCluster::start(), |[a, b], round| {
         let script = format!(
             "mount -o bind,ro . .; cd $PWD; for name in {round}-{{1..3}}; do
              touch {b:?}/$name; ! dd conv=excl of=$name 2>&1; done"
@@ -111,7 +98,7 @@ fn exclusive_create_on_a_read_only_bind_mount_finds_the_existing_name_needs_root
 #[test]
 fn source_of_a_rename_shows_the_changes_before_the_call() {
     let cluster = TestCluster::configure().start();
-    run_rounds(&cluster, &[], |directories @ [a, b], round| {
+    run_rounds(&cluster, |directories @ [a, b], round| {
         let [source, target] = ["source", "target"].map(|prefix| format!("{prefix}-{round}"));
         let rename =
             |directory: &Path| fs::rename(directory.join(&source), directory.join(&target));
@@ -138,7 +125,7 @@ fn rename_checks_a_target_that_another_mount_has_created() {
     let cluster = TestCluster::configure().start();
     let root = cluster.get_mountpoint(0);
     run_script(&root, "mkdir -p shared/subdirectory stable; touch stable/file");
-    run_rounds(&cluster, &[], |[a, b], round| {
+    run_rounds(&cluster, |[a, b], round| {
         let get_name = |prefix| format!("{prefix}-{round}");
         let rename = |source, target, flags| {
             renameat_with(CWD, a.join(get_name(source)), CWD, a.join(get_name(target)), flags)
@@ -168,7 +155,7 @@ fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user
     require_root();
     let cluster = TestCluster::configure().start();
     run_script(&cluster.get_mountpoint(0), "mkdir -m 1777 shared");
-    run_rounds(&cluster, &[], |[a, b], round| {
+    run_rounds(&cluster, |[a, b], round| {
         save_file(b.join(round.to_string()), "root").unwrap();
         let script = format!("open(F, '>own'); close(F); rename('own', '{round}') or print $! + 0");
         let mut command = build_shell_command(
@@ -182,7 +169,7 @@ fn rename_in_a_shared_sticky_directory_does_not_replace_the_file_of_another_user
 #[test]
 fn concurrent_unlinks_are_visible_on_both_mounts() {
     let cluster = TestCluster::configure().start();
-    run_rounds(&cluster, &[], |directories, round| {
+    run_rounds(&cluster, |directories, round| {
         let list_paths = |directory: &Path, index| {
             Vec::from_iter((0..8).map(|number| directory.join(format!("{index}-{number}"))))
         };
@@ -193,7 +180,7 @@ fn concurrent_unlinks_are_visible_on_both_mounts() {
             assert_errno(fs::remove_file(&paths[7]), libc::ENOENT);
             assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 0));
         });
-        if round % MIN_ROUND_COUNT == MIN_ROUND_COUNT - 1 {
+        if round % 10 == 9 {
             let [a, b] = directories.each_ref().map(|directory| directory.join("last"));
             save_file(&a, "").unwrap();
             fs::remove_file(a).unwrap();
@@ -203,8 +190,7 @@ fn concurrent_unlinks_are_visible_on_both_mounts() {
 }
 
 #[test]
-fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost_needs_root() {
-    require_root();
+fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost() {
     let cluster = TestCluster::configure().start();
     let directories @ [a, _] = &cluster.get_mounts();
     fs::create_dir(a.join("queue")).unwrap();

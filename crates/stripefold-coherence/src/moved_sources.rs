@@ -15,7 +15,7 @@ use crate::state::{State, Thread};
 use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// How long a LOOKUP waits for the lock of an uncached source's directory, which its own call can hold.
+/// How long a LOOKUP waits for the lock of an uncached source's directory.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 /// Each attempt fails only if another mount exchanges the names again.
 const MAX_LOOKUP_ATTEMPTS: usize = 8;
@@ -100,13 +100,9 @@ impl Coherence {
                 return Ok(Some(remove_validity(reply)));
             }
             self.update_state(|state| state.invalidate_source(&source));
-            let timeout = match call.is_some() && self.is_first_attempt(request.thread, call) {
-                true => 3 * POLL_INTERVAL,
-                false => self.0.state.lock().longest_name_timeout + LOCK_TIMEOUT,
-            };
+            let timeout = self.choose_lock_timeout(request.thread, call, &source, inode);
             // A LOOKUP holds the lock of its own directory.
-            if source.0 == target.0 || !self.wait_for_unlock(request, &source, inode, timeout).await
-            {
+            if source.0 == target.0 || !self.wait_for_unlock(request, source.0, timeout).await {
                 return Err(self.release_locks(request.thread, call, vec![source.0, target.0]));
             }
         }
@@ -124,31 +120,41 @@ impl Coherence {
         }
     }
 
-    /// Returns true on evidence that the thread of `request` does not hold the lock of the directory of
-    /// `source`. Waits until `source` has timed out, so that a repeated call cannot find it.
-    async fn wait_for_unlock(
+    /// How long to wait for the lock of the directory of `source`, which the call itself can hold.
+    fn choose_lock_timeout(
         &self,
-        request: &Request,
+        thread: ThreadId,
+        call: Option<SystemCall>,
         source: &Location,
         inode: InodeId,
-        timeout: Duration,
-    ) -> bool {
-        let start = self.0.kernel.read_clock();
-        loop {
-            let now = self.0.kernel.read_clock();
-            let (is_unlocked, is_cached) = self.update_state(|state| {
-                let directory = state.ensure_directory(source.0);
-                let is_unlocked =
-                    directory.change_count > 0 || directory.lock_event > request.arrival;
-                (is_unlocked, state.is_cached_after(source, inode, now))
-            });
-            if is_unlocked
-                || now - start >= if is_cached { timeout } else { timeout.min(LOCK_TIMEOUT) }
-            {
-                return is_unlocked;
-            }
+    ) -> Duration {
+        if call.is_some() && self.is_first_attempt(thread, call) {
+            return 3 * POLL_INTERVAL;
+        }
+        let (mut state, now) = (self.0.state.lock(), self.0.kernel.read_clock());
+        let record = state.ensure_directory(source.0).sources.get_mut(&(source.1.clone(), inode));
+        // Without thread ids this is probably a repeated `stat`: a rename would have found `source` again.
+        if thread == 0
+            && record.is_some_and(|record| std::mem::replace(&mut record.has_delayed_lookup, true))
+        {
+            return 2 * self.0.client.get_cluster().get_longest_lease_term();
+        }
+        // A call that is repeated after the expiry cannot find `source` in the cache.
+        state.find_expiry_time(source).map_or(LOCK_TIMEOUT, |time| time.max(now) - now)
+    }
+
+    /// Returns true on evidence that the thread of `request` does not hold the lock of `id`.
+    async fn wait_for_unlock(&self, request: &Request, id: KernelId, timeout: Duration) -> bool {
+        let is_unlocked = || {
+            let mut state = self.0.state.lock();
+            let directory = state.ensure_directory(id);
+            directory.change_count > 0 || directory.lock_event > request.arrival
+        };
+        let deadline = self.0.kernel.read_clock() + timeout;
+        while !is_unlocked() && self.0.kernel.read_clock() < deadline {
             self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
         }
+        is_unlocked()
     }
 }
 

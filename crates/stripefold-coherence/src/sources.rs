@@ -24,6 +24,8 @@ pub struct Source {
     sequence: Sequence,
     /// The end of its timeouts that are no longer recorded as a name or a hazard.
     pub expiry_time: Instant,
+    /// A LOOKUP has waited for the lock of its directory since that reply.
+    pub has_delayed_lookup: bool,
 }
 
 pub fn to_source_range(name: &Name) -> RangeInclusive<(Name, InodeId)> {
@@ -66,7 +68,13 @@ impl State {
     pub fn record_source(&mut self, location: &Location, inode: InodeId) {
         let (sequence, expiry_time) = (self.create_sequence(), self.kernel.read_clock());
         let sources = &mut self.ensure_directory(location.0).sources;
-        if sources.insert((location.1.clone(), inode), Source { sequence, expiry_time }).is_none() {
+        if sources
+            .insert(
+                (location.1.clone(), inode),
+                Source { sequence, expiry_time, has_delayed_lookup: false },
+            )
+            .is_none()
+        {
             self.sources.insert((inode, Some(location.clone())));
         }
     }

@@ -231,13 +231,16 @@ impl Coherence {
         }
         self.poll_threads(|thread| thread.reply.can_displace(id, parent));
         let system_call = self.0.threads.read_system_call(thread);
-        let mut state = self.0.state.lock();
         let is_safe = match system_call {
             Some(SystemCall::Other) => true,
-            Some(SystemCall::Create | SystemCall::Bind) => false,
+            // These are not repeated, so no thread may be about to take a lock.
+            Some(SystemCall::Create | SystemCall::Bind) => {
+                self.wait_for_idle_mount().await && self.are_threads_idle()
+            }
             // A change needs its one repetition for the gate, too.
-            _ => state.last_change_time.is_none_or(|time| runtime.now() - time >= IDLE_DURATION),
+            _ => self.wait_for_idle_mount().await,
         };
+        let mut state = self.0.state.lock();
         if is_safe
             && !state.aliases.can_be_ancestor(id, parent)
             && let Some(thread) = state.threads.get_mut(&thread)
@@ -245,6 +248,27 @@ impl Coherence {
         {
             thread.move_attempt = Some(MoveAttempt { id, source: None, request: request.arrival });
         }
+    }
+
+    /// Returns false unless the last change stays the last one for [`IDLE_DURATION`].
+    async fn wait_for_idle_mount(&self) -> bool {
+        let (runtime, get_change_time) =
+            (self.0.client.get_runtime(), || self.0.state.lock().last_change_time);
+        let Some(time) = get_change_time() else { return true };
+        while runtime.now() - time < IDLE_DURATION && get_change_time() == Some(time) {
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        get_change_time() == Some(time)
+    }
+
+    /// True if one thread waits for a reply, and all others that have used the mount recently sleep.
+    fn are_threads_idle(&self) -> bool {
+        let (ids, waiting_count) = self.update_state(|state| {
+            let waiting =
+                state.threads.values().filter(|thread| thread.pending_reply.strong_count() > 0);
+            (Vec::from_iter(state.threads.keys().copied()), waiting.count())
+        });
+        waiting_count == 1 && ids.into_iter().all(|id| self.0.threads.is_idle(id))
     }
 }
 

@@ -62,6 +62,7 @@ impl Coherence {
     pub fn begin_change(&self, request: &Request, change: &Change) {
         let has_sent_change = self.update_state(|state| {
             state.end_path_walk(request.thread);
+            state.last_change_time = Some(self.0.client.get_runtime().now());
             state.mutex_holder_count += change.count_mutex_holders();
             for directory in change.list_directories() {
                 state.name_count -= state.ensure_directory(directory).begin_change();

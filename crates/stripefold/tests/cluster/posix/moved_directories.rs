@@ -118,6 +118,19 @@ fn rename_can_be_the_first_call_on_an_open_moved_directory() {
 }
 
 #[test]
+fn working_directory_follows_a_move_whose_first_use_is_a_change_needs_visible_callers() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let script = r#"
+        mkdir -p 0/moved 1 2 3; cd 0/moved
+        mv "$B/0/moved" "$B/1/"; mkdir "$A/1/moved/directory"; env pwd -P
+        mv "$B/1/moved" "$B/2/"; ln -sT target "$A/2/moved/symlink"; env pwd -P
+        mv "$B/2/moved" "$B/3/"; touch "$A/3/moved/file"; env pwd -P"#;
+    let expected = [1, 2, 3].map(|index| format!("{}/{index}/moved", a.display())).join("\n");
+    assert_eq!(capture_output(build_shell_command(&a, script).env("A", &a).env("B", &b)), expected);
+}
+
+#[test]
 fn former_ancestor_is_found_below_a_moved_directory() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -26,7 +26,7 @@ use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::kernel::Host;
 use crate::locks::MountFiles;
-use crate::permissions::RepeatedChecks;
+use crate::permissions::{KernelPermissions, RepeatedChecks};
 use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
@@ -55,6 +55,7 @@ pub struct Adapter {
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
     pub acls: ReportedAcls,
+    pub kernel_permissions: KernelPermissions,
     pub repeated_checks: RepeatedChecks,
     pub overlay_directories: InodeFilter,
     pub protocol: OnceLock<KernelProtocol>,
@@ -63,7 +64,7 @@ pub struct Adapter {
 /// A request's thread id, with its user and group id unless the mount is id-mapped.
 pub type CallerIds = (u32, Option<(u32, u32)>);
 
-fn get_required_access(flags: OpenFlags) -> u16 {
+pub fn get_required_access(flags: OpenFlags) -> u16 {
     match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
         OpenAccMode::O_WRONLY => WRITE_ACCESS,
@@ -97,6 +98,7 @@ impl Adapter {
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
             acls: ReportedAcls::default(),
+            kernel_permissions: KernelPermissions::default(),
             repeated_checks: RepeatedChecks::default(),
             overlay_directories: InodeFilter::default(),
             protocol: OnceLock::new(),
@@ -109,6 +111,7 @@ impl Adapter {
     /// All attributes that the kernel receives pass through here.
     pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
         self.acls.record_inode(inode, false);
+        self.kernel_permissions.record_reply(inode, false);
         to_attributes(inode)
     }
 

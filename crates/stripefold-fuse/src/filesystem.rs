@@ -19,7 +19,7 @@ use stripefold_protocol::{
     EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SecurityXattr, WRITE_ACCESS,
 };
 
-use crate::adapter::Adapter;
+use crate::adapter::{Adapter, get_required_access};
 use crate::admission::Gate;
 use crate::commands::CommandServer;
 use crate::convert::*;
@@ -154,6 +154,11 @@ impl RequestHandler {
             Call { change, name: Some(name.clone()), ..self.begin(opcode, request, directory) };
         call.track_request();
         let directory = call.inode;
+        call.permission = self.0.confirm_access(
+            get_caller_ids(request),
+            directory,
+            WRITE_ACCESS | EXECUTE_ACCESS,
+        );
         (call.with_access(RootAccess::Entry(name.clone())), directory)
     }
 
@@ -170,6 +175,7 @@ impl RequestHandler {
     fn forget_inodes(&self, inodes: impl IntoIterator<Item = (INodeNo, u64)>) {
         self.0.readers.run_handler(|| {
             for (inode, lookup_count) in inodes {
+                self.0.kernel_permissions.forget_inode(self.get_inode_id(inode));
                 self.0.coherence.forget_inode(self.0.invalidator.to_kernel_id(inode), lookup_count);
             }
         });
@@ -405,8 +411,8 @@ impl Filesystem for RequestHandler {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
-        self.0.repeated_checks.end_check(request.pid());
-        let call = self.begin(Opcode::Open, request, inode).with_access(to_open_access(flags));
+        let permission = self.0.confirm_access(get_caller_ids(request), to_id(inode), get_required_access(flags));
+        let call = Call { permission, ..self.begin(Opcode::Open, request, inode) }.with_access(to_open_access(flags));
         respond!(call, reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 

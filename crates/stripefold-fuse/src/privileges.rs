@@ -81,7 +81,7 @@ impl Adapter {
             self.write_back_mappings(inode).await?;
         }
         let reply = self.client.set_attributes(inode, size, changes).await;
-        reply.inspect(|reply| self.client.record_kernel_permissions(&reply.inode))
+        reply.inspect(|reply| self.kernel_permissions.record_reply(&reply.inode, true))
     }
 
     /// Returns whether a SETATTR without fields clears the setid bits. `chown(-1, -1)` sends one without

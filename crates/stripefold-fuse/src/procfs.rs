@@ -176,12 +176,21 @@ impl Registers {
         (stack_pointer > u32::MAX.into()).then_some(Self { number, arguments })
     }
 
-    /// True if the call checks a file's permissions before it has any effect, and the kernel repeats it
-    /// after `ESTALE`.
-    pub fn is_repeatable_check(&self) -> bool {
+    /// True if the call sends a GETATTR of a file or directory only before it has any effect, and the
+    /// kernel repeats it after `ESTALE`.
+    pub fn is_repeatable_check(&self, is_directory: bool) -> bool {
         let creating_flags = (libc::O_EXCL | libc::O_TMPFILE) as u64;
+        let stat_flags = match self.number {
+            libc::SYS_statx => Some(self.arguments[2]),
+            libc::SYS_newfstatat => Some(self.arguments[3]),
+            _ => None,
+        };
         CHECKING_CALLS.contains(&self.number)
-            || self.get_open_flags().is_some_and(|flags| flags & creating_flags == 0)
+            || self
+                .get_open_flags()
+                .is_some_and(|flags| is_directory || flags & creating_flags == 0)
+            || is_directory
+                && stat_flags.is_some_and(|flags| flags & libc::AT_EMPTY_PATH as u64 == 0)
     }
 
     fn get_open_flags(&self) -> Option<u64> {

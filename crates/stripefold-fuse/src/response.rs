@@ -67,7 +67,10 @@ impl Call {
         let (request, location) = (self.tracking.as_ref()?, (self.kernel_id, name.clone()));
         let mut timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
         let attributes = self.adapter.export_attributes(&entry.attributes.inode);
-        if self.adapter.acls.is_kernel_outdated(entry.attributes.inode.id) {
+        let inode = entry.attributes.inode.id;
+        if self.adapter.acls.is_kernel_outdated(inode)
+            || self.adapter.repeated_checks.is_repeating(inode, self.caller.thread_id)
+        {
             timeouts.attribute_timeout = Duration::ZERO;
         }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))

@@ -35,6 +35,7 @@ struct SavedHandle {
     unconfirmed_version: Option<u64>,
     padding_start: u64,
     has_readers: bool,
+    /// Only 0.2.0 reads this, and repeats its first permission check unless it is right.
     permissions: Permissions,
 }
 
@@ -72,7 +73,7 @@ impl Client {
             padding_start: handle.inode.padding.get_start(),
             has_readers: self.find_padding(handle.inode.id).is_some(),
             unconfirmed_version: *handle.unconfirmed_version.lock(),
-            permissions: *handle.inode.mappings.permissions.lock(),
+            permissions: Permissions::default(),
         };
         let (files, directories) = (&self.0.file_handles, &self.0.directory_handles);
         // A lock waiter can still add a fence, a session and a capability, so these follow the locks.
@@ -127,7 +128,6 @@ impl Client {
         inode.pin.is_required.store(true, SeqCst);
         inode.writable_handle_count.fetch_add(saved.is_writable.into(), SeqCst);
         inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
-        *inode.mappings.permissions.lock() = saved.permissions;
         if saved.has_readers {
             inode.padding.record_reader();
         }

@@ -35,8 +35,6 @@ struct PageLoad {
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
-    /// Those that the kernel has applied.
-    pub permissions: Mutex<Permissions>,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
@@ -79,7 +77,6 @@ impl Mappings {
     pub fn new(inode: &Inode) -> Self {
         Self {
             handle_count: AtomicUsize::new(0),
-            permissions: Mutex::new(get_permissions(inode)),
             min_page_version: inode.data_version.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
@@ -150,18 +147,6 @@ impl Client {
         let open = self.0.open_inodes.find(inode)?;
         let size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
         open.mappings.can_have_dirty_pages(size).then_some(size)
-    }
-
-    /// The permissions that the kernel has of `inode`, if it is open.
-    pub fn find_kernel_permissions(&self, inode: InodeId) -> Option<Permissions> {
-        Some(*self.0.open_inodes.find(inode)?.mappings.permissions.lock())
-    }
-
-    /// Call it for a reply with `inode` that the kernel will not ignore.
-    pub fn record_kernel_permissions(&self, inode: &Inode) {
-        if let Some(open) = self.0.open_inodes.find(inode.id) {
-            *open.mappings.permissions.lock() = get_permissions(inode);
-        }
     }
 
     /// Like [`Self::read`], for whole pages that the kernel caches.

@@ -79,3 +79,31 @@ fn slow_repetition_of_a_change_meets_no_new_hazard() {
         assert!(stall < Duration::from_millis(500), "[stall] the change waited for {stall:?}");
     });
 }
+
+#[test]
+fn older_reply_does_not_make_a_path_walk_use_the_previous_mode() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let inode = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("reader").await;
+        let [first, second] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let directory = first.resolve_directory("directory").await.unwrap();
+        let set_mode = async |mode| {
+            let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+            writer.client.set_attributes(inode, None, changes).await.unwrap();
+        };
+        world.sleep(Duration::from_secs(1)).await;
+        // This ends the lease, so that the next change sends no notification.
+        set_mode(directory.get_attributes().mode).await;
+        first.delay_next_reply(Duration::from_millis(50));
+        second.delay_next_reply(Duration::from_millis(100));
+        let walk_after_change = async {
+            world.sleep(Duration::from_millis(5)).await;
+            set_mode(0o700).await;
+            second.stat_path(&Path::new(&directory, "name")).await.unwrap();
+        };
+        futures::join!(first.stat_inode(&directory), walk_after_change).0.unwrap();
+        assert_eq!(directory.get_attributes().mode, 0o700, "[stale answer]");
+    });
+}

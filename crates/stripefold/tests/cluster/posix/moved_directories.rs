@@ -118,7 +118,7 @@ fn rename_can_be_the_first_call_on_an_open_moved_directory() {
 }
 
 #[test]
-fn working_directory_follows_a_move_whose_first_use_is_a_change_needs_visible_callers() {
+fn working_directory_follows_a_move_whose_first_use_is_a_change() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     let script = r#"

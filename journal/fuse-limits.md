@@ -11,8 +11,7 @@ cannot do better. Paths are in Linux's `fs/fuse`.
 | `sync` and `syncfs` before protocol 7.47, or on a mount without `CAP_SYS_ADMIN` | `fuse_sync_fs` in `inode.c` returns 0 without a request unless `sync_fs` is set, so there is nothing to wait for or to fail. Only virtiofs and, in recent kernels, `fuseblk` set it otherwise. Not built: a `fuseblk` mount, which needs root and a loop device that a container lacks, and a commit before each `write` returns, which costs a round trip and a disk flush per call. |
 | The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset, and the kernel has derived the position from its cached size before the request. Two mounts that append at once start from the same size. |
 | `inotify` | `fuse_notify` in `dev.c` has no code for events. |
-| The mount's process is stopped, and a thread also gets no CPU for over a tenth of `lease_term` right after a reply | Timeouts are relative, and start when the thread applies the reply (`fuse_time_to_jiffies`) |
-| Another mount changes a mode or owner, and this mount's next use of the inode overlaps a second change or an older `stat` or check | An invalidation or an older reply discards the reply in flight (`fuse_change_attributes`), and `fuse_permission` does not ask again. With 4 busy threads in a directory at a load of 200, that affected 1 to 10 of 100 first checks, and 1 of 1,000 second ones |
-| Another mount changes the mode or owner of a file that this mount keeps writing | `fuse_write_update_attr` discards the reply in flight too: with two writers, 51 of 100 opens after a `chmod` got the wrong result, and so did the next ones. Only these calls are known to be repeated after `ESTALE`. A check in OPEN would not help a wrong refusal, and lacks the credentials of overlayfs and user namespaces |
-| The machine is suspended, or paused with its clocks stopped, without the sleep hook | Timeouts count jiffies, and a cache hit sends no request (`fuse_dentry_revalidate`) |
-| Another mount moves a directory that contains a working directory or a mount point | No notification moves a dentry, and a lookup only tries the locks (`__d_unalias`) |
+| The mount's process is stopped, and a thread also gets no CPU for over a tenth of `lease_term` right after a reply | Timeouts are relative, and start when the thread applies the reply (`fuse_time_to_jiffies`). A stopped process sends no notification, so only timeouts of 0 avoid it, with a request per path component |
+| Another mount changes a mode, owner or ACL, and this mount's next check overlaps a write, a second change or an older `stat` | Each of these raises `attr_version`, so `fuse_change_attributes_i` (`inode.c`) discards the reply in flight, and `fuse_permission` (`dir.c`) decides without asking again. No notification sets attributes. With two writers, 51 of 100 opens after a `chmod` got the wrong result. `ESTALE` repeats the check, but `fstat` sends the same GETATTR and would fail. No request follows `access`, a cached walk or a refusal. Checks in the mount alone would need a mount without `default_permissions`, whose cached walks check nothing, and the credentials of overlayfs and user namespaces, which no request has |
+| The machine is suspended, or paused with its clocks stopped, without the sleep hook | Timeouts count jiffies, and a cache hit sends no request (`fuse_dentry_revalidate`). Programs can resume before the mount does, so again only timeouts of 0 avoid it |
+| Another mount moves a directory that contains a working directory or a mount point | No notification moves a dentry, and a lookup only tries the locks (`__d_unalias` in `fs/dcache.c`), of which a rename holds one during its own lookups. A failed revalidation of the old path calls `d_invalidate`. The alternative to a second kernel id is to fail each use of the new path with `ESTALE` |

@@ -41,6 +41,26 @@ The kernel repeats a call once. With four threads renaming between two directori
 | Drop all names where the call can take a lock, and give none for 1 s | Chosen. A rename's other directory is guessed from recent changes, and 3 of 200 simulated runs, each with 17 bursts of conflicting changes, still waited one term |
 | Drop all names of the mount | Not built. Parallel renames in one directory would keep every other directory uncached |
 
+## Callers that `/proc` does not explain
+
+`ESTALE` releases the lock only if the call is known to be repeatable. Any other lock holder waited for all timeouts of
+its directory: 4.5 s for `io_uring`, 32-bit programs and mounts without `CAP_SYS_PTRACE`, and for a rename that had used
+its repetition. The reply of a thread that then queued for the same lock was never confirmed, which made that 10 s and more.
+The kernel functions below were read in Linux 6.12.
+
+| Option | Result |
+|---|---|
+| Tell a permission check from `fstat` by its request | Impossible. Both call `fuse_do_getattr`, and the owner's check asks for no ACL |
+| Drop names without the lock | `FUSE_NOTIFY_PRUNE` takes inodes, so it misses absent names. The epoch detaches mounts |
+| Answer the only waiting GETATTR if the purge is blocked | A guess: a preempted thread can hold the lock |
+| No timeouts for hidden callers | Exact, but a container without `CAP_SYS_PTRACE` would pay a request per path component |
+| Short timeouts on the whole mount after a hidden change | Not built. One 32-bit tool would slow every other program |
+| **Compare the revoked names with the shard** | Chosen. It is right for any caller, and most revocations change no cached name. It costs a lookup per name, so it starts after 10 ms, on one GETATTR per directory |
+| **Timeouts of 500 ms for a hidden caller and in the directories that it changes** | Chosen, for a name that has changed. Each name now records its own timeout |
+
+In the simulated bursts of conflicting changes, the longest call of 12 runs with hidden system calls took 0.55 to 1.02 s,
+and 1.3 s in a later run. With callers of all kinds on one mount, 2 of 12 runs still waited for a long timeout.
+
 ## Moved directories
 
 The barrier that freed the kernel's locks left `ESTALE` for a `rename` (20 of 20) and a `mkdir` (2 of 126) as the first call,
@@ -54,6 +74,8 @@ now allow no failure.
 - A repetition was thought to end within the 1 s without names. With 100 processes queued for the lock it did not, and 4 of 8 bursts
   waited for a term. The names now stay uncached until the repeated call has sent its change.
 - Dropping a directory's names was thought to prevent further hazards. The attributes in unconfirmed replies made new ones in a split directory.
+- The timeout of an unconfirmed reply was bounded by the mount's longest one. A hidden caller then still waited for a whole term.
+- The age of a waiting GETATTR included pauses of the mount, so a call could be overdue, and get a second `ESTALE`, right after one.
 - The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of
   locations moved a directory whose name a file had since taken. A late reply moved a dentry back after a confirmed move.

@@ -4,7 +4,7 @@
 
 The kernel resolves the source of a rename and then its target. If another mount makes the same rename in between, both names
 seem to be links of one inode, and `vfs_rename` returns 0 without a request. Two workers then claim one job, and an exchange is lost.
-The simulator has no kernel, so it could not show that.
+The simulator had no kernel then; `tests/coherence/renames.rs` now covers it.
 
 Two mounts, each call delayed by 0 to 10 ms, on a machine with a load of about 180. Wrong rounds:
 
@@ -26,7 +26,22 @@ Two mounts, each call delayed by 0 to 10 ms, on a machine with a load of about 1
 | `ESTALE` for every recently renamed inode | Not built: each write-then-rename onto one name would repeat |
 | A second kernel id for the file | Not built: only directories have aliases, and a file would get two page caches |
 
-## Wrong guesses
+## Without `/proc`, and with hard links
+
+The first version acted only if `/proc` showed a rename, knew one name per inode, and forgot names by time. Now:
+
+- The mount records each name under which the kernel can have resolved an inode. It forgets one only after that name's
+  directory lock has been free, which an invalidation of an unused name proves.
+- If a LOOKUP finds an inode with such a name, the mount reads that name from the shard. Its own cache would not do, since the
+  revocation can still be on its way. A name that has moved gives `ESTALE`. `/proc` only exempts other calls than renames.
+- The repeated call's directories get no attribute timeout. Two adjacent LOOKUPs without a GETATTR then prove a rename, and only
+  that one gets the source's present inode as its target.
+
+In 12 simulated runs of 192 renames for each kind of caller, no round was wrong. Callers with thread ids got no `ESTALE`.
+Those outside the PID namespace got it in 12 of 2,304 calls, because their second race has no proof. A hidden caller also pays one
+round trip per other cached name when it looks up a hard link.
+
+## Wrong guesses of the first version
 
 At first the cached source still had two winners in 28 of 300 rounds. A repeated call that fails with `ENOENT` sends no request that ends it,
 so the loser's next rename counted as a repetition, and got no `ESTALE`. A LOOKUP of another name after an absent one now ends it.

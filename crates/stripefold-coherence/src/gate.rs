@@ -126,6 +126,10 @@ impl Coherence {
         let should_release = match call {
             Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY),
             Some(call) if is_first_attempt && call != SystemCall::Bind => true,
+            // Had its move of a directory failed, it would have found that again before taking the lock.
+            Some(SystemCall::Rename) if !self.is_repeating(request.thread, call) => {
+                age >= WALK_VERIFICATION_DELAY
+            }
             None if is_first_attempt && age < 2 * lease_term => {
                 age >= 2 * SHORT_NAME_TIMEOUT
                     && list_unconfirmed_threads()

@@ -19,9 +19,11 @@ impl Coherence {
     }
 
     pub(crate) fn is_first_attempt(&self, thread: ThreadId, call: Option<SystemCall>) -> bool {
-        let mut state = self.0.state.lock();
-        state.threads.get(&thread).is_some_and(|thread| !thread.is_repeating(call))
-            && !state.has_unconfirmed_move(thread)
+        !self.is_repeating(thread, call) && !self.0.state.lock().has_unconfirmed_move(thread)
+    }
+
+    pub(crate) fn is_repeating(&self, thread: ThreadId, call: Option<SystemCall>) -> bool {
+        self.0.state.lock().threads.get(&thread).is_none_or(|thread| thread.is_repeating(call))
     }
 
     /// Call it before any request of `thread` is answered with `ESTALE`.

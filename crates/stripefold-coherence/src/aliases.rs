@@ -238,7 +238,8 @@ impl Coherence {
                 self.wait_for_idle_mount().await && self.are_threads_idle()
             }
             // A change needs its one repetition for the gate, too.
-            _ => self.wait_for_idle_mount().await,
+            Some(_) => self.wait_for_idle_mount().await,
+            None => self.wait_for_silence(request).await && !is_locked(),
         };
         let mut state = self.0.state.lock();
         if is_safe
@@ -259,6 +260,15 @@ impl Coherence {
             runtime.sleep(POLL_INTERVAL).await;
         }
         get_change_time() == Some(time)
+    }
+
+    /// Returns false if another request follows `request` within [`IDLE_DURATION`].
+    async fn wait_for_silence(&self, request: &Request) -> bool {
+        let change_time = self.0.state.lock().last_change_time;
+        self.0.client.get_runtime().sleep(IDLE_DURATION).await;
+        let state = self.0.state.lock();
+        state.last_change_time == change_time
+            && state.threads.values().all(|thread| thread.request <= request.arrival)
     }
 
     /// True if one thread waits for a reply, and all others that have used the mount recently sleep.

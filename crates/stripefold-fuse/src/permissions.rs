@@ -33,8 +33,10 @@ struct RepeatedCheck {
 }
 
 struct KnownRules {
-    /// Those that the kernel is known to have applied.
-    applied: AccessRules,
+    /// Those in the last reply.
+    sent: AccessRules,
+    /// The kernel is known to have `sent`.
+    is_applied: bool,
     /// The threads that have got other rules in their last GETATTR reply.
     unchecked_threads: Vec<(ThreadId, AccessRules)>,
 }
@@ -46,14 +48,14 @@ pub struct KernelPermissions(Mutex<FxHashMap<InodeId, KnownRules>>);
 impl KernelPermissions {
     /// Call it for each reply with `inode`. The kernel always applies the first, and any that `is_final`.
     pub fn record_reply(&self, inode: &Inode, is_final: bool) {
-        let mut inodes = self.0.lock();
+        let (mut inodes, rules) = (self.0.lock(), inode.get_access_rules());
         let record = inodes.entry(inode.id).or_insert_with(|| KnownRules {
-            applied: inode.get_access_rules(),
+            sent: rules.clone(),
+            is_applied: true,
             unchecked_threads: Vec::new(),
         });
-        if is_final {
-            record.applied = inode.get_access_rules();
-        }
+        record.is_applied = is_final || record.is_applied && record.sent == rules;
+        record.sent = rules;
     }
 
     pub fn forget_inode(&self, inode: InodeId) {
@@ -63,11 +65,12 @@ impl KernelPermissions {
     /// Returns true if the kernel can check the call of `thread` against other rules than those of `inode`.
     fn record_getattr(&self, inode: &Inode, thread: ThreadId) -> bool {
         let (mut inodes, rules) = (self.0.lock(), inode.get_access_rules());
-        let Some(KnownRules { applied, unchecked_threads }) = inodes.get_mut(&inode.id) else {
+        let Some(KnownRules { sent, is_applied, unchecked_threads }) = inodes.get_mut(&inode.id)
+        else {
             return false;
         };
         unchecked_threads.retain(|(other, _)| *other != thread);
-        let is_outdated = *applied != rules;
+        let is_outdated = !*is_applied || *sent != rules;
         unchecked_threads.extend(is_outdated.then_some((thread, rules)));
         unchecked_threads
             .drain(..unchecked_threads.len().saturating_sub(MAX_UNCHECKED_THREAD_COUNT));
@@ -75,9 +78,7 @@ impl KernelPermissions {
     }
 
     fn has_sent_rules(&self, inode: &Inode) -> bool {
-        self.0.lock().get(&inode.id).is_some_and(|record| {
-            record.unchecked_threads.iter().any(|(_, rules)| *rules == inode.get_access_rules())
-        })
+        self.0.lock().get(&inode.id).is_some_and(|record| record.sent == inode.get_access_rules())
     }
 
     fn take_unchecked_rules(&self, inode: InodeId, thread: ThreadId) -> Option<AccessRules> {

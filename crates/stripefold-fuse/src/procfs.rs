@@ -91,8 +91,13 @@ impl ProcessTable {
         // Any user has all capabilities in a user namespace of their own.
         let read_namespace =
             |process: &str| self.host.read_proc_link(&format!("{process}/ns/user"));
+        // The link needs `CAP_SYS_PTRACE`. Only root can make another namespace that maps all ids.
+        let maps_all_ids = || {
+            let map = self.read_file(thread_id, "uid_map").unwrap_or_default();
+            map.split_whitespace().eq(["0", "0", "4294967295"])
+        };
         let is_in_own_namespace = read_namespace(&thread_id.to_string())
-            .is_some_and(|namespace| read_namespace("self") == Some(namespace));
+            .map_or_else(maps_all_ids, |namespace| read_namespace("self") == Some(namespace));
         let capabilities = find_field(&status, "CapEff:")
             .and_then(|mask| u64::from_str_radix(mask, 16).ok())
             .filter(|_| is_in_own_namespace);

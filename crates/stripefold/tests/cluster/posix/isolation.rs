@@ -6,7 +6,7 @@ use super::support::*;
 use crate::harness::{EXECUTABLE, TestCluster, get_mount_isolation, run_command, wait_until};
 
 /// The tests of cached names. `STRIPEFOLD_FULL_SIZE=1` runs all of `MODULES`.
-const TESTS: [&str; 9] = [
+const TESTS: [&str; 11] = [
     "kernel_caches_names_only_for_visible_threads",
     "cached_absence_does_not_hide_a_new_file",
     "cached_names_and_attributes_follow_the_other_mount",
@@ -16,6 +16,8 @@ const TESTS: [&str; 9] = [
     "pending_rename_does_not_hide_a_file_that_was_closed_below_its_target",
     "rename_can_be_the_first_call_on_an_open_moved_directory",
     "moved_directory_keeps_its_submounts_on_an_idle_mount_needs_root",
+    "concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost",
+    "first_check_uses_the_new_mode_of_a_file_that_is_being_written_needs_root",
 ];
 const MODULES: [&str; 3] =
     ["posix::coherence::", "posix::directory_lock::", "posix::moved_directories::"];
@@ -63,8 +65,10 @@ fn kernel_caches_names_only_for_visible_threads() {
         || count_requests(r#"stripefold_rpc_client_requests_total{method="Lookup"}"#);
     wait_until("the mount has the lease", || count_lookups() == 0.0);
     let count_kernel_requests = || count_requests("stripefold_fuse_requests_total");
-    match get_mount_isolation() {
-        None => wait_until("the kernel caches the name", || count_kernel_requests() == 0.0),
+    match get_mount_isolation().as_deref() {
+        None | Some("no-ptrace") => {
+            wait_until("the kernel caches the name", || count_kernel_requests() == 0.0)
+        }
         Some(_) => assert!(count_kernel_requests() >= 100.0),
     }
 }

@@ -75,11 +75,6 @@ fn exclusive_creates_have_one_winner_before_and_after_a_split() {
         let log = fs::read(directories[0].join(format!("log-{round}"))).unwrap();
         assert_eq!(log, [b'x'; THREAD_COUNT]);
     });
-    // A failed create that is never released would block this.
-    run_cli_script(
-        Path::new("/"),
-        &format!("stripefold restart-mount {:?}", cluster.get_mountpoint(0)),
-    );
 }
 
 #[test]

@@ -5,10 +5,9 @@
 //! is an ancestor. Where that error would reach the caller, the reply has an *alias*: a new kernel id
 //! of the same directory, which gets a dentry of its own. Neither is cached while both exist.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{FileKind, Inode, InodeId};
 
 use crate::directory::Sequence;
@@ -18,10 +17,10 @@ use crate::{Coherence, KernelId, Location, ReplyKind, Request, SystemCall, Threa
 /// The upper 16 bits of an inode id are its shard, and no cluster has this one.
 const FIRST_ALIAS: u64 = 0xffff << 48;
 /// How long a LOOKUP waits for the pending changes whose locks a move needs.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+const LOCK_TIMEOUT: Tunable = Tunable::from_millis(100);
 /// After this time without a change, a move is unlikely to fail.
-const IDLE_DURATION: Duration = Duration::from_millis(50);
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const IDLE_DURATION: Tunable = Tunable::from_millis(50);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
 const MAX_DEPTH: usize = 4096;
 
@@ -212,7 +211,7 @@ impl Coherence {
             return self.record_repetition(thread);
         }
         let runtime = self.0.client.get_runtime();
-        let deadline = runtime.now() + LOCK_TIMEOUT;
+        let deadline = runtime.now() + LOCK_TIMEOUT.get_value();
         let is_locked = || {
             let state = self.0.state.lock();
             let parent = state.directories.get(&old_parent);
@@ -222,12 +221,12 @@ impl Coherence {
                 })
         };
         // The first pause lets the thread fall asleep, so that its system call can be read.
-        runtime.sleep(POLL_INTERVAL).await;
+        runtime.sleep(POLL_INTERVAL.get_value()).await;
         while is_locked() {
             if runtime.now() >= deadline {
                 return;
             }
-            runtime.sleep(POLL_INTERVAL).await;
+            runtime.sleep(POLL_INTERVAL.get_value()).await;
         }
         self.poll_threads(|thread| thread.reply.can_displace(id, parent));
         let system_call = self.0.threads.read_system_call(thread);
@@ -256,8 +255,8 @@ impl Coherence {
         let (runtime, get_change_time) =
             (self.0.client.get_runtime(), || self.0.state.lock().last_change_time);
         let Some(time) = get_change_time() else { return true };
-        while runtime.now() - time < IDLE_DURATION && get_change_time() == Some(time) {
-            runtime.sleep(POLL_INTERVAL).await;
+        while runtime.now() - time < IDLE_DURATION.get_value() && get_change_time() == Some(time) {
+            runtime.sleep(POLL_INTERVAL.get_value()).await;
         }
         get_change_time() == Some(time)
     }
@@ -265,7 +264,7 @@ impl Coherence {
     /// Returns false if another request follows `request` within [`IDLE_DURATION`].
     async fn wait_for_silence(&self, request: &Request) -> bool {
         let change_time = self.0.state.lock().last_change_time;
-        self.0.client.get_runtime().sleep(IDLE_DURATION).await;
+        self.0.client.get_runtime().sleep(IDLE_DURATION.get_value()).await;
         let state = self.0.state.lock();
         state.last_change_time == change_time
             && state.threads.values().all(|thread| thread.request <= request.arrival)

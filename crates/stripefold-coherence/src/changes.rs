@@ -1,10 +1,9 @@
 //! Changes that this mount makes, during which the kernel holds the locks of their directories.
 
-use std::time::Duration;
-
 use stripefold_client::Validity;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::directory::{
@@ -14,9 +13,9 @@ use crate::state::State;
 use crate::{Coherence, KernelId, Location, Request, SHORT_NAME_TIMEOUT, ThreadId};
 
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
-pub const UNCACHED_DURATION: Duration = Duration::from_secs(1);
+pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
 /// How long a directory's names have short timeouts after a hidden caller has changed it.
-const SHORT_TIMEOUTS_DURATION: Duration = Duration::from_secs(30);
+const SHORT_TIMEOUTS_DURATION: Tunable = Tunable::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Change {
@@ -160,8 +159,10 @@ impl State {
     fn shorten_timeouts(&mut self, id: KernelId) {
         let now = self.kernel.read_clock();
         let directory = self.ensure_directory(id);
-        let end =
-            std::mem::replace(&mut directory.short_timeouts_until, now + SHORT_TIMEOUTS_DURATION);
+        let end = std::mem::replace(
+            &mut directory.short_timeouts_until,
+            now + SHORT_TIMEOUTS_DURATION.get_value(),
+        );
         if end <= now && directory.names.values().any(|name| name.timeout > SHORT_NAME_TIMEOUT) {
             self.revoke_directory(id);
         }
@@ -225,7 +226,7 @@ impl State {
                     Some(CachedAnswer::Target(Some(entry.inode)));
                 if validity.get_timeout(now).is_zero() {
                     self.ensure_directory(source.0).uncached_until =
-                        self.kernel.read_clock() + UNCACHED_DURATION;
+                        self.kernel.read_clock() + UNCACHED_DURATION.get_value();
                 }
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rustc_hash::FxHashSet;
 use stripefold_client::LookupReply;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Name, Result};
 
 use crate::changes::UNCACHED_DURATION;
@@ -16,14 +17,14 @@ use crate::directory::{CachedAnswer, Gate, HazardKind, Sequence};
 use crate::state::State;
 use crate::{Coherence, KernelId, Request, SHORT_NAME_TIMEOUT, SystemCall, ThreadId};
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_micros(500);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_POLL_INTERVAL: Tunable = Tunable::from_micros(500);
+const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(50);
 /// A purge that takes longer than this to get the lock is assumed to wait for a GETATTR.
-const DEADLOCK_TIMEOUT: Duration = Duration::from_millis(3);
+const DEADLOCK_TIMEOUT: Tunable = Tunable::from_millis(3);
 /// A verification can cost a round trip per name, so it starts later.
-const VERIFICATION_DELAY: Duration = Duration::from_millis(10);
+const VERIFICATION_DELAY: Tunable = Tunable::from_millis(10);
 /// For a call that holds a lock only through another file system, as in a copy-up of overlayfs.
-const WALK_VERIFICATION_DELAY: Duration = Duration::from_millis(200);
+const WALK_VERIFICATION_DELAY: Tunable = Tunable::from_millis(200);
 
 impl Coherence {
     /// Call it before answering a GETATTR. Returns when a path walk may use the names in `id`.
@@ -71,27 +72,29 @@ impl Coherence {
                 _ if age >= max_age => return Err(Error::Timeout),
                 Gate::WaitForChange => {}
                 // The thread of the change usually confirms it first.
-                Gate::WaitForPurge { .. } if has_only_replaced && age < MIN_POLL_INTERVAL => {}
+                Gate::WaitForPurge { .. }
+                    if has_only_replaced && age < MIN_POLL_INTERVAL.get_value() => {}
                 Gate::WaitForPurge { can_hold_lock } => {
                     self.start_purge(id);
                     if can_hold_lock
-                        && (has_deadlocked || age >= DEADLOCK_TIMEOUT)
+                        && (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value())
                         && self.resolve_deadlock(request, id, age)?
                         && !is_verifying
                     {
                         let mut state = self.0.state.lock();
                         let directory = state.ensure_directory(id);
-                        directory.uncached_until = now + UNCACHED_DURATION;
+                        directory.uncached_until = now + UNCACHED_DURATION.get_value();
                         verification_guard =
                             directory.verification_lock.clone().try_lock_owned().ok();
                     }
                 }
             }
             if verification_guard.is_none() {
-                let interval = (age / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+                let interval =
+                    (age / 4).clamp(MIN_POLL_INTERVAL.get_value(), MAX_POLL_INTERVAL.get_value());
                 drop(runtime.run_with_timeout(interval, progress).await);
                 // The purge has had no chance while this process was stopped.
-                age += (runtime.now() - start).min(2 * MAX_POLL_INTERVAL);
+                age += (runtime.now() - start).min(2 * MAX_POLL_INTERVAL.get_value());
             }
         }
     }
@@ -124,11 +127,11 @@ impl Coherence {
         let list_unconfirmed_threads = || self.0.state.lock().list_threads_with_wrong_replies(id);
         let lease_term = self.0.client.get_cluster().get_settings().get_effective_lease_term();
         let should_release = match call {
-            Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY),
+            Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY.get_value()),
             Some(call) if is_first_attempt && call != SystemCall::Bind => true,
             // Had its move of a directory failed, it would have found that again before taking the lock.
             Some(SystemCall::Rename) if !self.is_repeating(request.thread, call) => {
-                age >= WALK_VERIFICATION_DELAY
+                age >= WALK_VERIFICATION_DELAY.get_value()
             }
             None if is_first_attempt && age < 2 * lease_term => {
                 age >= 2 * SHORT_NAME_TIMEOUT
@@ -139,7 +142,7 @@ impl Coherence {
             _ => age >= 2 * lease_term && !list_unconfirmed_threads().is_empty(),
         };
         if !should_release {
-            return Ok(age >= VERIFICATION_DELAY);
+            return Ok(age >= VERIFICATION_DELAY.get_value());
         }
         let error = self.release_locks(request.thread, call, vec![id]);
         self.0.state.lock().ensure_directory(id).has_deadlocked = true;

@@ -18,10 +18,10 @@ mod state;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_client::{Client, KernelCache, LeaseId};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 use tokio::sync::Notify;
 
@@ -32,7 +32,7 @@ pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
 
-const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL: Tunable = Tunable::from_secs(2);
 
 /// The owner of what the kernel caches for one mount.
 #[derive(Clone)]
@@ -71,7 +71,7 @@ impl Coherence {
         shared.client.set_kernel_cache(Arc::new(weak.clone()));
         shared.client.get_runtime().spawn(async move {
             while weak.call(Self::sweep).is_some() {
-                runtime.sleep(SWEEP_INTERVAL).await;
+                runtime.sleep(SWEEP_INTERVAL.get_value()).await;
             }
         });
         Self(shared)

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use stripefold_client::LookupReply;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
 
 use crate::directory::{Expiry, HazardKind, Sequence};
 use crate::state::{State, Thread};
 use crate::{Coherence, KernelId, Location, Request, SystemCall, ThreadId};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// How long a LOOKUP waits for the lock of an uncached source's directory.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
+const LOCK_TIMEOUT: Tunable = Tunable::from_millis(200);
 /// Each attempt fails only if another mount exchanges the names again.
 const MAX_LOOKUP_ATTEMPTS: usize = 8;
 
@@ -83,7 +84,7 @@ impl Coherence {
     ) -> Result<Option<LookupReply>> {
         // The thread has sent its request, and is about to sleep.
         while self.0.threads.is_call_hidden(request.thread).is_none() {
-            self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
+            self.0.client.get_runtime().sleep(POLL_INTERVAL.get_value()).await;
         }
         let call = self.0.threads.read_system_call(request.thread);
         if call.is_some_and(|call| call != SystemCall::Rename) {
@@ -129,7 +130,7 @@ impl Coherence {
         inode: InodeId,
     ) -> Duration {
         if call.is_some() && self.is_first_attempt(thread, call) {
-            return 3 * POLL_INTERVAL;
+            return 3 * POLL_INTERVAL.get_value();
         }
         let (mut state, now) = (self.0.state.lock(), self.0.kernel.read_clock());
         let record = state.ensure_directory(source.0).sources.get_mut(&(source.1.clone(), inode));
@@ -140,7 +141,7 @@ impl Coherence {
             return 2 * self.0.client.get_cluster().get_longest_lease_term();
         }
         // A call that is repeated after the expiry cannot find `source` in the cache.
-        state.find_expiry_time(source).map_or(LOCK_TIMEOUT, |time| time.max(now) - now)
+        state.find_expiry_time(source).map_or(LOCK_TIMEOUT.get_value(), |time| time.max(now) - now)
     }
 
     /// Returns true on evidence that the thread of `request` does not hold the lock of `id`.
@@ -152,7 +153,7 @@ impl Coherence {
         };
         let deadline = self.0.kernel.read_clock() + timeout;
         while !is_unlocked() && self.0.kernel.read_clock() < deadline {
-            self.0.client.get_runtime().sleep(POLL_INTERVAL).await;
+            self.0.client.get_runtime().sleep(POLL_INTERVAL.get_value()).await;
         }
         is_unlocked()
     }
@@ -233,7 +234,7 @@ impl State {
     /// Starts the purge of `source`, for which a repeated call then waits in its path walk.
     fn invalidate_source(&mut self, source: &Location) {
         self.revoke_directory(source.0);
-        let expiry = Expiry::At(self.compute_expiry_time(LOCK_TIMEOUT));
+        let expiry = Expiry::At(self.compute_expiry_time(LOCK_TIMEOUT.get_value()));
         self.add_hazard(source.clone(), HazardKind::Revoked, expiry);
         self.actions.purges.push(source.0);
     }

@@ -1,7 +1,6 @@
 //! Calls that get `ESTALE`, after which the kernel releases their locks and repeats them, but only once.
 
-use std::time::Duration;
-
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error};
 
 use crate::changes::UNCACHED_DURATION;
@@ -10,7 +9,7 @@ use crate::state::State;
 use crate::{Coherence, KernelId, SystemCall, ThreadId};
 
 /// A repetition can queue for the directory lock for long. It can also end without a request.
-const MAX_REPETITION_DURATION: Duration = Duration::from_secs(30);
+const MAX_REPETITION_DURATION: Tunable = Tunable::from_secs(30);
 
 impl Coherence {
     /// False if the call of `thread` can have used its one repetition.
@@ -64,8 +63,8 @@ impl State {
         self.revoke_directory(id);
         let (now, start) = (self.kernel.read_clock(), self.create_sequence());
         let directory = self.ensure_directory(id);
-        directory.uncached_until = now + UNCACHED_DURATION;
-        let repetition = Repetition { start, deadline: now + MAX_REPETITION_DURATION };
+        directory.uncached_until = now + UNCACHED_DURATION.get_value();
+        let repetition = Repetition { start, deadline: now + MAX_REPETITION_DURATION.get_value() };
         directory.repeating_threads.insert(thread, repetition);
     }
 }

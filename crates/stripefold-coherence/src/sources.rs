@@ -4,10 +4,10 @@
 //! kernel no longer caches it and that lock has been free, however long that takes.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::directory::Sequence;
@@ -17,7 +17,7 @@ use crate::{Coherence, KernelId, Location, NameInvalidation};
 /// Invalidating a name without a dentry only takes the directory lock.
 const PROBE_NAME: &[u8] = b"\x01stripefold lock probe";
 /// Each probe interrupts the parallel lookups in its directory.
-const PROBE_INTERVAL: Duration = Duration::from_millis(1);
+const PROBE_INTERVAL: Tunable = Tunable::from_millis(1);
 
 pub struct Source {
     /// The event of its last reply.
@@ -40,7 +40,7 @@ impl Coherence {
                 continue;
             }
             while self.probe_lock(id).await {
-                self.0.client.get_runtime().sleep(PROBE_INTERVAL).await;
+                self.0.client.get_runtime().sleep(PROBE_INTERVAL.get_value()).await;
             }
         }
     }

@@ -5,13 +5,12 @@
 //! writes wait while the kernel repeats it. If `/proc` does not show that the call can be repeated, the
 //! request that follows the check gets that error, provided that the new rules refuse it.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::AttributeReply;
 use stripefold_coherence::ThreadId;
 use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{AccessRules, Errno, FileKind, Inode, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
@@ -20,10 +19,10 @@ use crate::procfs::STAT_CALLS;
 /// Per inode. The oldest is dropped.
 const MAX_UNCHECKED_THREAD_COUNT: usize = 1024;
 /// Limits the wait for the repeated GETATTR, whose thread can have been killed.
-const REPETITION_TIMEOUT: Duration = Duration::from_secs(5);
+const REPETITION_TIMEOUT: Tunable = Tunable::from_secs(5);
 /// The time that the thread gets to apply the reply. Only a successful `open` confirms that.
-const APPLICATION_TIMEOUT: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const APPLICATION_TIMEOUT: Tunable = Tunable::from_millis(100);
+const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 
 struct RepeatedCheck {
     inode: InodeId,
@@ -93,7 +92,7 @@ pub struct RepeatedChecks(Mutex<Vec<RepeatedCheck>>);
 
 impl RepeatedChecks {
     fn begin_check(&self, inode: InodeId, thread: ThreadId, now: Instant) {
-        let (mut checks, deadline) = (self.0.lock(), now + REPETITION_TIMEOUT);
+        let (mut checks, deadline) = (self.0.lock(), now + REPETITION_TIMEOUT.get_value());
         checks.retain(|check| now < check.deadline);
         checks.push(RepeatedCheck { inode, thread, is_answered: false, deadline });
     }
@@ -114,7 +113,9 @@ impl RepeatedChecks {
                 && now < check.deadline
         });
         check
-            .map(|check| (check.is_answered, check.deadline) = (true, now + APPLICATION_TIMEOUT))
+            .map(|check| {
+                (check.is_answered, check.deadline) = (true, now + APPLICATION_TIMEOUT.get_value())
+            })
             .is_some()
     }
 
@@ -132,7 +133,7 @@ impl Adapter {
         let is_running =
             |check: &RepeatedCheck| check.inode == inode && runtime.now() < check.deadline;
         while self.repeated_checks.0.lock().iter().any(is_running) {
-            runtime.sleep(POLL_INTERVAL).await;
+            runtime.sleep(POLL_INTERVAL.get_value()).await;
         }
     }
 

@@ -75,6 +75,8 @@ now allow no failure.
   waited for a term. The names now stay uncached until the repeated call has sent its change.
 - Dropping a directory's names was thought to prevent further hazards. The attributes in unconfirmed replies made new ones in a split directory.
 - The timeout of an unconfirmed reply was bounded by the mount's longest one. A hidden caller then still waited for a whole term.
+- The record of a name was thought to stay true after an own change of it. The shard then contradicted names that the kernel no longer
+  had, which still stalled 1 of 6 runs of hidden callers for 4.5 s, and a rename for 3.7 s.
 - The age of a waiting GETATTR included pauses of the mount, so a call could be overdue, and get a second `ESTALE`, right after one.
 - The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of

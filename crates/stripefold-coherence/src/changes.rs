@@ -186,7 +186,7 @@ impl State {
             (record.entry, record.is_replaced) = (None, true);
         }
         for hazard in directory.hazards.values_mut().filter(|hazard| hazard.name == *name) {
-            if let (HazardKind::Revoked | HazardKind::Unleased(_), Expiry::At(_)) =
+            if let (HazardKind::Revoked, _) | (HazardKind::Unleased(_), Expiry::At(_)) =
                 (hazard.kind, hazard.expiry)
             {
                 (hazard.kind, hazard.answer) = (HazardKind::Replaced, None);

@@ -304,7 +304,7 @@ impl State {
         let names = &mut self.ensure_directory(directory).names;
         let names: Vec<_> = names.extract_if(|_, name| is_revoked(name.lease)).collect();
         self.name_count -= names.len();
-        for (name, record) in names {
+        for (name, record) in names.into_iter().filter(|(_, record)| !record.is_replaced) {
             let expiry = Expiry::At(min_expiry_time + record.timeout);
             self.add_hazard((directory, name), HazardKind::Revoked, expiry).1.answer =
                 Some(CachedAnswer::Target(record.entry.map(|entry| entry.inode)));

@@ -261,13 +261,21 @@ impl Coherence {
         get_change_time() == Some(time)
     }
 
-    /// Returns false if another request follows `request` within [`IDLE_DURATION`].
+    /// Returns false if a change has just preceded `request`, or another request follows it soon.
     async fn wait_for_silence(&self, request: &Request) -> bool {
-        let change_time = self.0.state.lock().last_change_time;
-        self.0.client.get_runtime().sleep(IDLE_DURATION.get_value()).await;
-        let state = self.0.state.lock();
-        state.last_change_time == change_time
-            && state.threads.values().all(|thread| thread.request <= request.arrival)
+        let (runtime, duration) = (self.0.client.get_runtime(), IDLE_DURATION.get_value());
+        runtime.sleep(duration).await;
+        let (is_silent, is_observable) = self.update_state(|state| {
+            let is_silent =
+                state.last_change_time.is_none_or(|time| runtime.now() - time >= 3 * duration)
+                    && state.threads.values().all(|thread| thread.request <= request.arrival);
+            (
+                is_silent,
+                state.threads.get(&request.thread).is_some_and(|thread| thread.is_observable),
+            )
+        });
+        // A rename is silent while it holds the mutex and waits for the lock that this LOOKUP holds.
+        is_silent && (!is_observable || self.are_threads_idle())
     }
 
     /// True if one thread waits for a reply, and all others that have used the mount recently sleep.

@@ -130,7 +130,7 @@ impl Coherence {
             Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY.get_value()),
             Some(call) if is_first_attempt && call != SystemCall::Bind => true,
             // Had its move of a directory failed, it would have found that again before taking the lock.
-            Some(SystemCall::Rename) if !self.is_repeating(request.thread, call) => {
+            Some(kind) if kind != SystemCall::Bind && !self.is_repeating(request.thread, call) => {
                 age >= WALK_VERIFICATION_DELAY.get_value()
             }
             None if is_first_attempt && age < 2 * lease_term => {

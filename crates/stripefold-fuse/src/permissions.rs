@@ -76,8 +76,11 @@ impl KernelPermissions {
         is_outdated
     }
 
-    fn has_sent_rules(&self, inode: &Inode) -> bool {
-        self.0.lock().get(&inode.id).is_some_and(|record| record.sent == inode.get_access_rules())
+    fn has_sent_rules(&self, inode: &Inode, thread: ThreadId) -> bool {
+        let is_sent = |record: &KnownRules| {
+            record.unchecked_threads.contains(&(thread, inode.get_access_rules()))
+        };
+        self.0.lock().get(&inode.id).is_some_and(is_sent)
     }
 
     fn take_unchecked_rules(&self, inode: InodeId, thread: ThreadId) -> Option<AccessRules> {
@@ -147,7 +150,7 @@ impl Adapter {
         let is_repeated = self.repeated_checks.answer_check(inode, thread, runtime.now());
         self.kernel_permissions.record_reply(&reply.inode, is_repeated);
         // Including the stores discards the reply, so the first with new rules goes without them.
-        let has_earlier_reply = self.kernel_permissions.has_sent_rules(&reply.inode);
+        let has_earlier_reply = self.kernel_permissions.has_sent_rules(&reply.inode, thread);
         if !self.kernel_permissions.record_getattr(&reply.inode, thread) {
             if !is_repeated {
                 return self.include_mapped_stores(reply).await;

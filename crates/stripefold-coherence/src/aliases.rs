@@ -345,12 +345,8 @@ impl State {
     }
 
     /// Such a move can have failed, and used up the one repetition of the call of `thread`.
-    pub fn has_unconfirmed_move(&mut self, thread: ThreadId) -> bool {
-        let attempt = self.threads.get(&thread).and_then(|thread| thread.move_attempt.as_ref());
-        attempt.is_some_and(|attempt| {
-            let dentry = self.aliases.find_dentry(attempt.id);
-            dentry.is_some_and(|dentry| dentry.attempt == Some(attempt.request))
-        })
+    pub fn has_unconfirmed_move(&self, thread: ThreadId) -> bool {
+        self.threads.get(&thread).is_some_and(|thread| thread.move_attempt.is_some())
     }
 
     /// `request` is a GETATTR of `id`. Directly after a move, it shows that the path walk has continued.

@@ -129,7 +129,7 @@ impl Coherence {
         source: &Location,
         inode: InodeId,
     ) -> Duration {
-        if call.is_some() && self.is_first_attempt(thread, call) {
+        if call.is_some() && !self.is_repeating(thread, call) {
             return 3 * POLL_INTERVAL.get_value();
         }
         let (mut state, now) = (self.0.state.lock(), self.0.kernel.read_clock());

@@ -181,6 +181,13 @@ impl State {
 
     /// The records stay, because the kernel has the previous state until it applies the reply.
     fn replace_name(&mut self, (directory, name): &Location) {
+        // Only a revalidation can still be applied after this change has got the lock.
+        for reply in self.threads.values_mut().map(|thread| &mut thread.reply) {
+            if reply.directory == Some(*directory) && reply.revalidation.is_none() {
+                let entries = reply.entries.iter_mut().filter(|entry| entry.name == *name);
+                entries.for_each(|entry| entry.name_lease = None);
+            }
+        }
         let directory = self.ensure_directory(*directory);
         if let Some(record) = directory.names.get_mut(name) {
             (record.entry, record.is_replaced) = (None, true);

@@ -17,7 +17,8 @@ mod types;
 
 pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
-    RootAccess, SavedClient, TreeImport, UsageReport, get_permissions, wait_for_removals,
+    RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport, get_permissions,
+    wait_for_removals,
 };
 pub use data::{ImageWriter, MIN_SHARED_LENGTH};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};

@@ -226,7 +226,7 @@ impl Resumption {
         adapter.connect_notifier(&session)?;
         adapter.client.restore_state(saved.client);
         adapter.coherence.restore_state(saved.coherence);
-        adapter.commands.restore_state(saved.channels, failure);
+        adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);

@@ -108,6 +108,10 @@ fn add_image_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &RenewTemporaryTree| request.shard,
+        |leader, _, request| async move { leader.renew_temporary_tree(request.root).await },
+    );
+    routes.add(
         |request: &FindImageTree| request.directory.get_shard(),
         |leader, _, request| async move {
             leader.query(move |reader| reader.find_image_tree(request.directory)).await

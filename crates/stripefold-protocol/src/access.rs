@@ -187,7 +187,8 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         }
         Operation::RemoveTree { directory, name, user, .. } => {
             let mut ids = user.groups.iter().flatten().chain([&user.uid, &user.gid]);
-            let is_privileged = user.capabilities != 0 || ids.any(|id| *id == 0);
+            let capabilities = user.capabilities & !(1 << crate::Capability::OwnerOverride as u32);
+            let is_privileged = capabilities != 0 || ids.any(|id| *id == 0);
             let mut accesses = vec![Removal(*directory, name.clone())];
             accesses.extend(is_privileged.then_some(Access::Superuser));
             accesses
@@ -224,7 +225,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
         Operation::SetQuota { .. } | Operation::ShareExtents(_) => return None,
-        Operation::CreateAndCommit { .. } => return None,
+        Operation::CreateAndCommit { .. } | Operation::CreateTemporaryTree(..) => return None,
         Operation::ChangeImage { .. } | Operation::AttachImage { .. } => return None,
     })
 }

@@ -24,6 +24,8 @@ pub enum Capability {
     SysAdmin = 21,
     Mknod = 27,
     Setfcap = 31,
+    /// Not in Linux. Ignores the modes of the user's own inodes, which `chmod` could change.
+    OwnerOverride = 63,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +88,9 @@ impl UserCredentials {
             None => rules.mode >> 3 & rules.mode,
         };
         let search_access = if rules.is_directory { EXECUTE_ACCESS } else { 0 };
-        let privileged_access = if self.has_capability(Capability::DacOverride) {
+        let privileged_access = if self.has_capability(Capability::DacOverride)
+            || self.uid == rules.uid && self.has_capability(Capability::OwnerOverride)
+        {
             READ_ACCESS | WRITE_ACCESS | search_access | u16::from(rules.mode & 0o111 != 0)
         } else if self.has_capability(Capability::DacReadSearch) {
             READ_ACCESS | search_access

@@ -36,6 +36,7 @@ mod node;
 mod submounts;
 mod usage;
 mod wait;
+mod workspace;
 
 use anyhow::Result;
 pub use mount_helper::{MOUNT_HELPER_NAME, MountHelper};
@@ -60,6 +61,9 @@ pub enum Command {
     Mount(mount::MountArguments),
     /// Replace the process of a mount with the installed binary, while its files stay open
     RestartMount(mount_restart::RestartArguments),
+    /// Run a job in its own writable copy of a snapshot
+    #[command(subcommand)]
+    Workspace(workspace::WorkspaceCommand),
     /// Clone, import, remove, own or measure a directory tree on a mount
     #[command(subcommand)]
     Tree(tree::TreeCommand),
@@ -96,6 +100,7 @@ impl Command {
             Self::Storage(arguments) => arguments.run(NodeKind::Storage),
             Self::Mount(arguments) => arguments.run(),
             Self::RestartMount(arguments) => arguments.run(),
+            Self::Workspace(command) => command.run(),
             Self::Tree(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Status(arguments) => arguments.run(),

@@ -57,7 +57,7 @@ pub fn clone_tree(source: &Path, target: &Path) -> Result<()> {
     parent.run_command(&command, create_progress_reporter("files"))
 }
 
-fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
+pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
     let result = CommandChannel::open_directory(path)?.run_command(&ChangeOwnership(change), drop);
     result.with_context(|| format!("cannot change the ownership of {path:?}"))
 }

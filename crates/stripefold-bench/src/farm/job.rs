@@ -1,26 +1,23 @@
 //! The steps of one job.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 
-use super::layout::{Content, SOURCE_COUNT, write_file};
+use super::build::{Build, get_object_path};
+use super::layout::{Content, OBJECT_COUNT, write_file};
 use super::report::JobReport;
 use super::{RunArguments, wait_until};
 
-const INPUT_COUNT: usize = 150;
-const OBJECT_COUNT: u64 = 20;
 const OBJECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type Step = fn(&Job) -> Result<()>;
 
 pub const STEPS: [(&str, Step); 7] = [
     ("clone", |job| job.clone_snapshot()),
-    ("read inputs", |job| job.read_inputs()),
-    ("write objects", |job| job.write_objects()),
+    ("read inputs", |job| job.describe_build().read_inputs(&job.get_workspace_path(""))),
+    ("write objects", |job| job.describe_build().write_objects(&job.get_workspace_path(""))),
     ("publish", |job| job.publish_objects()),
     ("wait", |job| job.wait_for_peer()),
     ("verify", |job| job.verify_peer_objects()),
@@ -48,17 +45,58 @@ impl Job<'_> {
     /// A late start counts toward the first step.
     pub fn run_steps(&self, start: Instant) -> JobReport {
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
-        let (mut report, mut step_start) = (JobReport::default(), start);
-        for (name, step) in STEPS {
-            if let Err(error) = step(self) {
-                report.error = Some(format!("job {}, {name}: {error:#}", self.index));
-                break;
-            }
-            let duration = step_start.elapsed();
-            report.step_seconds.push(duration.as_secs_f64());
-            step_start += duration;
+        let mut times = vec![SystemTime::now() - start.elapsed()];
+        let error = self.record_steps(&mut times).err();
+        let get_seconds =
+            |pair: &[SystemTime]| pair[1].duration_since(pair[0]).unwrap_or_default().as_secs_f64();
+        JobReport {
+            step_seconds: times.windows(2).map(get_seconds).collect(),
+            error: error.map(|error| format!("job {}, {error:#}", self.index)),
         }
-        report
+    }
+
+    /// Appends the end of each step to `times`.
+    fn record_steps(&self, times: &mut Vec<SystemTime>) -> Result<()> {
+        let mut steps = &STEPS[..];
+        if self.arguments.workspace_run {
+            times.extend(self.run_workspace_command()?);
+            times.push(SystemTime::now());
+            // The command has published, and also removed the workspace.
+            steps = &STEPS[times.len() - 1..STEPS.len() - 1];
+        }
+        for (name, step) in steps {
+            step(self).context(*name)?;
+            times.push(SystemTime::now());
+        }
+        Ok(())
+    }
+
+    /// Returns the output of [`Build::run_steps`].
+    fn run_workspace_command(&self) -> Result<[SystemTime; 3]> {
+        let RunArguments { layout, round, local_writes, .. } = self.arguments;
+        let mut arguments = vec![layout.get_path("snapshot")];
+        match local_writes {
+            Some(parent) => arguments.extend([
+                std::path::absolute(parent)?.join(format!("{round}-{}", self.index)),
+                "--local-writes".into(),
+            ]),
+            None => arguments.push(self.get_workspace()),
+        }
+        for index in 0..OBJECT_COUNT {
+            let (source, target) =
+                (get_object_path(index), layout.describe_object(*round, self.index, index).0);
+            arguments.push(format!("--publish={source}={}", target.display()).into());
+        }
+        arguments.extend(["--".into(), layout.find_program()?]);
+        let build = serde_json::to_string(&self.describe_build())?;
+        arguments.extend(["bench", "farm", "build", &build].map(PathBuf::from));
+        let arguments = Vec::from_iter(arguments.iter().map(PathBuf::as_path));
+        Ok(serde_json::from_slice(&layout.run_program(self.mount, "workspace run", &arguments)?)?)
+    }
+
+    fn describe_build(&self) -> Build {
+        let RunArguments { ref layout, round, skew, .. } = *self.arguments;
+        Build { layout: layout.clone(), round, job_index: self.index, skew }
     }
 
     fn get_workspace(&self) -> PathBuf {
@@ -67,10 +105,6 @@ impl Job<'_> {
 
     fn get_workspace_path(&self, path: &str) -> PathBuf {
         self.mount.join(self.get_workspace()).join(path)
-    }
-
-    fn get_object_path(&self, index: u64) -> PathBuf {
-        self.get_workspace_path(&format!("build/{index}.o"))
     }
 
     fn describe_object(&self, job_index: usize, index: u64) -> (PathBuf, Content) {
@@ -92,29 +126,6 @@ impl Job<'_> {
         layout.run_program(self.mount, "tree clone", &paths).map(drop)
     }
 
-    fn read_inputs(&self) -> Result<()> {
-        let RunArguments { layout, round, skew, .. } = self.arguments;
-        let mut generator = ChaCha8Rng::seed_from_u64(layout.get_job_key(*round, self.index).0);
-        let get_weight = |index: usize| (1.0 + index as f64).powf(-skew);
-        for index in rand::seq::index::sample_weighted(
-            &mut generator,
-            SOURCE_COUNT,
-            get_weight,
-            INPUT_COUNT,
-        )? {
-            let (path, content) = layout.describe_source(index);
-            content.read_verified_file(&self.get_workspace_path(&path))?;
-        }
-        Ok(())
-    }
-
-    fn write_objects(&self) -> Result<()> {
-        (0..OBJECT_COUNT).try_for_each(|index| {
-            let bytes = self.describe_object(self.index, index).1.generate_bytes();
-            write_file(&self.get_object_path(index), &bytes, false)
-        })
-    }
-
     fn publish_objects(&self) -> Result<()> {
         let RunArguments { layout, temporary_names, .. } = self.arguments;
         for index in 0..OBJECT_COUNT {
@@ -125,7 +136,8 @@ impl Job<'_> {
                 TemporaryName::Random => target.with_file_name(random_name),
                 TemporaryName::Sibling => self.mount.join(layout.get_path("tmp")).join(random_name),
             };
-            write_file(&source, &content.read_verified_file(&self.get_object_path(index))?, true)?;
+            let object = self.get_workspace_path(&get_object_path(index));
+            write_file(&source, &content.read_verified_file(&object)?, true)?;
             std::fs::rename(&source, &target)
                 .with_context(|| format!("cannot rename {source:?} to {target:?}"))?;
         }

@@ -14,16 +14,18 @@ use crate::ContentKey;
 use crate::timed_steps::read_command_output;
 
 pub const SOURCE_COUNT: usize = 3000;
+pub const OBJECT_COUNT: u64 = 20;
 const SOURCE_DIRECTORY_COUNT: u64 = 120;
 const OUTPUT_DIRECTORY_COUNT: u64 = 4;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct Layout {
     /// Determines the directory `farm-SEED` and all contents
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The `stripefold` binary that the jobs run, of the mounts' version [default: this one]
     #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
     program: Option<PathBuf>,
 }
 
@@ -105,10 +107,13 @@ impl Layout {
         (self.get_path(&path), Content::new(key, 4096.0, 4.0))
     }
 
+    pub fn find_program(&self) -> std::io::Result<PathBuf> {
+        self.program.as_ref().map_or_else(std::env::current_exe, std::path::absolute)
+    }
+
     /// Runs `stripefold` in `mount` with the words of `command` and `arguments`.
     pub fn run_program(&self, mount: &Path, command: &str, arguments: &[&Path]) -> Result<Vec<u8>> {
-        let program =
-            self.program.as_ref().map_or_else(std::env::current_exe, std::path::absolute)?;
+        let program = self.find_program()?;
         let mut words = vec![program.as_os_str()];
         words.extend(command.split(' ').map(OsStr::new));
         words.extend(arguments.iter().map(|argument| argument.as_os_str()));

@@ -1,5 +1,6 @@
 //! `stripefold bench farm`: one job on each of many mounts, all started at one instant.
 
+mod build;
 mod counters;
 mod job;
 mod layout;
@@ -12,9 +13,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 
+use self::build::Build;
 use self::counters::{Counters, read_machine_cpu_seconds};
 use self::job::{Job, TemporaryName};
-use self::layout::Layout;
+use self::layout::{Layout, OBJECT_COUNT};
 use self::report::{FarmReport, merge_reports};
 use crate::report::write_json;
 
@@ -37,6 +39,9 @@ pub enum FarmCommand {
     },
     /// Remove the snapshot and all files
     Clean(MountArguments),
+    /// The command that a job of --workspace-run runs in its workspace
+    #[command(hide = true)]
+    Build { json: String },
 }
 
 #[derive(Args)]
@@ -61,6 +66,12 @@ pub struct RunArguments {
     /// How outputs are named before their rename; jobs take turns among several
     #[arg(long, value_name = "STYLE", value_delimiter = ',', default_value = "random")]
     temporary_names: Vec<TemporaryName>,
+    /// Clone, publish and remove with `stripefold workspace run`
+    #[arg(long, conflicts_with = "temporary_names")]
+    workspace_run: bool,
+    /// Pass --local-writes to it, with workspaces in this local directory
+    #[arg(long, value_name = "DIR", requires = "workspace_run")]
+    local_writes: Option<PathBuf>,
     /// The Zipf exponent for choosing inputs; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     skew: f64,
@@ -93,6 +104,7 @@ impl FarmCommand {
                 write_json(arguments.output.as_deref(), &report)?;
                 report.print_summary()
             }
+            Self::Build { json } => serde_json::from_str::<Build>(&json)?.run_steps(),
             Self::Merge { inputs } => merge_reports(&inputs)?.print_summary(),
             Self::Clean(MountArguments { mount, layout }) => layout.remove_files(&mount),
         }
@@ -107,6 +119,22 @@ impl RunArguments {
         };
         let delay = time.duration_since(SystemTime::now());
         Ok(Instant::now() + delay.with_context(|| format!("--start-time {time} has passed"))?)
+    }
+
+    fn wait_for_all_generators(&self) -> Result<()> {
+        let Self { layout, mounts, round, .. } = self;
+        if self.local_writes.is_none() {
+            return wait_until("all workspaces are removed", COMPLETION_POLL_INTERVAL, || {
+                Ok(!layout.has_workspace(&mounts[0], *round)?)
+            });
+        }
+        (0..usize::from(self.generator_count) * mounts.len()).try_for_each(|job_index| {
+            let path =
+                mounts[0].join(layout.describe_object(*round, job_index, OBJECT_COUNT - 1).0);
+            wait_until(&format!("{path:?} exists"), COMPLETION_POLL_INTERVAL, || {
+                Ok(path.try_exists()?)
+            })
+        })
     }
 
     fn run_jobs(&self) -> Result<FarmReport> {
@@ -127,9 +155,7 @@ impl RunArguments {
         let machine_cpu_seconds = read_machine_cpu_seconds()? - initial_cpu_seconds;
         let mut counters = Counters::default();
         if !self.metrics_addresses.is_empty() && jobs.iter().all(|job| job.error.is_none()) {
-            wait_until("all workspaces are removed", COMPLETION_POLL_INTERVAL, || {
-                Ok(!self.layout.has_workspace(&self.mounts[0], self.round)?)
-            })?;
+            self.wait_for_all_generators()?;
             thread::sleep(*self.settle_time);
             counters = Counters::scrape_increase(&self.metrics_addresses, initial_counters);
         }

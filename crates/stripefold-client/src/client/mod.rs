@@ -22,6 +22,7 @@ mod scope;
 mod snapshots;
 mod squashed_root;
 mod statistics;
+mod temporary_trees;
 mod usage;
 mod xattrs;
 
@@ -47,6 +48,7 @@ pub use self::removal::wait_for_removals;
 pub use self::revalidation::RevalidationCause;
 pub use self::squashed_root::RootAccess;
 use self::statistics::RecentStatistics;
+pub use self::temporary_trees::TemporaryTreeHandle;
 pub use self::usage::UsageReport;
 use crate::KernelCache;
 use crate::data::Files;

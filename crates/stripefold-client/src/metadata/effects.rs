@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation};
+use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, TemporaryTree};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, ShardId};
 
 use super::Metadata;
@@ -109,6 +109,7 @@ pub(super) fn list_changed_names(
     match operation {
         Operation::Create { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
+        | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
         | Operation::AttachImage { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
         Operation::Unlink { directory, name }

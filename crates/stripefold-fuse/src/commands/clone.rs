@@ -36,29 +36,38 @@ impl MountCommand for CloneTree {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        let CommandContext { client, credentials, directory, .. } = context;
-        let source = context.resolve_token(self.source)?;
-        let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
-        let tree = client.find_image_tree(source).await?;
-        let tree = tree.filter(|tree| tree.is_readable_by(credentials));
-        let (tree, _writer) = match tree {
-            Some(tree) => (tree, None),
-            None => {
-                let capture = context.run_until_cancelled(capture_source(context, source)).await?;
-                let (tree, writer) = describe_capture_error(context, capture)?;
-                (tree, Some(writer))
-            }
-        };
-        ensure!(
-            !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
-            "the source contains a device file, which only root can create"
-        );
-        let options = AttachOptions {
-            is_read_only: false,
-            new_owner: Some(credentials.clone()),
-            inherited_gid: (parent.mode & SETGID_BIT != 0).then_some(parent.gid),
-        };
-        client.attach_image(*directory, &self.name, tree, options).await?;
+        let (tree, options, _writer) = prepare_clone(context, self.source).await?;
+        context.client.attach_image(context.directory, &self.name, tree, options).await?;
         Ok(())
     }
+}
+
+/// Checks that the caller may clone `source` into the directory of the command.
+pub(super) async fn prepare_clone(
+    context: &CommandContext,
+    source: DirectoryToken,
+) -> Result<(ImageTree, AttachOptions, Option<ImageWriter>)> {
+    let CommandContext { client, credentials, directory, .. } = context;
+    let source = context.resolve_token(source)?;
+    let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
+    let tree = client.find_image_tree(source).await?;
+    let tree = tree.filter(|tree| tree.is_readable_by(credentials));
+    let (tree, writer) = match tree {
+        Some(tree) => (tree, None),
+        None => {
+            let capture = context.run_until_cancelled(capture_source(context, source)).await?;
+            let (tree, writer) = describe_capture_error(context, capture)?;
+            (tree, Some(writer))
+        }
+    };
+    ensure!(
+        !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
+        "the source contains a device file, which only root can create"
+    );
+    let options = AttachOptions {
+        is_read_only: false,
+        new_owner: Some(credentials.clone()),
+        inherited_gid: (parent.mode & SETGID_BIT != 0).then_some(parent.gid),
+    };
+    Ok((tree, options, writer))
 }

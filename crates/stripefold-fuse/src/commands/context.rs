@@ -20,6 +20,8 @@ pub struct CommandContext {
     pub is_operator: bool,
     /// The directory on which the caller has opened the channel.
     pub directory: InodeId,
+    pub(super) kernel_id: stripefold_coherence::KernelId,
+    pub(super) token: DirectoryToken,
     pub(super) adapter: Arc<Adapter>,
     /// Closed when the caller closes the directory.
     pub(super) progress: watch::Sender<Progress>,

@@ -6,12 +6,14 @@ mod channel;
 mod clone;
 mod context;
 mod import;
+mod inspection;
 mod messages;
 mod ownership;
 mod removal;
 mod restart;
 mod server;
 mod snapshots;
+mod temporary_trees;
 mod usage;
 
 use serde::Serialize;
@@ -22,6 +24,7 @@ pub use self::channel::CommandChannel;
 pub use self::clone::CloneTree;
 pub use self::context::CommandContext;
 pub use self::import::ImportTree;
+pub use self::inspection::{InspectSnapshot, OverlaySupport};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
 pub use self::removal::RemoveTree;
@@ -30,6 +33,7 @@ pub(crate) use self::server::{CommandServer, SavedChannel};
 pub use self::snapshots::{
     CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots, SetSnapshotSchedule,
 };
+pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
 
 /// The mount trusts no field of a command: any local process can send any value.
@@ -60,6 +64,9 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<RestartMount>();
     server.register_command::<ListArguments>();
     server.register_command::<CloneTree>();
+    server.register_command::<CreateTemporaryTree>();
+    server.register_command::<RemoveTemporaryTree>();
+    server.register_command::<InspectSnapshot>();
     server.register_command::<ReportUsage>();
     server.register_command::<ReportQuotaUsage>();
     server.register_command::<SetQuota>();

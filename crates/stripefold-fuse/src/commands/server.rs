@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::messages::*;
 use super::restart::RestartRequests;
+use super::temporary_trees::TemporaryTrees;
 use super::{CommandContext, MountCommand, RestartMount};
 use crate::adapter::Adapter;
 
@@ -33,6 +34,7 @@ pub struct CommandServer {
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
     command_permits: Semaphore,
+    pub(super) temporary_trees: TemporaryTrees,
     pub restarts: RestartRequests,
     /// Ends the pending polls, which would delay a restart.
     pub pause_started: Notify,
@@ -45,6 +47,8 @@ pub struct SavedChannel {
     token: DirectoryToken,
     is_writable: bool,
     command: Option<SavedCommand>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    temporary_tree: Option<(KernelId, stripefold_client::TemporaryTreeHandle)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,9 +87,10 @@ impl CommandServer {
     pub const WRITE_PROOF_XATTR_NAME: &str = WRITE_PROOF_XATTR_NAME;
 
     pub fn new() -> Self {
-        let (handlers, channels, restarts, pause_started) = Default::default();
+        let (handlers, channels, temporary_trees, restarts, pause_started) = Default::default();
         let command_permits = Semaphore::new(MAX_RUNNING_COMMANDS);
-        let mut server = Self { handlers, channels, command_permits, restarts, pause_started };
+        let mut server =
+            Self { handlers, channels, temporary_trees, command_permits, restarts, pause_started };
         super::register_commands(&mut server);
         server
     }
@@ -135,6 +140,7 @@ impl CommandServer {
             directory: channel.directory,
             token: channel.token,
             is_writable: channel.is_writable.load(Relaxed),
+            temporary_tree: self.temporary_trees.lock().get(&channel.token).cloned(),
             command: channel.command.try_lock().ok().and_then(|mut command| {
                 Some(SavedCommand { unsent_output: command.as_mut()?.find_output() })
             }),
@@ -143,10 +149,17 @@ impl CommandServer {
     }
 
     /// Ends the restart command, with `failure` if there is one.
-    pub fn restore_state(&self, channels: Vec<SavedChannel>, failure: Option<String>) {
+    pub fn restore_state(
+        &self,
+        adapter: &Arc<Adapter>,
+        channels: Vec<SavedChannel>,
+        failure: Option<String>,
+    ) {
         let restart_output =
             Bytes::from(encode(&failure.map_or(Ok(env!("CARGO_PKG_VERSION")), Err)));
-        for SavedChannel { handle, directory, token, is_writable, command } in channels {
+        for SavedChannel { handle, directory, token, is_writable, command, temporary_tree } in
+            channels
+        {
             let command = command.map(|command| RunningCommand {
                 input: Some(mpsc::channel(1).0),
                 progress: watch::channel(Progress::default()).1,
@@ -161,6 +174,9 @@ impl CommandServer {
                 command: command.into(),
             };
             self.channels.lock().insert(handle, channel.into());
+            if let Some((kernel_id, tree)) = temporary_tree {
+                adapter.keep_temporary_tree((token, kernel_id), tree);
+            }
         }
     }
 
@@ -226,6 +242,8 @@ impl Adapter {
             credentials: self.client.get_scope().map_credentials(credentials),
             directory: channel.directory,
             adapter: self.clone(),
+            kernel_id,
+            token: channel.token,
             progress: progress_sender,
             input: input_receiver.into(),
         };

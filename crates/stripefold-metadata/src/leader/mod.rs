@@ -30,6 +30,7 @@ mod snapshot_schedules;
 mod split_conflicts;
 mod staging_credits;
 mod storage_isolation;
+mod temporary_trees;
 mod transactions;
 mod tree_reads;
 mod usage;
@@ -99,6 +100,7 @@ pub struct Leader {
     quota_ledgers: Mutex<quotas::QuotaLedgers>,
     usage_round_due: Notify,
     usage_propagation: usage::Propagation,
+    unrenewed_counts: temporary_trees::UnrenewedCounts,
     schedule_failures: snapshot_schedules::ScheduleFailures,
     early_collection: EarlyCollection,
     pin_requests: pin_requests::PinRequests,
@@ -152,6 +154,7 @@ impl Leader {
             drivers: Mutex::default(),
             quota_ledgers: Mutex::default(),
             usage_round_due: Notify::new(),
+            unrenewed_counts: Default::default(),
             schedule_failures: Default::default(),
             early_collection: EarlyCollection::default(),
             pin_requests: Default::default(),
@@ -172,6 +175,7 @@ impl Leader {
         leader.spawn(leader.clone().propagate_usage());
         leader.spawn(leader.clone().collect_garbage());
         leader.spawn(leader.clone().delete_detached_trees());
+        leader.spawn(leader.clone().remove_expired_trees(capture_context::NodeContext::new(node)));
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         if shard == InodeId::ROOT.get_shard() {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Operation, Rename};
+use stripefold_protocol::metadata::{Operation, Rename, TemporaryTree};
 use stripefold_protocol::{Error, InodeId, Name};
 
 use super::Leader;
@@ -14,6 +14,7 @@ pub(super) fn find_routing_name(operation: &Operation) -> Option<(InodeId, Name)
         Operation::Create { directory, name, .. }
         | Operation::CreateReserved { directory, name, .. }
         | Operation::MakeDirectory { directory, name, .. }
+        | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
         | Operation::Link { directory, name, .. }
         | Operation::Unlink { directory, name }
         | Operation::Rename(Rename { source_directory: directory, source_name: name, .. }) => {

@@ -124,6 +124,7 @@ pub enum Command {
         ancestor: InodeId,
         file: super::DirectoryRecords,
     },
+    ForgetTemporaryTree(InodeId),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

@@ -45,4 +45,5 @@ stripefold_golden::define_golden_tests!(
     charged_stripe: usage::ChargedStripe,
     usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
+    temporary_tree: (InodeId, stripefold_protocol::metadata::TemporaryTree),
 );

@@ -78,6 +78,7 @@ impl Workflow {
         match self {
             Self::ShareExtents(copy) => vec![copy.holder],
             Self::AttachImage { attachment, .. } => vec![attachment.tree.image],
+            Self::CreateTemporaryTree(creation) => creation.to_workflow().list_images(),
             Self::Image(ImageWorkflow::HoldStripes { image, .. }) => vec![*image],
             Self::Image(ImageWorkflow::Notify(steps)) => {
                 steps.iter().filter_map(find_image).collect()

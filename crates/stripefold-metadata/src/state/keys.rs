@@ -40,6 +40,7 @@ pub enum Prefix {
     OverflowWindows = 214,
     OwnedTrees = 90,
     OwnedLeases = 91,
+    TemporaryTrees = 238,
     CapabilityKey = 160,
     Fences = 120,
     LinkedDirectories = 215,

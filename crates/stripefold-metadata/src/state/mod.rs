@@ -43,6 +43,7 @@ mod steps;
 mod store;
 mod stored_inode;
 mod stripes;
+mod temporary_trees;
 mod transactions;
 mod tree_reads;
 mod usage;
@@ -146,6 +147,8 @@ pub struct ShardState {
     miscounted_stripe_count: Table<(), u64>,
     pub leases: Leases,
     lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
+    /// By root.
+    pub temporary_trees: Table<InodeId, stripefold_protocol::metadata::TemporaryTree>,
     pub owned_trees: Table<InodeId, ownership::Owner>,
     /// The root of the tree for each write lease that its owner holds.
     pub owned_leases: Table<InodeId, InodeId>,
@@ -228,6 +231,7 @@ impl ShardState {
             miscounted_stripe_count,
             leases,
             lock_grants,
+            temporary_trees,
             owned_trees,
             owned_leases,
             fences,
@@ -259,6 +263,7 @@ impl ShardState {
         miscounted_stripe_count.observe_change(key, value)?;
         leases.observe_change(key, value)?;
         lock_grants.observe_change(key, value)?;
+        temporary_trees.observe_change(key, value)?;
         owned_trees.observe_change(key, value)?;
         owned_leases.observe_change(key, value)?;
         fences.observe_change(key, value)?;
@@ -330,6 +335,7 @@ impl StateMachine for ShardState {
             miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
             leases: Leases::load(store, applied_index)?,
             lock_grants: Table::load(Prefix::LockGrants, store)?,
+            temporary_trees: Table::load(Prefix::TemporaryTrees, store)?,
             owned_trees: Table::load(Prefix::OwnedTrees, store)?,
             owned_leases: Table::load(Prefix::OwnedLeases, store)?,
             fences: Table::load(Prefix::Fences, store)?,
@@ -454,6 +460,7 @@ impl<'a> Applier<'a> {
             Command::CountSnapshotExtents(extents) => self.count_snapshot_extents(extents)?,
             Command::ChargeHolds(charge) => self.charge_holds(charge)?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
+            Command::ForgetTemporaryTree(root) => self.forget_temporary_tree(root),
             Command::RecordAccesses(accesses) => self.record_accesses(accesses)?,
             Command::DeleteDetachedNames { end } => self.delete_detached_names(end)?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,

@@ -17,6 +17,7 @@ pub fn needs_space(operation: &Operation) -> bool {
         | Operation::CreateAndCommit { .. }
         | Operation::CreateUnlinked { .. }
         | Operation::MakeDirectory { .. }
+        | Operation::CreateTemporaryTree(..)
         | Operation::AttachImage { .. }
         | Operation::ShareExtents(_)
         | Operation::Link { .. } => true,
@@ -136,6 +137,9 @@ impl Applier<'_> {
             }
             Operation::AttachImage { directory, name, tree, options } => {
                 return self.start_attachment((directory, name), *tree, options).map(Some);
+            }
+            Operation::CreateTemporaryTree(tree, content) => {
+                return self.start_temporary_tree(tree, *content).map(Some);
             }
             Operation::CreateAndCommit { file, changes, attributes } => {
                 self.create_and_commit(session, file, changes, attributes)?

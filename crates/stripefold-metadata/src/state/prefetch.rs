@@ -2,7 +2,9 @@
 //! with those of other commands. The lists of operations and steps must have each id that a client
 //! can have read from an image.
 
-use stripefold_protocol::metadata::{ApplyLog, LeaseKey, MAX_BATCH_LENGTH, Operation};
+use stripefold_protocol::metadata::{
+    ApplyLog, LeaseKey, MAX_BATCH_LENGTH, Operation, TemporaryTree,
+};
 use stripefold_protocol::{ExtentData, InodeId, Name};
 
 use super::{Command, GarbageItem, Reader, Step};
@@ -43,6 +45,7 @@ impl Prefetch {
             Operation::Create { directory, name, .. }
             | Operation::CreateReserved { directory, name, .. }
             | Operation::MakeDirectory { directory, name, .. }
+            | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
             | Operation::Link { directory, name, .. }
             | Operation::AttachImage { directory, name, .. }
             | Operation::Unlink { directory, name }

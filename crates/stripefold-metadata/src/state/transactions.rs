@@ -241,6 +241,9 @@ impl Applier<'_> {
                 return Ok(Progress::Running(number));
             }
         };
+        if let Ok(effects) = &result {
+            self.update_temporary_trees(transaction.workflow, effects);
+        }
         Ok(Progress::Finished(Outcome::from_effects(result, take(&mut self.lease_keys))))
     }
 }

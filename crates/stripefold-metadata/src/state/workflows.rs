@@ -71,6 +71,7 @@ pub enum Workflow {
     Image(ImageWorkflow),
     Snapshot(super::snapshots::SnapshotWorkflow),
     ShareExtents(Box<super::shared_extents::ExtentCopy>),
+    CreateTemporaryTree(Box<super::temporary_trees::TreeCreation>),
 }
 
 /// A name and the shard that holds it.
@@ -120,6 +121,7 @@ impl Workflow {
                 let entry = execution.run_step(home_shard, step)?.to_entry();
                 execution.finish(vec![location.build_resolve_step(entry)])
             }
+            Self::CreateTemporaryTree(creation) => creation.to_workflow().run(execution),
             Self::Snapshot(workflow) => execution.run_snapshot_workflow(workflow),
             Self::Image(workflow) => execution.run_image_workflow(workflow),
             Self::Link { directory, name, target } => {

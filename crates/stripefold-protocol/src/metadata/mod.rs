@@ -9,6 +9,7 @@ mod mutation;
 mod query;
 mod session;
 mod snapshot;
+mod temporary_tree;
 mod tree;
 
 pub use access_times::*;
@@ -20,4 +21,5 @@ pub use mutation::*;
 pub use query::*;
 pub use session::*;
 pub use snapshot::*;
+pub use temporary_tree::*;
 pub use tree::*;

@@ -154,6 +154,8 @@ pub enum Operation {
         inode: NewInode,
         id: InodeId,
     },
+    /// Fails with `Exists` if the name is present.
+    CreateTemporaryTree(super::TemporaryTree, Box<super::TreeContent>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ mod settings;
 mod snapshot_quotas;
 mod snapshots;
 mod tail_latency;
+mod temporary_trees;
 mod times;
 mod write_back;
 

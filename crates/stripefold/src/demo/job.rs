@@ -1,4 +1,4 @@
-//! A build farm's job in a clone, and the same job in a copy on the local disk.
+//! A build farm's job in both kinds of workspace, and the same job in a copy on the local disk.
 
 use std::fs;
 use std::path::Path;
@@ -12,13 +12,11 @@ use super::run_step;
 use crate::import::import_tree;
 use crate::interrupt::check_interrupt;
 use crate::snapshot::create_snapshot;
-use crate::tree::{clone_tree, remove_tree};
 
 const EDITED_UNIT_COUNT: usize = 10;
 /// As in a large repository, a job uses few of the files in its workspace.
 const UNUSED_FILE_COUNT: usize = 10_000;
 const FILES_PER_DIRECTORY: usize = 20;
-const STEP_NAMES: [&str; 5] = ["workspace", "build", "publish", "remove", "total"];
 
 /// `tree` is the built project on the local disk.
 pub fn compare_jobs(project: &Project, tree: &Path, mount: &Path, job_count: usize) -> Result<()> {
@@ -30,25 +28,48 @@ pub fn compare_jobs(project: &Project, tree: &Path, mount: &Path, job_count: usi
         import_tree(tree, &mount.join("built"))?;
         create_snapshot(&mount.join("built"), "job".as_ref())
     })?;
-    print_line!("Running a job that edits {EDITED_UNIT_COUNT} files, once on each file system");
-    print_row("seconds", STEP_NAMES.map(String::from))?;
-    let clone_output = run_job(
-        "tree clone, tree remove",
-        (project, job_count),
-        &mount.join("workspace"),
-        |workspace| clone_tree(&snapshot, workspace),
-        remove_tree,
+    print_line!(
+        "Running a job that edits {EDITED_UNIT_COUNT} files, builds and publishes the program"
+    );
+    let script = project.generate_job_script(EDITED_UNIT_COUNT, job_count);
+    let (local_workspace, local_output) =
+        (tree.with_file_name("workspace"), tree.with_file_name(PROGRAM_NAME));
+    let copy_script = format!(
+        r#"cp -a "$0" "$1"; (cd "$1"; {script}; cp {PROGRAM_NAME} "$2"); sync "$2"; rm -r "$1""#
+    );
+    let mut command = Command::new("sh");
+    run_job(
+        "local cp -a, rm -r",
+        command.args(["-ec", &copy_script]).args([tree, &local_workspace, &local_output]),
     )?;
-    let copy_output = run_job(
-        "local cp -a, rm -rf",
-        (project, job_count),
-        &tree.with_file_name("workspace"),
-        |workspace| run_command(Command::new("cp").arg("-a").args([tree, workspace])).map(drop),
-        |workspace| run_command(Command::new("rm").arg("-rf").arg(workspace)).map(drop),
-    )?;
-    ensure!(clone_output == copy_output, "the two jobs have published different programs");
-    project.compare_files(&snapshot, tree).context("a job has changed its source")?;
-    print_line!("    both jobs published the same program");
+    for (index, (arguments, workspace)) in [
+        ("workspace run", &mount.join("workspace")),
+        ("workspace run --local-writes", &local_workspace),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let output = format!("{PROGRAM_NAME}-{index}");
+        let mut command = Command::new(std::env::current_exe()?);
+        command.current_dir(mount).args(arguments.split(' ')).args([&snapshot, workspace]);
+        command.args([
+            "--publish",
+            &format!("{PROGRAM_NAME}={output}"),
+            "--",
+            "sh",
+            "-ec",
+            &script,
+        ]);
+        run_job(arguments, &mut command)?;
+        ensure!(
+            fs::read(mount.join(output))? == fs::read(&local_output)?,
+            "`{arguments}` has published another program than the local job"
+        );
+    }
+    for base in [snapshot, mount.join("built")] {
+        project.compare_files(&base, tree).context("a job has changed its source")?;
+    }
+    print_line!("    all three jobs published the same program");
     Ok(())
 }
 
@@ -62,42 +83,9 @@ fn write_unused_files(tree: &Path) -> Result<()> {
     Ok(())
 }
 
-fn print_row(label: &str, cells: impl IntoIterator<Item = String>) -> Result<()> {
-    let cells: String = cells.into_iter().map(|cell| format!("{cell:>10}")).collect();
-    print_line!("    {label:24}{cells}");
+fn run_job(label: &str, command: &mut Command) -> Result<()> {
+    let start = Instant::now();
+    run_command(command)?;
+    print_line!("    {label:30}{:5.2} s", start.elapsed().as_secs_f64());
     Ok(())
-}
-
-/// Prints the time of each step, and returns the published program.
-fn run_job(
-    label: &str,
-    (project, job_count): (&Project, usize),
-    workspace: &Path,
-    create_workspace: impl Fn(&Path) -> Result<()>,
-    remove_workspace: impl Fn(&Path) -> Result<()>,
-) -> Result<Vec<u8>> {
-    let published_path = workspace.with_file_name(PROGRAM_NAME);
-    let build_program = || {
-        let edited_units = Project { unit_count: EDITED_UNIT_COUNT, ..*project };
-        edited_units.edit_sources(workspace)?;
-        edited_units.compile(workspace, job_count, |_| Ok(()))?;
-        project.link_and_run(workspace).map(drop)
-    };
-    let publish_program = || {
-        fs::copy(workspace.join(PROGRAM_NAME), &published_path)?;
-        Ok(fs::File::open(&published_path)?.sync_all()?)
-    };
-    let steps: [&dyn Fn() -> Result<()>; 4] =
-        [&|| create_workspace(workspace), &build_program, &publish_program, &|| {
-            remove_workspace(workspace)
-        }];
-    let mut durations = Vec::new();
-    for step in steps {
-        let start = Instant::now();
-        step()?;
-        durations.push(start.elapsed().as_secs_f64());
-    }
-    durations.push(durations.iter().sum());
-    print_row(label, durations.iter().map(|seconds| format!("{seconds:.2}")))?;
-    Ok(fs::read(published_path)?)
 }

@@ -1,4 +1,4 @@
-//! `stripefold demo`: a parallel build that survives the loss of a storage node, and a job in a clone.
+//! `stripefold demo`: a parallel build that survives the loss of a storage node, and a job in a workspace.
 
 mod job;
 pub mod project;

@@ -63,12 +63,20 @@ impl Project {
         Ok(())
     }
 
-    /// Changes the result of every unit.
-    pub fn edit_sources(&self, root: &Path) -> Result<()> {
-        for path in (0..self.unit_count).map(|index| root.join(get_unit_path(index, "c"))) {
-            fs::write(&path, fs::read_to_string(&path)?.replace("(x + table", "(x - table"))?;
-        }
-        Ok(())
+    /// A shell script that changes the result of the first `edited_count` units, and builds.
+    pub fn generate_job_script(&self, edited_count: usize, job_count: usize) -> String {
+        let join_paths = |count, extension| {
+            let paths =
+                (0..count).map(|index| get_unit_path(index, extension).display().to_string());
+            Vec::from_iter(paths).join(" ")
+        };
+        format!(
+            "sed -i 's/(x + table/(x - table/' {}; printf '%s\\n' {} | \
+             xargs -P {job_count} -I @ cc -O2 -Iinclude -c @c -o @o; cc -o {PROGRAM_NAME} {}",
+            join_paths(edited_count, "c"),
+            join_paths(edited_count, ""),
+            join_paths(self.unit_count, "o"),
+        )
     }
 
     /// Each unit hashes its table and calls the next one, so the output depends on all of them.

@@ -73,6 +73,8 @@ fn farm_jobs_stay_within_their_budgets_of_requests_and_log_entries() {
     }
     eprintln!("{output}");
     run_farm(&format!("run --mount {mounts} --round 1 --temporary-names suffix,sibling"));
+    run_farm("run --mount mnt0,mnt1 --round 2 --workspace-run");
+    run_farm("run --mount mnt0,mnt1 --round 3 --workspace-run --local-writes .");
     run_farm("clean --mount mnt0");
     assert!(!cluster.get_mountpoint(1).join("farm-1").exists());
 }

@@ -32,4 +32,5 @@ mod tree_clone;
 mod tree_import;
 mod tree_removal;
 mod usage;
+mod workspaces;
 mod write_back;

@@ -1,0 +1,104 @@
+//! Temporary trees. The mount renews each one while its creator's channel is open, and then removes it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use stripefold_client::TemporaryTreeHandle;
+use stripefold_coherence::KernelId;
+use stripefold_protocol::metadata::{NewInode, TemporaryTree, TreeContent};
+use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
+
+use super::clone::prepare_clone;
+use super::{CommandContext, DirectoryToken, MountCommand};
+use crate::adapter::Adapter;
+
+const CHANNEL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Each tree and its parent, by the token of the channel that keeps it.
+pub type TemporaryTrees = Mutex<FxHashMap<DirectoryToken, (KernelId, TemporaryTreeHandle)>>;
+
+#[derive(Serialize, Deserialize)]
+pub struct CreateTemporaryTree {
+    pub name: Name,
+    /// The directory to clone. Without it the tree is an empty directory with mode 700.
+    pub source: Option<DirectoryToken>,
+}
+
+impl MountCommand for CreateTemporaryTree {
+    type Reply = ();
+    const NAME: &'static str = "create-temporary-tree";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let (directory, creator) = (context.directory, context.credentials.clone());
+        let (content, _writer) = match self.source {
+            Some(source) => {
+                let (tree, options, writer) = prepare_clone(context, source).await?;
+                (TreeContent::Image(tree.into(), options), writer)
+            }
+            None => {
+                context.check_access(directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
+                let inode = NewInode::new(FileKind::Directory, 0o700, creator.uid, creator.gid);
+                (TreeContent::EmptyDirectory(inode), None)
+            }
+        };
+        let tree = TemporaryTree { directory, name: self.name, creator };
+        let handle = context.client.create_temporary_tree(tree, content).await?;
+        context.adapter.keep_temporary_tree((context.token, context.kernel_id), handle);
+        Ok(())
+    }
+}
+
+/// Removes the tree of another channel at once. It runs on the tree's parent.
+#[derive(Serialize, Deserialize)]
+pub struct RemoveTemporaryTree(pub DirectoryToken);
+
+impl MountCommand for RemoveTemporaryTree {
+    type Reply = ();
+    const NAME: &'static str = "remove-temporary-tree";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let handle = context.adapter.commands.temporary_trees.lock().remove(&self.0);
+        let (_, handle) = handle.context("the channel has no temporary tree")?;
+        Ok(context.client.remove_temporary_tree(&handle).await?)
+    }
+}
+
+impl Adapter {
+    pub(super) fn keep_temporary_tree(
+        self: &Arc<Self>,
+        (token, directory): (DirectoryToken, KernelId),
+        handle: TemporaryTreeHandle,
+    ) {
+        self.commands.temporary_trees.lock().insert(token, (directory, handle.clone()));
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move {
+            let (Self { client, commands, .. }, root) = (&*adapter, handle.get_root());
+            let runtime = client.get_runtime();
+            let interval = client.get_cluster().get_settings().session_timeout;
+            // A mount that restarts more often than `interval` must still renew the tree.
+            let mut renewal_time = runtime.now() + interval / 8;
+            while commands.find_directory(token).is_some() {
+                if runtime.now() >= renewal_time {
+                    renewal_time = runtime.now() + interval;
+                    if let Err(error) = client.renew_temporary_tree(&handle).await {
+                        tracing::info!(%root, %error, "cannot renew a temporary tree");
+                    }
+                }
+                runtime.sleep(CHANNEL_CHECK_INTERVAL).await;
+            }
+            let is_abandoned = commands.temporary_trees.lock().remove(&token).is_some();
+            if is_abandoned {
+                if let Err(error) = client.remove_temporary_tree(&handle).await {
+                    tracing::warn!(%root, %error, "cannot remove a temporary tree");
+                }
+                adapter.coherence.invalidate_directory(directory);
+            }
+        });
+    }
+}

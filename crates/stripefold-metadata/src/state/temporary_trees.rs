@@ -1,0 +1,89 @@
+//! The records of temporary trees. The log entry that creates a tree's name also adds its record.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{
+    Effects, NewInode, TemporaryTree, TreeContent, check_name_not_reserved,
+};
+use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId};
+
+use super::Applier;
+use super::attachments::NewAttachment;
+use super::workflows::Workflow;
+
+const MAX_TEMPORARY_TREE_COUNT: usize = 65_536;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TreeCreation {
+    tree: TemporaryTree,
+    root: NewRoot,
+    home_shard: ShardId,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum NewRoot {
+    Directory(NewInode),
+    Attachment(Box<NewAttachment>),
+}
+
+impl TreeCreation {
+    /// The workflow that creates the same tree without a record.
+    pub(super) fn to_workflow(&self) -> Workflow {
+        let Self { tree: TemporaryTree { directory, name, .. }, root, home_shard } = self.clone();
+        match root {
+            NewRoot::Directory(inode) => {
+                Workflow::MakeDirectory { directory, name, inode, home_shard }
+            }
+            NewRoot::Attachment(attachment) => {
+                Workflow::AttachImage { name, attachment, home_shard }
+            }
+        }
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn start_temporary_tree(
+        &self,
+        tree: TemporaryTree,
+        content: TreeContent,
+    ) -> Result<Workflow> {
+        check_name_not_reserved(tree.directory, &tree.name)?;
+        // The client has seen the activation, which reaches this leader within a moment.
+        if !self.is_version_3_active {
+            return Err(stripefold_protocol::Error::Conflict);
+        }
+        if self.state.temporary_trees.len() >= MAX_TEMPORARY_TREE_COUNT {
+            return Err(Errno::NoSpace.into());
+        }
+        let root = match content {
+            TreeContent::EmptyDirectory(inode) if inode.kind != FileKind::Directory => {
+                return Err(Errno::InvalidArgument.into());
+            }
+            TreeContent::EmptyDirectory(inode) => {
+                inode.validate()?;
+                NewRoot::Directory(inode)
+            }
+            TreeContent::Image(image, options) => {
+                NewRoot::Attachment(self.prepare_attachment(tree.directory, *image, options)?)
+            }
+        };
+        let home_shard = self.choose_home_shard(tree.directory, &tree.name);
+        Ok(Workflow::CreateTemporaryTree(Box::new(TreeCreation { tree, root, home_shard })))
+    }
+
+    /// Call it when `workflow` has succeeded with `effects`.
+    pub(super) fn update_temporary_trees(&mut self, workflow: Workflow, effects: &Effects) {
+        match workflow {
+            Workflow::CreateTemporaryTree(creation) => {
+                if let Some(root) = effects.entries.iter().find_map(|change| change.entry) {
+                    self.state.temporary_trees.insert(self.store, root.inode, creation.tree);
+                }
+            }
+            Workflow::RemoveTree { root, .. } => self.forget_temporary_tree(root),
+            _ => {}
+        }
+    }
+
+    pub(super) fn forget_temporary_tree(&mut self, root: InodeId) {
+        self.state.temporary_trees.remove(self.store, root);
+    }
+}

@@ -1,0 +1,71 @@
+//! Temporary trees.
+
+use stripefold_client::TemporaryTreeHandle;
+use stripefold_protocol::metadata::{NewInode, RenameMode, TemporaryTree, TreeContent};
+use stripefold_protocol::{Errno, UserCredentials};
+
+use crate::*;
+
+const UID: u32 = 1000;
+
+/// Its mode forbids `rm -r`.
+async fn create_tree(mount: &SimulatedMount, location: &Location) -> TemporaryTreeHandle {
+    let creator = UserCredentials { uid: UID, gid: UID, groups: Some(Vec::new()), capabilities: 0 };
+    let tree = TemporaryTree { directory: location.0, name: location.1.clone(), creator };
+    let content = TreeContent::EmptyDirectory(NewInode::new(FileKind::Directory, 0, UID, UID));
+    let handle = mount.client.create_temporary_tree(tree, content).await.unwrap();
+    mount.write_file(&create_location(handle.get_root(), "file"), b"data").await.unwrap();
+    handle
+}
+
+#[test]
+fn tree_is_removed_only_after_its_renewals_end() {
+    run_scenario(
+        1,
+        |settings| settings.directory_split_entries = 64,
+        async |scenario| {
+            let Scenario { a, b, cluster } = scenario;
+            let timeout = cluster.get_settings().get_temporary_tree_timeout();
+            let jobs = a.make_directory(ROOT, "jobs").await.unwrap();
+            let location = create_location(jobs, "tree");
+            let handle = create_tree(a, &location).await;
+            // The split moves the name away from the record.
+            create_files(b, jobs, "file", 200).await;
+            for _ in 0..3 {
+                scenario.sleep(timeout * 9 / 10).await;
+                let result = a.client.renew_temporary_tree(&handle).await;
+                assert_eq!(result, Ok(()), "[temporary-tree] a renewed tree was removed");
+            }
+            let leader = cluster.find_leader(jobs.get_shard()).unwrap();
+            cluster.get_world().get_network().isolate_machine(&leader.machine);
+            scenario.sleep(timeout * 9 / 10).await;
+            assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
+            scenario.sleep(timeout / 3).await;
+            assert_eq!(b.lookup(&location).await, Ok(None));
+            assert_eq!(a.client.renew_temporary_tree(&handle).await, Err(Errno::NotFound.into()));
+        },
+    );
+}
+
+#[test]
+fn removal_spares_renamed_trees_successors_and_other_users_files() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, cluster } = scenario;
+        let [reused, renamed, shared] =
+            ["reused", "renamed", "shared"].map(|name| create_location(ROOT, name));
+        let handle = create_tree(a, &reused).await;
+        b.rename(&reused, &renamed, RenameMode::NoReplace).await.unwrap();
+        let inode = NewInode::new(FileKind::Directory, 0o700, UID, UID);
+        b.client.make_node(ROOT, &reused.1, inode.clone()).await.unwrap();
+        a.client.remove_temporary_tree(&handle).await.unwrap();
+
+        let root = create_tree(a, &shared).await.get_root();
+        let reply = b.client.make_node(root, &shared.1, NewInode { uid: 0, ..inode }).await;
+        create_files(b, reply.unwrap().attributes.inode.id, "file", 1).await;
+
+        scenario.sleep(cluster.get_settings().get_temporary_tree_timeout() * 5 / 4).await;
+        for location in [reused, renamed, shared] {
+            assert!(b.lookup(&location).await.unwrap().is_some(), "{location:?}");
+        }
+    });
+}

@@ -1,0 +1,54 @@
+//! The default workspace: a clone that this mount owns.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use stripefold_protocol::metadata::OwnershipChange;
+
+use super::Workspace;
+use super::temporary_tree::TemporaryTree;
+use crate::tree::{change_ownership, clone_tree};
+
+pub struct DurableWorkspace {
+    path: PathBuf,
+    root: File,
+    root_inode: u64,
+    /// `None` if the workspace is kept.
+    temporary_tree: Option<TemporaryTree>,
+}
+
+impl DurableWorkspace {
+    pub fn create(snapshot: &Path, path: &Path, is_kept: bool) -> Result<Self> {
+        let temporary_tree = match is_kept {
+            true => clone_tree(snapshot, path).map(|()| None),
+            false => TemporaryTree::create(path, Some(snapshot)).map(Some),
+        }?;
+        // It only saves round trips, and is refused below a tree that another mount owns.
+        drop(change_ownership(path, OwnershipChange::Own));
+        let root = File::open(path)?;
+        Ok(Self { path: path.into(), root_inode: root.metadata()?.ino(), root, temporary_tree })
+    }
+}
+
+impl Workspace for DurableWorkspace {
+    fn mount_at(&self, mountpoint: &Path) -> Result<()> {
+        Ok(rustix::mount::mount_bind(&self.path, mountpoint)?)
+    }
+
+    fn check_not_removed(&self) -> Result<()> {
+        let message = format!("workspace {:?} was removed or is unreachable", self.path);
+        let metadata = self.path.metadata().context(message.clone())?;
+        ensure!(metadata.ino() == self.root_inode, message);
+        Ok(())
+    }
+
+    fn release_resources(self: Box<Self>) -> Result<()> {
+        if let Some(tree) = self.temporary_tree {
+            return tree.remove_now();
+        }
+        drop(change_ownership(&self.path, OwnershipChange::Release));
+        self.root.sync_all().with_context(|| format!("cannot save workspace {:?}", self.path))
+    }
+}

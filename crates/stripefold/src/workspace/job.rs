@@ -1,0 +1,140 @@
+//! Runs the job in a mount namespace of its own, in which the workspace covers the base.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sched::{CloneFlags, unshare};
+use nix::unistd::{Pid, getegid, geteuid};
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
+use rustix::mount::MountPropagationFlags;
+use rustix::thread::CapabilitySet;
+
+use super::processes::{Supervisor, execute_command};
+use super::{Workspace, get_descriptor_path};
+
+const READY_MESSAGE: &str = "ready";
+/// `openat2` fails if any rename on the machine overlaps its lookup of a `..`.
+const MAX_OPEN_ATTEMPTS: usize = 100;
+
+/// The files as the job sees them. It stays valid after the job's end.
+pub struct JobView {
+    _namespace: File,
+    mount_table: File,
+    root: OwnedFd,
+    workspace: OwnedFd,
+    mountpoint: PathBuf,
+    /// Differs from `mountpoint` in a chroot.
+    initial_link: PathBuf,
+}
+
+impl JobView {
+    fn open(job: Pid, mountpoint: &Path) -> Result<Self> {
+        let process = PathBuf::from(format!("/proc/{job}"));
+        let open_directory = |name| {
+            rustix::fs::open(process.join(name), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        };
+        let workspace = open_directory("cwd")?;
+        Ok(Self {
+            _namespace: File::open(process.join("ns/mnt"))?,
+            mount_table: File::open(process.join("mountinfo"))?,
+            root: open_directory("root")?,
+            initial_link: get_descriptor_path(&workspace).read_link()?,
+            workspace,
+            mountpoint: mountpoint.into(),
+        })
+    }
+
+    /// The kernel detaches a mount whose mount point is removed, replaced or fails a lookup. The job's
+    /// absolute paths then lead to the base. This check needs no lookup, so it cannot cause that.
+    pub fn check_mounted(&self) -> Result<()> {
+        ensure!(
+            get_descriptor_path(&self.workspace).read_link()? == self.initial_link,
+            "the workspace is no longer at {:?}, because one of the two was removed, moved or \
+             unreachable",
+            self.mountpoint
+        );
+        Ok(())
+    }
+
+    /// Follows symlinks as the job would.
+    pub fn open_file(&self, relative_path: &Path) -> Result<File> {
+        let path = self.mountpoint.join(relative_path);
+        let flags = OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let mut attempts = (0..MAX_OPEN_ATTEMPTS).map(|_| {
+            rustix::fs::openat2(&self.root, &path, flags, Mode::empty(), ResolveFlags::IN_ROOT)
+        });
+        let result = attempts.find(|result| !matches!(result, Err(Errno::AGAIN)));
+        Ok(result.unwrap_or(Err(Errno::AGAIN))?.into())
+    }
+}
+
+/// Otherwise the job needs a user namespace.
+pub fn can_mount() -> Result<bool> {
+    Ok(rustix::thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN))
+}
+
+fn enter_namespaces() -> Result<()> {
+    if !can_mount()? {
+        // The job keeps its ids, and `exec` ends the capabilities that this grants.
+        let (uid, gid) = (geteuid(), getegid());
+        unshare(CloneFlags::CLONE_NEWUSER)?;
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{uid} {uid} 1"))?;
+        fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))?;
+    }
+    unshare(CloneFlags::CLONE_NEWNS)?;
+    let flags = MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC;
+    Ok(rustix::mount::mount_change("/", flags)?)
+}
+
+fn enter_workspace(workspace: &dyn Workspace, mountpoint: &Path) -> Result<()> {
+    enter_namespaces().context(
+        "cannot create a mount namespace, which needs CAP_SYS_ADMIN or unprivileged user namespaces",
+    )?;
+    let result = workspace.mount_at(mountpoint);
+    result.with_context(|| format!("cannot mount the workspace at {mountpoint:?}"))?;
+    std::env::set_current_dir(mountpoint).with_context(|| format!("cannot enter {mountpoint:?}"))
+}
+
+/// Returns the exit status of `command` once all of the job's processes have ended.
+pub fn run_job(
+    supervisor: &Supervisor,
+    workspace: &dyn Workspace,
+    mountpoint: &Path,
+    command: &[OsString],
+) -> Result<(i32, JobView)> {
+    // The job reports the result of its mount, and waits until the supervisor has opened the view.
+    let (mut socket, job_socket) = UnixStream::pair()?;
+    let job = supervisor.start_child(|| {
+        let mut socket = job_socket;
+        let result = enter_workspace(workspace, mountpoint);
+        let message = result.map_or_else(|error| format!("{error:#}"), |()| READY_MESSAGE.into());
+        socket.write_all(message.as_bytes())?;
+        socket.shutdown(Shutdown::Write)?;
+        socket.read_exact(&mut [0])?;
+        Ok(execute_command(Command::new(&command[0]).args(&command[1..]).env("PWD", mountpoint)))
+    })?;
+    let mut start_command = || {
+        let message = std::io::read_to_string(&socket)?;
+        ensure!(!message.is_empty(), "a signal has ended the job before its start");
+        ensure!(message == READY_MESSAGE, message);
+        let view = JobView::open(job, mountpoint).context("cannot find the job in /proc")?;
+        socket.write_all(&[0])?;
+        Ok(view)
+    };
+    let view = start_command();
+    let events = view.as_ref().ok().map(|view| view.mount_table.as_fd());
+    let status = supervisor.wait_for_child(job, events, || match &view {
+        Ok(view) => view.check_mounted(),
+        Err(error) => bail!("{error:#}"),
+    })?;
+    Ok((status, view?))
+}

@@ -1,0 +1,156 @@
+//! `stripefold workspace run`.
+//!
+//! The caller's process only forwards signals. Its child, the supervisor, creates and removes the
+//! workspace, and so can do that after a SIGKILL. The job and the publisher are children of that.
+
+mod durable;
+mod job;
+mod local;
+mod overlay;
+mod processes;
+mod publication;
+mod temporary_tree;
+
+use std::ffi::{OsStr, OsString};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use stripefold_protocol::metadata::SNAPSHOT_DIRECTORY_NAME;
+
+use self::durable::DurableWorkspace;
+use self::local::LocalWorkspace;
+use self::processes::Supervisor;
+use self::publication::Publication;
+
+#[derive(clap::Subcommand)]
+pub enum WorkspaceCommand {
+    /// Run a command in a writable copy of a snapshot, publish its outputs and remove the copy
+    Run(RunArguments),
+}
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// The path of a snapshot, or of a directory in one
+    snapshot: PathBuf,
+    /// A path that does not exist, on the same mount or with --local-writes on a local disk
+    workspace: PathBuf,
+    /// Keep what the command writes on the local disk. Only what it publishes is durable
+    // Off by default, because it ends the durability of `close`. Use it for jobs that can be
+    // repeated: they write at local speed (journal/workspace-run.md).
+    #[arg(long)]
+    local_writes: bool,
+    /// The directory at which the command sees the workspace [default: the snapshot's source]
+    #[arg(long, value_name = "PATH")]
+    at: Option<PathBuf>,
+    /// Do not remove the workspace
+    #[arg(long)]
+    keep: bool,
+    /// If the command succeeds, make TARGET a copy of the workspace's file or directory SOURCE
+    #[arg(long = "publish", value_name = "SOURCE=TARGET")]
+    #[arg(value_parser = OsStringValueParser::new().try_map(Publication::parse_argument))]
+    publications: Vec<Publication>,
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+trait Workspace {
+    /// Runs in the job's process, in its new mount namespace.
+    fn mount_at(&self, mountpoint: &Path) -> Result<()>;
+    /// Fails if the workspace has lost its name, and so perhaps some of its files.
+    fn check_not_removed(&self) -> Result<()>;
+    /// Removes the workspace, unless it is kept.
+    fn release_resources(self: Box<Self>) -> Result<()>;
+}
+
+impl WorkspaceCommand {
+    pub fn run(self) -> ! {
+        let Self::Run(arguments) = self;
+        processes::run_supervisor(|supervisor| arguments.run_in_workspace(supervisor))
+    }
+}
+
+impl RunArguments {
+    /// Returns the exit status.
+    fn run_in_workspace(&self, supervisor: &Supervisor) -> Result<i32> {
+        let (snapshot, path) = (resolve_path(&self.snapshot)?, resolve_parent(&self.workspace)?);
+        let mountpoint = self.at.clone().map_or_else(|| find_source_path(&snapshot), Ok)?;
+        let mountpoint = resolve_path(&mountpoint)
+            .context("the job's path must exist; create it, or pass another directory as --at")?;
+        ensure!(
+            mountpoint.is_dir() && mountpoint.parent().is_some(),
+            "the job's path {mountpoint:?} must be a directory other than /"
+        );
+        for publication in &self.publications {
+            publication.check_target(&path)?;
+        }
+        let workspace = (self.create_workspace(supervisor, &snapshot, &path))
+            .with_context(|| format!("cannot create workspace {path:?} from {snapshot:?}"))?;
+        let result = self.run_and_publish(supervisor, &*workspace, &mountpoint);
+        match workspace.release_resources() {
+            Err(error) if self.keep && matches!(result, Ok(0)) => return Err(error),
+            Err(error) => processes::print_message(format_args!("warning: {error:#}")),
+            Ok(()) => {}
+        }
+        result
+    }
+
+    fn create_workspace(
+        &self,
+        supervisor: &Supervisor,
+        snapshot: &Path,
+        path: &Path,
+    ) -> Result<Box<dyn Workspace>> {
+        Ok(match self.local_writes {
+            true => Box::new(LocalWorkspace::create(supervisor, snapshot, path, self.keep)?),
+            false => Box::new(DurableWorkspace::create(snapshot, path, self.keep)?),
+        })
+    }
+
+    fn run_and_publish(
+        &self,
+        supervisor: &Supervisor,
+        workspace: &dyn Workspace,
+        mountpoint: &Path,
+    ) -> Result<i32> {
+        let (status, view) = job::run_job(supervisor, workspace, mountpoint, &self.command)?;
+        let check_workspace = || workspace.check_not_removed().and_then(|()| view.check_mounted());
+        check_workspace()?;
+        if status != 0 || self.publications.is_empty() {
+            return Ok(status);
+        }
+        supervisor.run_child(|| {
+            publication::publish_outputs(&self.publications, &view, &check_workspace).map(|()| 0)
+        })
+    }
+}
+
+fn resolve_path(path: &Path) -> Result<PathBuf> {
+    path.canonicalize().with_context(|| format!("cannot resolve {path:?}"))
+}
+
+/// An absolute path without symlinks, except for the last component, which need not exist.
+fn resolve_parent(path: &Path) -> Result<PathBuf> {
+    let name = path.file_name().with_context(|| format!("{path:?} does not end in a name"))?;
+    Ok(resolve_path(&path.with_file_name("."))?.join(name))
+}
+
+fn get_descriptor_path(descriptor: impl AsFd) -> PathBuf {
+    format!("/proc/self/fd/{}", descriptor.as_fd().as_raw_fd()).into()
+}
+
+/// Maps `ROOT/.snapshots/NAME/PATH` to `ROOT/PATH`.
+fn find_source_path(snapshot: &Path) -> Result<PathBuf> {
+    let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+    let is_snapshot_directory = |path: &&Path| {
+        path.ends_with(OsStr::from_bytes(SNAPSHOT_DIRECTORY_NAME))
+            && get_device(path) == get_device(snapshot)
+    };
+    let directory = (snapshot.ancestors().filter(is_snapshot_directory).last())
+        .with_context(|| format!("{snapshot:?} is not the path of a snapshot"))?;
+    let root = directory.parent().unwrap_or(directory);
+    Ok(root.iter().chain(snapshot.strip_prefix(directory)?.iter().skip(1)).collect())
+}

@@ -1,0 +1,198 @@
+//! The supervisor process, its children, and the signals that they get.
+
+use std::io::Write;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::libc;
+use nix::sys::prctl;
+use nix::sys::signal::Signal::{self, *};
+use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::{ForkResult, Pid, getpgrp, setpgid};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::process::WaitOptions;
+
+/// These three are as in `env` and `timeout`.
+const INTERNAL_FAILURE_STATUS: i32 = 125;
+const NOT_EXECUTABLE_STATUS: i32 = 126;
+const NOT_FOUND_STATUS: i32 = 127;
+const FORWARDED_SIGNALS: [Signal; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+const CHECK_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// It has its own process group, so that it outlives a SIGKILL of the caller's. Its children return
+/// to the caller's group, and so keep the terminal.
+pub struct Supervisor {
+    caller: Pid,
+    caller_group: Pid,
+    caller_mask: SigSet,
+    signals: SignalFd,
+}
+
+/// Unlike `eprintln!`, it does not panic after the caller has closed standard error.
+pub fn print_message(message: std::fmt::Arguments) {
+    drop(writeln!(std::io::stderr(), "{message}"));
+}
+
+fn exit_with_status(result: Result<i32>) -> ! {
+    std::process::exit(result.unwrap_or_else(|error| {
+        print_message(format_args!("error: {error:#}"));
+        INTERNAL_FAILURE_STATUS
+    }))
+}
+
+fn fork_process(action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
+    // SAFETY: only the caller's process and the supervisor fork, and neither starts a thread.
+    match unsafe { nix::unistd::fork() }.context("cannot create a process")? {
+        ForkResult::Parent { child } => Ok(child),
+        ForkResult::Child => exit_with_status(action()),
+    }
+}
+
+/// Returns only after a failure, with the exit status for it.
+pub fn execute_command(command: &mut Command) -> i32 {
+    let error = command.exec();
+    print_message(format_args!("error: cannot run {:?}: {error}", command.get_program()));
+    match error.kind() {
+        std::io::ErrorKind::NotFound => NOT_FOUND_STATUS,
+        _ => NOT_EXECUTABLE_STATUS,
+    }
+}
+
+/// Returns the status of `child`, as a shell reports it, if that has ended.
+fn reap_children(child: Pid) -> Result<Option<i32>> {
+    while let Some((process, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
+        if process.as_raw_pid() == child.as_raw() {
+            return Ok(status.exit_status().or(status.terminating_signal().map(|id| 128 + id)));
+        }
+    }
+    Ok(None)
+}
+
+/// Runs `action` in the supervisor, and exits with the status that it returns.
+pub fn run_supervisor(action: impl FnOnce(&Supervisor) -> Result<i32>) -> ! {
+    exit_with_status(forward_signals(action))
+}
+
+fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i32> {
+    // SAFETY: it installs no handler. An inherited `SIG_IGN` would discard the exit statuses.
+    unsafe { nix::sys::signal::signal(SIGCHLD, SigHandler::SigDfl) }?;
+    let mask = SigSet::from_iter(FORWARDED_SIGNALS) | SIGCHLD;
+    let caller_mask = (mask | SIGTTOU).thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    let (caller, caller_group) = (Pid::this(), getpgrp());
+    let supervisor = fork_process(|| {
+        // A group in an outer PID namespace has no id by which a child could return to it.
+        if caller_group.as_raw() != 0 {
+            setpgid(Pid::this(), Pid::this())?;
+        }
+        prctl::set_child_subreaper(true)?;
+        prctl::set_pdeathsig(SIGCHLD)?;
+        let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+        action(&Supervisor { caller, caller_group, caller_mask, signals })
+    })?;
+    let signals = SignalFd::new(&mask)?;
+    loop {
+        if let Some(status) = reap_children(supervisor)? {
+            return Ok(status);
+        }
+        let Some(info) = signals.read_signal()? else { continue };
+        match (Signal::try_from(info.ssi_signo as i32)?, info.ssi_code) {
+            (SIGCHLD, _) => {}
+            // The terminal has sent it to the whole group, which `SI_QUEUE` tells the supervisor.
+            (signal @ (SIGINT | SIGQUIT), libc::SI_KERNEL) => {
+                let value = libc::sigval { sival_ptr: std::ptr::null_mut() };
+                // SAFETY: the pointer is never dereferenced.
+                Errno::result(unsafe {
+                    libc::sigqueue(supervisor.as_raw(), signal as i32, value)
+                })?;
+            }
+            (signal, _) => kill(supervisor, signal)?,
+        }
+    }
+}
+
+impl Supervisor {
+    /// The child also gets the signals that have arrived while the supervisor had none.
+    pub fn start_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
+        let child = fork_process(|| {
+            if self.caller_group.as_raw() != 0 {
+                setpgid(Pid::this(), self.caller_group).context("the caller has exited")?;
+            }
+            prctl::set_pdeathsig(SIGKILL)?;
+            self.caller_mask.thread_set_mask()?;
+            action()
+        })?;
+        self.forward_pending_signals(child, true).map(|()| child)
+    }
+
+    pub fn run_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<i32> {
+        self.wait_for_child(self.start_child(action)?, None, || Ok(()))
+    }
+
+    /// Calls `check_child` regularly and after each `POLLPRI` of `events`. Kills all descendants when
+    /// that fails or `child` has ended.
+    pub fn wait_for_child(
+        &self,
+        child: Pid,
+        events: Option<BorrowedFd>,
+        check_child: impl Fn() -> Result<()>,
+    ) -> Result<i32> {
+        let mut descriptors = vec![PollFd::from_borrowed_fd(self.signals.as_fd(), PollFlags::IN)];
+        descriptors.extend(events.map(|events| PollFd::from_borrowed_fd(events, PollFlags::PRI)));
+        let mut wait_for_status = || loop {
+            self.forward_pending_signals(child, false)?;
+            if let Some(status) = reap_children(child)? {
+                return Ok(status);
+            }
+            check_child()?;
+            rustix::io::retry_on_intr(|| {
+                rustix::event::poll(&mut descriptors, Some(&CHECK_INTERVAL))
+            })?;
+        };
+        let result = wait_for_status();
+        kill_descendants().context("cannot end the job's remaining processes").and(result)
+    }
+
+    /// `kill` fails if the child has become another user's, and then there is nothing to do but wait.
+    fn forward_pending_signals(&self, child: Pid, is_child_new: bool) -> Result<()> {
+        while let Some(info) = self.signals.read_signal()? {
+            let signal = Signal::try_from(info.ssi_signo as i32)?;
+            if signal != SIGCHLD && (is_child_new || info.ssi_code != libc::SI_QUEUE) {
+                kill(child, signal).ok();
+            }
+        }
+        if Pid::parent() != self.caller {
+            kill(child, SIGKILL).ok();
+        }
+        Ok(())
+    }
+}
+
+/// The supervisor adopts each orphan, so all descendants become its children in turn.
+fn kill_descendants() -> Result<()> {
+    loop {
+        match rustix::process::wait(WaitOptions::NOHANG) {
+            Err(rustix::io::Errno::CHILD) => return Ok(()),
+            Ok(Some(_)) => continue,
+            result => result?,
+        };
+        let children = list_children()?;
+        anyhow::ensure!(!children.is_empty(), "/proc does not show them");
+        children.iter().try_for_each(|child| kill(*child, SIGKILL))?;
+        children.iter().try_for_each(|_| rustix::process::wait(WaitOptions::empty()).map(drop))?;
+    }
+}
+
+fn list_children() -> Result<Vec<Pid>> {
+    let own_id = std::process::id().to_string();
+    let find_child = |entry: std::fs::DirEntry| {
+        let process = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
+        let status = std::fs::read(entry.path().join("stat")).ok()?;
+        let status = String::from_utf8_lossy(&status);
+        (status.rsplit_once(") ")?.1.split(' ').nth(1)? == own_id).then_some(process)
+    };
+    Ok(std::fs::read_dir("/proc")?.flatten().filter_map(find_child).collect())
+}

@@ -1,0 +1,185 @@
+//! `--publish`. Each output is copied without a visible name, and then named by one atomic call.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{File, FileTimes};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, XattrFlags};
+use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit};
+use stripefold_fuse::commands::CommandChannel;
+
+use super::job::JobView;
+use super::processes::print_message;
+use super::temporary_tree::TemporaryTree;
+use super::{get_descriptor_path, resolve_parent};
+use crate::import::import_tree;
+use crate::tree::clone_tree;
+
+const MAX_THREAD_COUNT: usize = 16;
+/// Linux's limit for a value, and for the list of names.
+const XATTR_BUFFER_LENGTH: usize = 64 << 10;
+/// The name of an output in its staging directory.
+const STAGED_NAME: &str = "output";
+
+#[derive(Clone)]
+pub struct Publication {
+    source: PathBuf,
+    target: PathBuf,
+}
+
+enum StagedOutput {
+    UnnamedFile(File),
+    Directory(TemporaryTree),
+}
+
+/// Names the targets in order, after all outputs are copied and `check_workspace` has succeeded.
+pub fn publish_outputs(
+    publications: &[Publication],
+    view: &JobView,
+    check_workspace: &dyn Fn() -> Result<()>,
+) -> Result<()> {
+    // Each staged output holds a descriptor.
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let stage_outputs = |publications: &[Publication]| {
+        Vec::from_iter(publications.iter().map(|item| item.add_context(item.stage_output(view))))
+    };
+    let outputs: Result<Vec<_>> = std::thread::scope(|scope| {
+        let chunks = publications.chunks(publications.len().div_ceil(MAX_THREAD_COUNT));
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || stage_outputs(chunk))));
+        threads.into_iter().flat_map(|thread| thread.join().expect("no thread panics")).collect()
+    });
+    check_workspace()?;
+    let mut outputs = publications.iter().zip(outputs?);
+    outputs.try_for_each(|(item, output)| item.add_context(item.name_output(output)))
+}
+
+impl Publication {
+    pub fn parse_argument(argument: OsString) -> Result<Self> {
+        let mut parts = argument.as_bytes().splitn(2, |byte| *byte == b'=').map(OsStr::from_bytes);
+        let mut take_path = || parts.next().filter(|part| !part.is_empty()).map(PathBuf::from);
+        let (source, target) = take_path().zip(take_path()).context("expected SOURCE=TARGET")?;
+        ensure!(
+            source
+                .components()
+                .all(|part| matches!(part, Component::Normal(_) | Component::CurDir)),
+            "SOURCE must be relative to the workspace, and must not contain `..`"
+        );
+        ensure!(
+            target.file_name().is_some() && !target.as_os_str().as_bytes().ends_with(b"/."),
+            "TARGET must end in a name"
+        );
+        Ok(Self { source, target: target.components().collect() })
+    }
+
+    fn add_context<T>(&self, result: Result<T>) -> Result<T> {
+        result.with_context(|| format!("cannot publish {:?} as {:?}", self.source, self.target))
+    }
+
+    /// Finds mistakes before the job runs.
+    pub fn check_target(&self, workspace: &Path) -> Result<()> {
+        self.add_context(CommandChannel::open_parent(&self.target).and_then(|_| {
+            let target = resolve_parent(&self.target)?;
+            ensure!(!workspace.starts_with(target), "that would replace workspace {workspace:?}");
+            Ok(())
+        }))
+    }
+
+    /// Beside the target, so that it has the same quota and group.
+    fn create_staging_directory(&self) -> Result<TemporaryTree> {
+        let name = format!(".stripefold-publish-{:016x}", rand::random::<u64>());
+        TemporaryTree::create(&self.target.with_file_name(name), None)
+    }
+
+    /// A copy has new inodes. Those of the workspace would retain its whole snapshot.
+    fn stage_output(&self, view: &JobView) -> Result<StagedOutput> {
+        let mut source = view.open_file(&self.source)?;
+        let metadata = source.metadata()?;
+        if metadata.is_dir() {
+            let staging = self.create_staging_directory()?;
+            let (source, copy) = (get_descriptor_path(&source), staging.path.join(STAGED_NAME));
+            match metadata.dev() == staging.path.metadata()?.dev() {
+                true => clone_tree(&source, &copy),
+                false => import_tree(&source, &copy),
+            }?;
+            return Ok(StagedOutput::Directory(staging));
+        }
+        ensure!(metadata.is_file(), "it is neither a regular file nor a directory");
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let copy =
+            rustix::fs::open(self.target.with_file_name("."), flags, Mode::RUSR | Mode::WUSR);
+        let mut copy = File::from(copy?);
+        // A program that is still open for writing could not be executed.
+        let reader = File::open(get_descriptor_path(&copy))?;
+        std::io::copy(&mut source, &mut copy)?;
+        copy_attributes(&source, &copy)?;
+        copy.sync_all()?;
+        Ok(StagedOutput::UnnamedFile(reader))
+    }
+
+    fn name_output(&self, output: StagedOutput) -> Result<()> {
+        let rename_output = |staging: &TemporaryTree, flags| {
+            rustix::fs::renameat_with(CWD, staging.path.join(STAGED_NAME), CWD, &self.target, flags)
+        };
+        let staging = match output {
+            StagedOutput::UnnamedFile(file) => {
+                let (path, flags) = (get_descriptor_path(&file), AtFlags::SYMLINK_FOLLOW);
+                let link_file = |target: &Path| rustix::fs::linkat(CWD, &path, CWD, target, flags);
+                match link_file(&self.target) {
+                    Err(Errno::EXIST) => {}
+                    result => return Ok(result?),
+                }
+                let staging = self.create_staging_directory()?;
+                link_file(&staging.path.join(STAGED_NAME))?;
+                rename_output(&staging, RenameFlags::empty())?;
+                // In an owned tree, the rename of a file is written back.
+                File::open(self.target.with_file_name("."))?.sync_all()?;
+                staging
+            }
+            StagedOutput::Directory(staging) => {
+                match rename_output(&staging, RenameFlags::NOREPLACE) {
+                    Err(Errno::EXIST) if self.target.symlink_metadata()?.is_dir() => {
+                        rename_output(&staging, RenameFlags::EXCHANGE)
+                    }
+                    Err(Errno::EXIST) => Err(Errno::NOTDIR),
+                    result => result,
+                }?;
+                staging
+            }
+        };
+        if let Err(error) = staging.remove_now() {
+            print_message(format_args!("warning: {error:#}"));
+        }
+        Ok(())
+    }
+}
+
+/// Keeps what `cp -a` keeps: all that this user is permitted to set.
+pub fn copy_attributes(source: &File, target: &File) -> Result<()> {
+    let (metadata, initial) = (source.metadata()?, target.metadata()?);
+    let (uid, gid, mut mode) = (metadata.uid(), metadata.gid(), Mode::from(metadata.mode()));
+    let has_same_owners = (uid, gid) == (initial.uid(), initial.gid())
+        || rustix::process::geteuid().is_root() && fchown(target, Some(uid), Some(gid)).is_ok();
+    if !has_same_owners && metadata.is_file() {
+        mode -= Mode::SUID | Mode::SGID;
+    }
+    let [mut names, mut value] = [(); 2].map(|()| vec![0; XATTR_BUFFER_LENGTH]);
+    let length = match rustix::fs::flistxattr(source, &mut names[..]) {
+        Err(Errno::NOTSUP) => 0,
+        length => length?,
+    };
+    for name in names[..length].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
+        let length = rustix::fs::fgetxattr(source, name, &mut value[..])?;
+        match rustix::fs::fsetxattr(target, name, &value[..length], XattrFlags::empty()) {
+            Err(Errno::PERM | Errno::ACCESS | Errno::NOTSUP) if name.starts_with(b"security.") => {}
+            result => result.with_context(|| format!("cannot set {}", name.escape_ascii()))?,
+        }
+    }
+    rustix::fs::fchmod(target, mode)?;
+    let times = FileTimes::new().set_accessed(metadata.accessed()?);
+    Ok(target.set_times(times.set_modified(metadata.modified()?))?)
+}

@@ -1,0 +1,59 @@
+//! `workspace run`. The checks are shell scripts in `fixtures/workspaces`.
+
+use std::path::Path;
+
+use super::support::{require_root, run_cli_script};
+use crate::harness::{TestCluster, create_directory, wait_until};
+
+/// Runs the script `name` in a new directory on mount 0, after the command prefix `launcher`.
+fn run_fixture(cluster: &TestCluster, name: &str, launcher: &str) {
+    let fixtures =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix/fixtures/workspaces");
+    let local_directory = create_directory();
+    let (local, state) = (local_directory.path(), cluster.get_state_directory());
+    let script = format!(
+        r#"export LOCAL={local:?} STATE={state:?}; chmod 777 "$LOCAL"; chmod 755 "$STATE"
+        {launcher} bash -c "$(cd {fixtures:?}; cat common.sh {name}.sh)" >&2"#
+    );
+    run_cli_script(&cluster.get_mountpoint(0), &script);
+}
+
+#[test]
+fn command_keeps_its_contract_for_root_and_another_user_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let launcher = "setpriv --reuid 1000 --regid 1000 --clear-groups";
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_fixture(&cluster, "contract", ""));
+        run_fixture(&cluster, "contract", launcher);
+    });
+    run_fixture(&cluster, "other_owner", "");
+}
+
+#[test]
+fn build_tools_see_only_the_change_of_their_job() {
+    run_fixture(&TestCluster::start(), "tools", "");
+}
+
+#[test]
+fn faults_leave_whole_targets_and_no_workspace() {
+    let builder = TestCluster::configure().with_setting("lease_term=1s");
+    run_fixture(&builder.with_setting("session_timeout=2s").with_mounts(3).start(), "faults", "");
+}
+
+#[test]
+fn published_outputs_do_not_retain_their_snapshot() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    let script = "mkdir -p base/directory
+        head -c 40M /dev/urandom >base/objects
+        head -c 1M /dev/urandom | tee base/program >base/directory/program
+        snapshot=$(stripefold snapshot create base built)
+        stripefold workspace run $snapshot job --publish program=program \
+            --publish directory=directory -- true
+        stripefold tree remove base
+        stripefold snapshot delete $snapshot";
+    run_cli_script(&cluster.get_mountpoint(0), script);
+    let get_stored_bytes = || cluster.get_status().stored_bytes;
+    wait_until("only the outputs are stored", || (2 << 20..10 << 20).contains(&get_stored_bytes()));
+    run_cli_script(&cluster.get_mountpoint(1), "cmp program directory/program");
+}

@@ -77,6 +77,9 @@ now allow no failure.
 - The timeout of an unconfirmed reply was bounded by the mount's longest one. A hidden caller then still waited for a whole term.
 - The record of a name was thought to stay true after an own change of it. The shard then contradicted names that the kernel no longer
   had, which still stalled 1 of 6 runs of hidden callers for 4.5 s, and a rename for 3.7 s.
+- An unconfirmed reply had the same fault: the submitter of an `io_uring` create sleeps with one. After that fix the longest call of 8 runs
+  took 200 ms. Without `CAP_SYS_PTRACE`, 64 parallel creates in a split directory once took 5.5 s on a loaded machine, which is unexplained.
+- Letting an unlink or a rename wait 50 ms for an idle mount, in order to move a dentry, stalled 1 of 6 simulated runs.
 - The age of a waiting GETATTR included pauses of the mount, so a call could be overdue, and get a second `ESTALE`, right after one.
 - The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of

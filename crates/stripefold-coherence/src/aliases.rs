@@ -237,7 +237,9 @@ impl Coherence {
                 self.wait_for_idle_mount().await && self.are_threads_idle()
             }
             // A change needs its one repetition for the gate, too.
-            Some(_) => self.wait_for_idle_mount().await,
+            // Waiting for an idle mount would hold its locks while hazards arise.
+            Some(_) => (self.0.state.lock().last_change_time)
+                .is_none_or(|time| runtime.now() - time >= IDLE_DURATION.get_value()),
             None => self.wait_for_silence(request).await && !is_locked(),
         };
         let mut state = self.0.state.lock();

@@ -232,6 +232,8 @@ impl Coherence {
         let system_call = self.0.threads.read_system_call(thread);
         let is_safe = match system_call {
             Some(SystemCall::Other) => true,
+            // It can hold the rename mutex itself, and nothing shows whether the move has failed.
+            Some(SystemCall::Rename) => false,
             // These are not repeated, so no thread may be about to take a lock.
             Some(SystemCall::Create | SystemCall::Bind) => {
                 self.wait_for_idle_mount().await && self.are_threads_idle()

@@ -319,8 +319,7 @@ impl<'a, 'b> Materializer<'a, 'b> {
 
     /// See [`Applier::materialize_unlinked`].
     fn is_next_file_unlinked(&self) -> Result<bool> {
-        let (reader, id) = (self.applier.get_reader(), InodeId(self.unused_ids.start));
-        Ok(!reader.state.fences.is_empty() && reader.find_inode(id)?.is_some())
+        Ok(self.applier.get_reader().find_inode(InodeId(self.unused_ids.start))?.is_some())
     }
 
     /// The first name creates the inode with all its links.

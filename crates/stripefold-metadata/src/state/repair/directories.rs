@@ -10,7 +10,7 @@ use super::Repair;
 use super::names::Namespace;
 use crate::state::attached_trees::build_change_key;
 use crate::state::attachments::Attachment;
-use crate::state::directories::{EntryRecord, Partition, PartitionStatus};
+use crate::state::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
 use crate::state::inodes::InodeRecord;
 use crate::state::keys::{Prefix, build_entry_key, build_partition_key, parse_key};
 use crate::state::materialization::{PendingLinks, build_source_key};
@@ -25,7 +25,8 @@ impl Repair {
         let mut namespace = self.read_namespace()?;
         self.resolve_lazy_directories(&mut namespace)?;
         self.attach_orphans(&mut namespace)?;
-        let counts = self.write_entries(&namespace)?;
+        let lazy_counts = self.count_lazy_entries()?;
+        let counts = self.write_entries(&namespace, lazy_counts)?;
         self.write_inodes(&mut namespace, &counts)?;
         for row in self.list_records::<Snapshot>(Prefix::Snapshots) {
             let (shard, key, snapshot) = row?;
@@ -112,12 +113,40 @@ impl Repair {
         Ok(())
     }
 
-    /// Puts each entry, unlocked, into the shard that its directory's inode selects.
-    fn write_entries(&mut self, namespace: &Namespace) -> Result<EntryCounts> {
+    /// The entries that are only in images. Call it while the stored entries are unchanged.
+    fn count_lazy_entries(&mut self) -> Result<EntryCounts> {
+        let mut counts = EntryCounts::new();
+        for row in self.list_records::<ImageSource>(Prefix::ImageSources) {
+            let (shard, key, _) = row?;
+            let directory = InodeId(parse_key::<1>(&key)?.0[0]);
+            let partition = self.get_shard(shard)?.find_record(&build_partition_key(directory))?;
+            if let Some(Partition { is_lazy: true, entry_count, subdirectory_count, .. }) =
+                partition
+            {
+                counts.insert((directory, shard), (entry_count, subdirectory_count));
+            }
+        }
+        for row in self.list_records::<EntryRecord>(Prefix::Entry) {
+            let (shard, key, EntryRecord { entry, .. }) = row?;
+            let directory = InodeId(parse_key::<1>(&key)?.0[0]);
+            if let Some((entry_count, subdirectory_count)) = counts.get_mut(&(directory, shard)) {
+                *entry_count = entry_count.saturating_sub(entry.is_some().into());
+                *subdirectory_count = subdirectory_count.saturating_sub(is_directory(entry).into());
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Puts each entry, unlocked, into the shard that its directory's inode selects, and counts it.
+    fn write_entries(
+        &mut self,
+        namespace: &Namespace,
+        mut counts: EntryCounts,
+    ) -> Result<EntryCounts> {
         let mut stale_keys = Vec::from_iter(
             self.shards.iter().map(|copy| BTreeSet::from_iter(copy.list_keys(Prefix::Entry))),
         );
-        let (mut counts, mut partitions) = (EntryCounts::new(), (InodeId::default(), Vec::new()));
+        let mut partitions = (InodeId::default(), Vec::new());
         for ((directory, name), entry) in &namespace.entries {
             if partitions.0 != *directory {
                 partitions = (
@@ -208,12 +237,10 @@ impl Repair {
             let copy = self.get_shard(shard)?;
             match copy.find_record::<ImageSource>(&build_source_key(inode.id))? {
                 Some(source) if partition.is_lazy => *account = Account::new(source.lazy_usage),
-                _ => {
-                    partition.is_lazy = false;
-                    (partition.entry_count, partition.subdirectory_count) =
-                        counts.get(&(inode.id, shard)).copied().unwrap_or_default();
-                }
+                _ => partition.is_lazy = false,
             }
+            (partition.entry_count, partition.subdirectory_count) =
+                counts.get(&(inode.id, shard)).copied().unwrap_or_default();
             inode.link_count += partition.subdirectory_count;
             summaries.extend(is_split.then(|| PartitionSummary::new(shard, &partition)));
             copy.put_record(build_partition_key(inode.id), &partition);

@@ -1,12 +1,13 @@
 //! What a capture has read: the names in memory, and the inodes in a log.
 
 use std::collections::BTreeMap;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_protocol::image::{
     ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
+    is_image_id,
 };
 use stripefold_protocol::metadata::{
     CaptureRecord, CaptureRoot, CapturedInode, LazyTree, MAX_CAPTURE_INODE_COUNT,
@@ -41,7 +42,7 @@ struct InodeLocation {
     is_directory: bool,
 }
 
-/// Can also contain inodes that have left the tree. The key of a materialized inode is its id.
+/// Can also contain inodes that have left the tree. The key of an inode is its id.
 pub(crate) struct CapturedTree<'a, C: CaptureContext> {
     pub context: &'a C,
     /// Holds the stripes of the tree.
@@ -54,7 +55,7 @@ pub(crate) struct CapturedTree<'a, C: CaptureContext> {
     partitions: FxHashMap<(InodeId, ShardId), CapturedPartition>,
     split_directories: FxHashMap<InodeId, Inode>,
     lazy_trees: FxHashMap<InodeId, Box<LazyTree>>,
-    /// For the descendants of lazy directories.
+    /// For the descendants of lazy directories that have no reserved ids.
     next_lazy_key: u64,
     /// An estimate for the names and the lazy directories.
     memory_bytes: usize,
@@ -226,6 +227,15 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         self.context.get_cluster().get_runtime().run_blocking(insert_entries).await
     }
 
+    /// The first of `count` keys for the descendants of the lazy directory `root`, in post-order.
+    fn choose_lazy_keys(&mut self, root: InodeId, count: u64) -> u64 {
+        if is_image_id(root) {
+            return root.0.wrapping_sub(count);
+        }
+        let end = self.next_lazy_key.wrapping_add(count);
+        replace(&mut self.next_lazy_key, end)
+    }
+
     /// An image stays pinned for `garbage_retention` after the removal of its lazy directory.
     async fn copy_lazy_tree(
         &mut self,
@@ -233,9 +243,10 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         tree: &LazyTree,
         names: &mut ImageNames,
     ) -> Result<()> {
+        let first_key = self.choose_lazy_keys(root, tree.directory.inode_count);
         let (mut stack, mut link_keys) =
-            (vec![(root.0, tree.directory.range.clone())], FxHashMap::default());
-        while let Some((parent_key, mut range)) = stack.pop() {
+            (vec![(root.0, first_key, tree.directory.range.clone())], FxHashMap::default());
+        while let Some((parent_key, mut next_key, mut range)) = stack.pop() {
             // The inode of the latest entry, unless an earlier hard link has added it.
             let mut new_key = None;
             while !range.is_empty() {
@@ -251,19 +262,22 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
                             continue;
                         }
                     };
-                    let mut key = self.next_lazy_key;
-                    match target {
-                        ImageTarget::File => {}
+                    let key = match target {
+                        ImageTarget::File => next_key,
                         ImageTarget::HardLink { id, .. } => {
-                            key = *link_keys.entry(id).or_insert(key)
+                            *link_keys.entry(id).or_insert(next_key)
                         }
-                        ImageTarget::Directory(directory) => stack.push((key, directory.range)),
-                    }
+                        ImageTarget::Directory(directory) => {
+                            let key = next_key.wrapping_add(directory.inode_count);
+                            stack.push((key, replace(&mut next_key, key), directory.range));
+                            key
+                        }
+                    };
                     self.memory_bytes += estimate_name_size(&name);
                     names.insert_entry(parent_key, name, key)?;
-                    new_key = Some(key).filter(|key| *key == self.next_lazy_key);
+                    new_key = Some(key).filter(|key| *key == next_key);
+                    next_key = next_key.wrapping_add(1);
                     if new_key.is_some() {
-                        self.next_lazy_key += 1;
                         tree.options.restrict_inode(&mut inode);
                         self.insert_inode(key, &inode);
                     }

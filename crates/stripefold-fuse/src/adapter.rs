@@ -31,6 +31,7 @@ use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 use crate::slow_operations::OperationMonitor;
+use crate::snapshot_server::SnapshotServer;
 
 /// The call can have used its one repetition, so the last failure reaches the caller.
 const MAX_CREATE_ATTEMPTS: usize = 32;
@@ -39,6 +40,7 @@ pub struct Adapter {
     pub client: Client,
     pub coherence: Coherence,
     pub commands: CommandServer,
+    pub snapshots: SnapshotServer,
     pub processes: Arc<ProcessTable>,
     pub invalidator: Invalidator,
     pub pending_requests: PendingRequests,
@@ -85,6 +87,7 @@ impl Adapter {
         let adapter = Arc::new(Self {
             coherence: Coherence::start(client.clone(), kernel, threads.clone()),
             commands: CommandServer::new(),
+            snapshots: SnapshotServer::new(client.clone(), invalidator.clone(), options),
             processes: threads,
             client,
             invalidator,

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use fuser::{
     FallocateFlags, FileAttr, FileType, INodeNo, LockType, Mode, Owner, RenameFlags, SetAttr,
     TimeOrNow, XattrFlags,
@@ -15,11 +16,17 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{Errno, FileKind, Inode, Name, Result, Timestamp};
 
 /// `st_blksize`, from which stdio and coreutils size their buffers. Each write is one request.
-const PREFERRED_IO_BYTES: u32 = 128 << 10;
-const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
+pub const PREFERRED_IO_BYTES: u32 = 128 << 10;
+pub const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
 pub fn parse_name(name: &OsStr) -> Result<Name> {
     Name::new(name.as_bytes())
+}
+
+/// The reply to LISTXATTR.
+pub fn encode_xattr_names(names: impl IntoIterator<Item = Bytes>, is_root: bool) -> Bytes {
+    let visible = names.into_iter().filter(|name| is_root || !name.starts_with(b"trusted."));
+    visible.flat_map(|name| name.into_iter().chain([0])).collect()
 }
 
 pub fn to_file_type(kind: FileKind) -> FileType {

@@ -603,9 +603,7 @@ impl Filesystem for RequestHandler {
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_length: u32, reply: ReplyXattr) {
         let (id, is_root) = (self.get_inode_id(inode), request.uid() == Some(0));
         respond!(self.begin(Opcode::Listxattr, request, inode), reply, |adapter| {
-            let names = adapter.client.list_xattrs(id).await?;
-            let visible = names.iter().filter(|name| is_root || !name.starts_with(b"trusted."));
-            let bytes = visible.flat_map(|name| name.iter().copied().chain([0])).collect();
+            let bytes = encode_xattr_names(adapter.client.list_xattrs(id).await?, is_root);
             Ok(XattrData { bytes, buffer_length })
         });
     }

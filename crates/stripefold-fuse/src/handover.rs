@@ -22,6 +22,7 @@ use crate::commands::SavedChannel;
 use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
 use crate::mount::{Mount, MountOptions, create_handler, serve_session};
 use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
+use crate::snapshot_server::SavedConnection;
 
 /// Limits the attempts to find a moment at which no request or command is running.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -85,6 +86,8 @@ pub struct SavedMount {
     setid_filter: Vec<(u16, u64)>,
     acl_filter: Vec<(u16, u64)>,
     overlay_filter: Vec<(u16, u64)>,
+    #[serde(default)]
+    snapshot_connections: Vec<SavedConnection>,
 }
 
 /// The steps of a restart in the running process.
@@ -156,7 +159,9 @@ impl Handover {
 
     /// The last step before `execve`. Take no lock until the result is dropped.
     pub fn suspend_readers(&self) -> Result<impl Sized + use<>> {
-        crate::reader_suspension::suspend_readers(self.adapter.readers.get_handler_counts().len())
+        let inheritance = self.adapter.snapshots.allow_inheritance()?;
+        let thread_count = self.adapter.readers.get_handler_counts().len();
+        Ok((crate::reader_suspension::suspend_readers(thread_count)?, inheritance))
     }
 
     /// Only the state of a paused mount can be resumed.
@@ -177,6 +182,7 @@ impl Handover {
             setid_filter: Vec::new(),
             acl_filter: adapter.acls.filter.save_state(),
             overlay_filter: adapter.overlay_directories.save_state(),
+            snapshot_connections: adapter.snapshots.save_state(),
         }
     }
 }
@@ -230,6 +236,7 @@ impl Resumption {
         *adapter.opening_files.lock() = saved.opening_files;
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);
+        adapter.snapshots.restore_state(saved.snapshot_connections)?;
         // Before the first read, or a request of this process would arrive twice.
         session.notifier().resend()?;
         let mut mount = serve_session(session, adapter)?;

@@ -30,6 +30,7 @@ mod request_barrier;
 mod response;
 mod root_binding;
 mod slow_operations;
+mod snapshot_server;
 mod suspend;
 
 pub use filesystem::RequestHandler;

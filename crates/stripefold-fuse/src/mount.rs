@@ -97,6 +97,7 @@ pub struct Mount {
 impl Mount {
     /// Detaches the mount. Files that are open keep working until they are closed.
     pub fn unmount(&mut self) -> io::Result<()> {
+        self.handover.adapter.snapshots.detach_mounts();
         let binding = self.handover.binding.take().filter(|_| !self.session_result.is_terminated());
         binding.map_or(Ok(()), RootBinding::detach_mount)
     }
@@ -228,7 +229,7 @@ fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {
 }
 
 /// INIT can only lower the readahead of 128 KiB. Raising it through sysfs needs root.
-fn raise_readahead(mountpoint: &Path) -> io::Result<()> {
+pub(crate) fn raise_readahead(mountpoint: &Path) -> io::Result<()> {
     let (major, minor) = read_device(mountpoint)?;
     let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
     std::fs::write(path, (MAX_REQUEST_BYTES >> 10).to_string())

@@ -11,11 +11,11 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{
-    GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
-    decode_image_entries,
+    DirectoryTrailer, GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget,
+    MAX_IMAGE_RECORD_LENGTH, decode_image_entries,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Result};
+use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Name, Result};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::OnceCell;
 
@@ -82,14 +82,15 @@ pub struct ImageReader {
     extents: SharedLoads<ImageId, Arc<[Extent]>>,
     chunks: SharedLoads<(ImageId, u64), Bytes>,
     indexes: SharedLoads<(ImageId, Range<u64>), Arc<DirectoryIndex>>,
-    hash_orders: SharedLoads<(ImageId, InodeId), Arc<[u32]>>,
+    hash_orders: SharedLoads<(ImageId, Range<u64>, InodeId), Arc<[u32]>>,
+    trailers: SharedLoads<(ImageId, Range<u64>), Option<Arc<DirectoryTrailer>>>,
 }
 
 impl ImageReader {
     pub fn new(cluster: ClusterClient, store: Arc<PackStore>) -> Self {
         let (extents, chunks) = (SharedLoads::new(), SharedLoads::new());
         let (indexes, hash_orders) = (SharedLoads::new(), SharedLoads::new());
-        Self { cluster, store, extents, chunks, indexes, hash_orders }
+        Self { cluster, store, extents, chunks, indexes, hash_orders, trailers: SharedLoads::new() }
     }
 
     /// The index of the directory whose records are `range`.
@@ -115,6 +116,27 @@ impl ImageReader {
         };
         let byte_count = range.end.saturating_sub(range.start) / 2;
         self.indexes.get_or_load((image, range.clone()), byte_count, build_index).await
+    }
+
+    /// `None` for an image of release 0.2.0.
+    pub async fn read_trailer(
+        &self,
+        index: &DirectoryIndex,
+    ) -> Result<Option<Arc<DirectoryTrailer>>> {
+        let (image, entry_count) = (index.image, index.count_entries());
+        let load_trailer = async {
+            let length = self.read_extents(image).await?.last().map_or(0, Extent::get_end);
+            let (mut trailer, mut position) = (DirectoryTrailer::default(), index.range.end);
+            while trailer.keys.len() < entry_count {
+                match self.read_records(image, position..length, 1).await?.pop() {
+                    Some((range, record)) if trailer.add_record(&record)? => position = range.end,
+                    _ => return Ok(None),
+                }
+            }
+            Ok(Some(Arc::new(trailer)))
+        };
+        let byte_count = (entry_count * size_of::<u64>()) as u64;
+        self.trailers.get_or_load((image, index.range.clone()), byte_count, load_trailer).await
     }
 
     /// The entries whose records are `range`, each with all its extents.
@@ -151,18 +173,19 @@ impl ImageReader {
         Err(Error::Invalid(format!("a directory of image {image} has a wrong inode count")))
     }
 
-    /// The entry indexes in the order in which a shard lists them, if `directory` has these entries.
+    /// The entry indexes in order of `compute_hash`, which must be the same for each `directory`.
     pub async fn sort_by_hash(
         &self,
         index: &Arc<DirectoryIndex>,
         directory: InodeId,
+        compute_hash: fn(&Name, InodeId) -> u64,
     ) -> Result<Arc<[u32]>> {
         let (key, entry_count, index) =
-            ((index.image, directory), index.count_entries(), index.clone());
+            ((index.image, index.range.clone(), directory), index.count_entries(), index.clone());
         let sort = move || {
             let get_name = |entry_index: u32| index.get_name(entry_index as usize);
             let rows =
-                (0..entry_count as u32).map(|row| (get_name(row).compute_hash(directory), row));
+                (0..entry_count as u32).map(|row| (compute_hash(&get_name(row), directory), row));
             let mut rows = Vec::from_iter(rows);
             rows.sort_unstable_by(|left, right| {
                 left.0.cmp(&right.0).then_with(|| get_name(left.1).cmp(&get_name(right.1)))
@@ -227,14 +250,19 @@ impl ImageReader {
         Ok(concatenate(parts))
     }
 
+    async fn read_extents(&self, image: ImageId) -> Result<Arc<[Extent]>> {
+        let load_extents = async {
+            let (cluster, request) = (&self.cluster, GetImageExtents { image });
+            let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+            Ok(cluster.call_leader(image.shard, &request, deadline).await?.value.into())
+        };
+        self.extents.get_or_load(image, CHUNK_LENGTH, load_extents).await
+    }
+
     async fn load_chunk(&self, image: ImageId, start: u64) -> Result<Bytes> {
         let (cluster, mut backoff) = (&self.cluster, Backoff::FOREGROUND);
         let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
-        let load_extents = async {
-            let request = GetImageExtents { image };
-            Ok(cluster.call_leader(image.shard, &request, deadline).await?.value.into())
-        };
-        let extents = self.extents.get_or_load(image, CHUNK_LENGTH, load_extents).await?;
+        let extents = self.read_extents(image).await?;
         let end = start.saturating_add(CHUNK_LENGTH);
         let extents: Vec<_> =
             extents.iter().filter_map(|item| item.intersect(start, end)).collect();

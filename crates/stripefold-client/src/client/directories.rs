@@ -4,6 +4,8 @@
 //! each entry that exists throughout exactly once. That hash depends on the directory's id, so the
 //! client sorts all but huge directories again, and copies of a directory then have the same order.
 
+use std::sync::OnceLock;
+
 use stripefold_protocol::metadata::{
     DirectoryPosition, LeaseKey, MAX_PAGE_LENGTH, OwnershipChange,
 };
@@ -12,6 +14,7 @@ use stripefold_protocol::{
 };
 
 use super::Client;
+use super::pins::DirectoryPin;
 use crate::cache::Partition;
 use crate::metadata::{PartitionPage, list_subdirectories};
 use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
@@ -27,18 +30,19 @@ fn sort_entries<T>(entries: &mut [T], get_name: fn(&T) -> &Name) {
         .sort_by_cached_key(|entry| (compute_sort_key(get_name(entry)), get_name(entry).clone()));
 }
 
-fn compute_sort_key(name: &Name) -> u64 {
+pub(super) fn compute_sort_key(name: &Name) -> u64 {
     name.compute_hash(InodeId::default()) % (SORTED_COOKIE_END / 2)
 }
 
 pub(super) struct OpenDirectory {
     pub id: InodeId,
+    pub pin: OnceLock<DirectoryPin>,
     stream: tokio::sync::Mutex<DirectoryStream>,
 }
 
 impl OpenDirectory {
     pub fn new(id: InodeId) -> Self {
-        Self { id, stream: DirectoryStream::new(id).into() }
+        Self { id, pin: OnceLock::new(), stream: DirectoryStream::new(id).into() }
     }
 }
 

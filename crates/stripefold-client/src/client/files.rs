@@ -89,7 +89,7 @@ impl OpenInodes {
     }
 
     /// Returns the inode if that was its last handle.
-    fn remove_handle(&self, id: InodeId) -> Option<Arc<OpenInode>> {
+    pub fn remove_handle(&self, id: InodeId) -> Option<Arc<OpenInode>> {
         let mut inodes = self.0.lock(id.0);
         let Entry::Occupied(mut entry) = inodes.entry(id) else { return None };
         entry.get_mut().0 -= 1;

@@ -19,6 +19,9 @@ pub struct SavedClient {
     locks: Vec<SavedLocks>,
     files: Vec<SavedHandle>,
     directories: Vec<(u64, InodeId)>,
+    /// The handles of those with a pin.
+    #[serde(default)]
+    pinned_directories: Vec<u64>,
     last_file_handle: u64,
     last_directory_handle: u64,
     last_failure: Option<Error>,
@@ -85,6 +88,9 @@ impl Client {
                 .iter()
                 .map(|(id, open)| (*id, open.id))
                 .collect(),
+            pinned_directories: (directories.list_entries().iter())
+                .filter_map(|(id, open)| open.pin.get().and(Some(*id)))
+                .collect(),
             last_file_handle: files.last_id.load(SeqCst),
             last_directory_handle: directories.last_id.load(SeqCst),
             last_failure: self.0.files.get_failure(),
@@ -109,11 +115,12 @@ impl Client {
         self.0.file_handles.last_id.store(saved.last_file_handle, SeqCst);
         self.0.directory_handles.last_id.store(saved.last_directory_handle, SeqCst);
         for (id, directory) in saved.directories {
-            self.0
-                .directory_handles
-                .values
-                .lock(id)
-                .insert(id, OpenDirectory::new(directory).into());
+            let open = OpenDirectory::new(directory);
+            if saved.pinned_directories.contains(&id) {
+                let inode = &open.pin.get_or_init(|| self.create_directory_pin(directory)).1;
+                inode.pin.is_required.store(true, SeqCst);
+            }
+            self.0.directory_handles.values.lock(id).insert(id, open.into());
         }
         saved.files.into_iter().for_each(|handle| self.restore_handle(handle));
         self.0.locks.restore_state(saved.locks);

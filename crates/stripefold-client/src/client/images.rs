@@ -6,12 +6,13 @@ use stripefold_protocol::image::{AttachOptions, FindImageTree, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
-use stripefold_stripes::ImageReader;
+use stripefold_stripes::{DirectoryIndex, ImageReader};
 
 use super::Client;
+use super::directories::compute_sort_key;
 use super::names::take_created_inode;
-use crate::ImageWriter;
 use crate::continuation::Continuation;
+use crate::{ImageFile, ImageWriter};
 
 impl Client {
     /// `shard` becomes the image's home, and owns the stripes that the writer stores.
@@ -52,6 +53,17 @@ impl Client {
     pub async fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
         let request = FindImageTree { directory };
         Ok(self.0.metadata.query_shard(directory.get_shard(), &request).await?.value)
+    }
+
+    /// The entry indexes in the order of [`Self::read_directory`].
+    pub async fn sort_image_directory(&self, index: &Arc<DirectoryIndex>) -> Result<Arc<[u32]>> {
+        let compute_hash = |name: &Name, _| compute_sort_key(name);
+        self.get_image_reader().sort_by_hash(index, InodeId::default(), compute_hash).await
+    }
+
+    /// `inode` must have all its extents.
+    pub fn open_image_file(&self, inode: Inode) -> ImageFile {
+        self.0.files.open_image_file(inode)
     }
 
     pub fn get_image_reader(&self) -> &ImageReader {

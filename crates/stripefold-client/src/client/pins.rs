@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
+use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, NewInode, Operation, is_pin_request_urgent};
 use stripefold_protocol::timing::{Tunable, compute_pin_age, compute_pin_check_interval};
-use stripefold_protocol::{InodeId, Result, ShardId};
+use stripefold_protocol::{FileKind, InodeId, Result, ShardId, Timestamp};
 use tokio::sync::{Mutex, SetOnce};
 
-use super::files::OpenInodes;
+use super::Client;
+use super::files::{OpenInode, OpenInodes};
+use crate::DirectoryHandle;
 use crate::metadata::{Metadata, PinRequests, Session};
 
 /// Combines the closes of a burst into one log entry.
@@ -82,6 +84,37 @@ impl Drop for Pin {
         if *self.is_required.get_mut() {
             self.metadata.pins_outdated.notify_one();
         }
+    }
+}
+
+/// Makes a directory an open inode.
+pub(super) struct DirectoryPin(Arc<OpenInodes>, pub Arc<OpenInode>);
+
+impl Drop for DirectoryPin {
+    fn drop(&mut self) {
+        self.0.remove_handle(self.1.id);
+    }
+}
+
+impl Client {
+    /// Keeps the directory's inode until `handle` is released, and so the image that it is from.
+    pub async fn pin_directory(&self, handle: DirectoryHandle) -> Result<()> {
+        let (directory, metadata) = (self.0.directory_handles.get(handle.0)?, &self.0.metadata);
+        let _session = metadata.get_session(directory.id.get_shard()).await?;
+        let link_time = metadata.get_link_time();
+        let is_linked = metadata.get_inode(directory.id).await?.link_count > 0;
+        let inode = &directory.pin.get_or_init(|| self.create_directory_pin(directory.id)).1;
+        inode.pin.verify_open(inode.id, is_linked.then_some(link_time)).await
+    }
+
+    pub fn is_pinned(&self, inode: InodeId) -> bool {
+        self.0.open_inodes.find(inode).is_some()
+    }
+
+    pub(super) fn create_directory_pin(&self, id: InodeId) -> DirectoryPin {
+        let inode = NewInode::new(FileKind::Directory, 0, 0, 0).into_inode(id, id, 0, Timestamp(0));
+        let inodes = &self.0.open_inodes;
+        DirectoryPin(inodes.clone(), inodes.add_handle(&inode, 0, &self.0.metadata))
     }
 }
 

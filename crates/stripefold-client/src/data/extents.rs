@@ -134,6 +134,10 @@ impl File {
     pub(super) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<u64> {
         self.commit().await?;
         self.revalidate(&self.context.metadata.get_inode(self.id).await?);
+        self.find_offset(offset, target).await
+    }
+
+    pub(super) async fn find_offset(&self, offset: u64, target: SeekTarget) -> Result<u64> {
         let mut position = offset;
         loop {
             let view = self.get_extent_view(position).await?;

@@ -54,14 +54,22 @@ impl File {
         if let Some(bytes) = self.read_cached_content(&range).await {
             return Ok(bytes);
         }
+        if range.start == 0 {
+            let inode = self.state.lock().inode.clone();
+            self.context.prefetch_siblings(&inode);
+        }
+        self.read_stripes(range, true).await
+    }
+
+    pub(super) async fn read_stripes(
+        &self,
+        range: Range<u64>,
+        can_extents_change: bool,
+    ) -> Result<Bytes> {
         let runtime = &self.context.runtime;
         let deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
         let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::FOREGROUND);
-        if position == 0 {
-            let inode = self.state.lock().inode.clone();
-            self.context.prefetch_siblings(&inode);
-        }
         let mut view = self.get_extent_view(position).await?;
         self.cache_staged_view(&view).await;
         self.read_ahead(&view, &range);
@@ -95,7 +103,7 @@ impl File {
                     }
                     backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
-                    if matches!(error, Error::Unavailable(_)) {
+                    if can_extents_change && matches!(error, Error::Unavailable(_)) {
                         let version = view.get_inode().version;
                         view = self.refetch_extent_view(position).await?;
                         refusal_deadline.take_if(|_| view.get_inode().version != version);

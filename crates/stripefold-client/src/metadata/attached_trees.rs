@@ -288,7 +288,7 @@ impl Metadata {
         let Some(directory) = directory.filter(|found| !found.index.has_hard_links) else {
             return Ok(None);
         };
-        let order = directory.reader.sort_by_hash(&directory.index, id).await?;
+        let order = directory.reader.sort_by_hash(&directory.index, id, Name::compute_hash).await?;
         let is_skipped =
             |row: &u32| start.is_after_name(id, &directory.index.get_name(*row as usize));
         let rest = &order[order.partition_point(is_skipped)..];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::future::{Either, select};
-use stripefold_client::Client;
+use stripefold_client::{Client, DirectoryHandle};
 use stripefold_protocol::{Errno, Inode, InodeId, Result, UserCredentials};
 use tokio::sync::{Mutex, mpsc, watch};
 
@@ -22,6 +22,7 @@ pub struct CommandContext {
     pub directory: InodeId,
     pub(super) kernel_id: stripefold_coherence::KernelId,
     pub(super) token: DirectoryToken,
+    pub(super) handle: DirectoryHandle,
     pub(super) adapter: Arc<Adapter>,
     /// Closed when the caller closes the directory.
     pub(super) progress: watch::Sender<Progress>,

@@ -31,7 +31,8 @@ pub use self::removal::RemoveTree;
 pub use self::restart::RestartMount;
 pub(crate) use self::server::{CommandServer, SavedChannel};
 pub use self::snapshots::{
-    CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots, SetSnapshotSchedule,
+    CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots, OpenSnapshot,
+    SetSnapshotSchedule,
 };
 pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
@@ -56,6 +57,7 @@ pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
 fn register_commands(server: &mut CommandServer) {
     server.register_command::<CreateSnapshot>();
     server.register_command::<DeleteSnapshot>();
+    server.register_command::<OpenSnapshot>();
     server.register_command::<ListSnapshots>();
     server.register_command::<ListScheduleFailures>();
     server.register_command::<SetSnapshotSchedule>();

@@ -10,6 +10,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use stripefold_client::DirectoryHandle;
 use stripefold_coherence::KernelId;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::{Capability, Errno, InodeId, Result, UserCredentials, decode, encode};
@@ -209,8 +210,13 @@ impl Adapter {
             (Message::Open, _) => Status::Opened(channel.token),
             (Message::Start { name, arguments }, None) => {
                 let credentials = read_credentials();
-                *command =
-                    Some(self.start_command(&channel, kernel_id, credentials, name, arguments));
+                *command = Some(self.start_command(
+                    &channel,
+                    (kernel_id, handle),
+                    credentials,
+                    name,
+                    arguments,
+                ));
                 Status::Running(Progress::default())
             }
             (Message::Input(chunk), Some(RunningCommand { input: Some(input), progress, .. })) => {
@@ -226,7 +232,7 @@ impl Adapter {
     fn start_command(
         self: &Arc<Self>,
         channel: &Channel,
-        kernel_id: KernelId,
+        (kernel_id, handle): (KernelId, u64),
         credentials: UserCredentials,
         name: String,
         arguments: Bytes,
@@ -241,6 +247,7 @@ impl Adapter {
             client: self.client.clone(),
             credentials: self.client.get_scope().map_credentials(credentials),
             directory: channel.directory,
+            handle: DirectoryHandle(handle),
             adapter: self.clone(),
             kernel_id,
             token: channel.token,

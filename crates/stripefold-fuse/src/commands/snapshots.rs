@@ -1,5 +1,7 @@
 //! `stripefold snapshot`.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
@@ -33,6 +35,27 @@ impl MountCommand for CreateSnapshot {
             Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
             result => Ok(result?),
         }
+    }
+}
+
+/// Pins the command's directory, which is in a snapshot, until the channel is dropped.
+#[derive(Serialize, Deserialize)]
+pub struct OpenSnapshot {
+    /// Shows the owners that the caller's clone would have. The caller must be able to read all files.
+    pub should_assign_owner: bool,
+}
+
+impl MountCommand for OpenSnapshot {
+    /// The directory's path on a snapshot connection, which only the caller's uid can search. `None`
+    /// if only the ordinary path can serve it.
+    type Reply = Option<PathBuf>;
+    const NAME: &'static str = "open-snapshot";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<Option<PathBuf>> {
+        let CommandContext { client, credentials, directory, adapter, handle, .. } = context;
+        client.pin_directory(*handle).await?;
+        Ok(adapter.snapshots.open_view(*directory, credentials, self.should_assign_owner).await?)
     }
 }
 

@@ -7,7 +7,9 @@ use std::mem::take;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{ImageDirectory, ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget};
+use super::{
+    DirectoryTrailer, ImageDirectory, ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget,
+};
 use crate::{
     AccessRules, Errno, Error, Extent, ExtentData, FileKind, MAX_LINK_COUNT, Name, Result, Stripe,
     StripeId,
@@ -28,6 +30,7 @@ struct OrderedDirectory {
     last_index: u32,
     /// The first and last index of the directories that name a file of the subtree.
     link_indexes: (u32, u32),
+    has_xattrs: bool,
 }
 
 pub struct ImageEncoder<N> {
@@ -39,6 +42,7 @@ pub struct ImageEncoder<N> {
     /// The rest of the last directory of `order`, and its summary so far.
     remaining_entries: std::vec::IntoIter<(u64, Name)>,
     directory: ImageDirectory,
+    entry_keys: Vec<u64>,
     /// Of the finished directories that have no record yet.
     summaries: FxHashMap<u64, ImageDirectory>,
     taken_length: u64,
@@ -65,7 +69,13 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             }
             let index = order.len() as u32;
             let link_indexes = (index, index);
-            order.push(OrderedDirectory { key, parent_index, last_index: index, link_indexes });
+            order.push(OrderedDirectory {
+                key,
+                parent_index,
+                last_index: index,
+                link_indexes,
+                has_xattrs: false,
+            });
             for (key, _) in names.borrow().iterate_entries(key) {
                 if is_directory(key)? { &mut stack } else { &mut file_names }.push((key, index));
             }
@@ -88,6 +98,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             links,
             remaining_entries,
             directory,
+            entry_keys: Vec::new(),
             summaries,
             taken_length,
             content,
@@ -108,20 +119,28 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
     pub fn append_inode(&mut self, inode: ImageInode) -> Result<()> {
         self.finish_complete_directories();
         let (key, name) = self.remaining_entries.next().expect("each inode has a listed key");
+        let ordered = self.order.last_mut().expect("an entry has a directory");
+        ordered.has_xattrs |= inode.has_xattrs();
         let target = match self.links.get(&key) {
             None if inode.kind == FileKind::Directory => {
                 ImageTarget::Directory(self.summaries.remove(&key).unwrap_or_default())
             }
             None => ImageTarget::File,
             Some(&(link_count, indexes)) => {
-                let ordered = self.order.last_mut().expect("an entry has a directory");
                 ordered.link_indexes = merge_bounds(ordered.link_indexes, indexes);
                 ImageTarget::HardLink { id: key, link_count }
             }
         };
-        let entry = ImageEntry { name, inode, target };
+        let (entry, has_xattrs) = (ImageEntry { name, inode, target }, ordered.has_xattrs);
         self.directory.add_entry(&entry);
-        self.append_entry(entry)
+        self.append_entry(entry)?;
+        self.directory.range.end = self.get_position();
+        self.entry_keys.push(key);
+        if self.remaining_entries.len() > 0 {
+            return Ok(());
+        }
+        DirectoryTrailer { keys: take(&mut self.entry_keys), has_xattrs }
+            .append_to(&mut self.content)
     }
 
     /// Returns the content since the previous call, and the stripes that it refers to.
@@ -145,7 +164,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         let entries = self.names.borrow().list_entries(ordered.key).into_iter();
         self.remaining_entries =
             Vec::from_iter(entries.map(|(key, name)| (key, name.clone()))).into_iter();
-        self.directory.range.start = self.get_position();
+        self.directory.range = self.get_position()..self.get_position();
         self.directory.access_rules = Some(Vec::new());
     }
 
@@ -155,11 +174,11 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         {
             let (first_link_index, last_link_index) = ordered.link_indexes;
             let mut directory = take(&mut self.directory);
-            directory.range.end = self.get_position();
             directory.has_external_links =
                 first_link_index < self.order.len() as u32 || last_link_index > ordered.last_index;
             self.summaries.insert(ordered.key, directory);
             if let Some(parent) = self.order.get_mut(ordered.parent_index as usize) {
+                parent.has_xattrs |= ordered.has_xattrs;
                 parent.last_index = parent.last_index.max(ordered.last_index);
                 parent.link_indexes = merge_bounds(parent.link_indexes, ordered.link_indexes);
             }

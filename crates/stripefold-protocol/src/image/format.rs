@@ -106,6 +106,11 @@ impl ImageInode {
         }
     }
 
+    /// Counts ACLs and file capabilities too.
+    pub fn has_xattrs(&self) -> bool {
+        !self.xattrs.is_empty() || self.security != SecurityXattrs::default()
+    }
+
     pub fn get_access_rules(&self) -> AccessRules {
         let id = Default::default();
         self.to_new_inode().into_inode(id, id, 0, self.ctime).get_access_rules()

@@ -7,6 +7,7 @@ mod encoder;
 mod format;
 mod references;
 mod requests;
+mod trailer;
 
 #[cfg(test)]
 mod tests;
@@ -17,3 +18,4 @@ pub use encoder::*;
 pub use format::*;
 pub use references::*;
 pub use requests::*;
+pub use trailer::*;

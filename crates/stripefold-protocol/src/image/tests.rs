@@ -66,6 +66,25 @@ fn long_extent_map_spans_records() {
 }
 
 #[test]
+fn trailer_has_the_keys_of_entries_and_the_xattr_flag_of_descendants() {
+    let mut builder =
+        create_builder(&[(0, "a", 1), (0, "b", 2), (1, "x", 12), (1, "y", 10), (2, "z", 11)]);
+    builder.find_inode(11).unwrap().xattrs.push(("user.a".into(), Bytes::new()));
+    let image = builder.encode(0).unwrap();
+    for (directory, keys, has_xattrs) in [
+        (image.directory.clone(), vec![1, 2], true),
+        (find_directory(&image, "a"), vec![10, 12], false),
+    ] {
+        let mut trailer = DirectoryTrailer::default();
+        let are_added = [directory.range.start, directory.range.end].map(|position| {
+            let record = ImageRecord::take_from(&mut &image.content[position as usize..]);
+            trailer.add_record(&record.unwrap().unwrap()).unwrap()
+        });
+        assert_eq!((are_added, trailer), ([false, true], DirectoryTrailer { keys, has_xattrs }));
+    }
+}
+
+#[test]
 fn directory_cycle_is_refused() {
     assert!(create_builder(&[(0, "a", 1), (1, "b", 0)]).encode(0).is_err());
 }

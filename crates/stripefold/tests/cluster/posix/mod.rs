@@ -24,6 +24,7 @@ mod restarts;
 mod shared_directories;
 mod shared_mapping;
 mod signals;
+mod snapshot_connections;
 pub mod snapshots;
 pub mod support;
 mod times;

@@ -12,7 +12,7 @@ use crate::harness::{TestCluster, create_directory, get_mount_isolation};
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
 
-fn run_as_user(uid: u32, action: impl FnOnce() + Send) {
+pub fn run_as_user(uid: u32, action: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             // SAFETY: the call takes no pointers. Unlike libc's wrapper, it changes only this thread.

@@ -1,0 +1,208 @@
+//! One read-only connection, and the thread that reads its requests.
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use fuser::{Filesystem, InitFlags, KernelConfig, MountOption, Session};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+use stripefold_client::ImageFile;
+use stripefold_protocol::image::ImageTree;
+
+use super::ServerContext;
+use super::mountpoint::{Mountpoint, SavedMountpoint, take_descriptor};
+use super::views::{View, ViewKey, Views, get_user_node};
+use super::wire::{self, Request};
+use crate::admission::Gate;
+use crate::filesystem::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
+use crate::mount::raise_readahead;
+
+const SUBTYPE: &str = "stripefold-snapshots";
+const CAPABILITIES: InitFlags = InitFlags::FUSE_DO_READDIRPLUS
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    .union(InitFlags::FUSE_EXPORT_SUPPORT);
+/// The kernel demands room for the longest WRITE.
+const BUFFER_LENGTH: usize = MAX_REQUEST_BYTES as usize + 4096;
+const MAX_STREAMED_FILE_COUNT: usize = 256;
+
+pub struct Connection {
+    pub(super) context: ServerContext,
+    /// Otherwise the first GETXATTR gets `ENOSYS`, and the kernel sends no other.
+    pub has_xattrs: bool,
+    device: OwnedFd,
+    pub mountpoint: Mountpoint,
+    pub views: Mutex<Views>,
+    /// By node id, the files that take several requests to read.
+    pub streamed_files: Cache<u64, ImageFile>,
+    has_ended: AtomicBool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedConnection {
+    has_xattrs: bool,
+    device: RawFd,
+    mountpoint: SavedMountpoint,
+    views: Views,
+}
+
+/// fuser only mounts and answers INIT, because its replies cannot have an inode number that differs
+/// from the node id.
+struct Initializer(InitFlags);
+
+impl Filesystem for Initializer {
+    fn init(&mut self, _: &fuser::Request, config: &mut KernelConfig) -> io::Result<()> {
+        let describe = |flags| io::Error::other(format!("the kernel lacks {flags:?}"));
+        let _ = config.set_max_write(MAX_REQUEST_BYTES);
+        let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
+        config.add_capabilities(self.0).map_err(describe)
+    }
+}
+
+impl Connection {
+    /// Blocks.
+    pub(super) fn start_connection(
+        context: ServerContext,
+        has_xattrs: bool,
+    ) -> io::Result<Arc<Self>> {
+        let (mountpoint, mut config) =
+            (Mountpoint::create_directory()?, context.options.to_config());
+        config.mount_options.retain(|option| !matches!(option, MountOption::Subtype(_)));
+        config.mount_options.push(MountOption::Subtype(SUBTYPE.to_owned()));
+        let mut flags = CAPABILITIES;
+        flags.set(InitFlags::FUSE_POSIX_ACL, has_xattrs);
+        let session = Session::new(Initializer(flags), &mountpoint.path, &config)?;
+        drop(raise_readahead(&mountpoint.path));
+        let device = session.as_fd().try_clone_to_owned()?;
+        Self::new(context, has_xattrs, device, mountpoint, Views::new()).start_thread(session)
+    }
+
+    pub(super) fn resume_connection(
+        context: ServerContext,
+        saved: SavedConnection,
+    ) -> io::Result<Arc<Self>> {
+        let SavedConnection { has_xattrs, device, mountpoint, views } = saved;
+        let (device, mountpoint) =
+            (take_descriptor(device)?, Mountpoint::restore_state(mountpoint)?);
+        Self::new(context, has_xattrs, device, mountpoint, views).start_thread(())
+    }
+
+    fn new(
+        context: ServerContext,
+        has_xattrs: bool,
+        device: OwnedFd,
+        mountpoint: Mountpoint,
+        views: Views,
+    ) -> Self {
+        let (views, streamed_files) = (views.into(), Cache::new(MAX_STREAMED_FILE_COUNT));
+        Self {
+            context,
+            has_xattrs,
+            device,
+            mountpoint,
+            views,
+            streamed_files,
+            has_ended: false.into(),
+        }
+    }
+
+    /// Dropping `session` would unmount.
+    fn start_thread(self, session: impl Send + 'static) -> io::Result<Arc<Self>> {
+        fcntl_setfl(&self.device, OFlags::NONBLOCK)?;
+        let connection = Arc::new(self);
+        let reader = connection.clone();
+        std::thread::Builder::new().name("fuse-snapshots".to_owned()).spawn(move || {
+            let error = reader.serve_requests();
+            tracing::debug!(%error, "a snapshot connection has ended");
+            reader.has_ended.store(true, SeqCst);
+            drop(session);
+        })?;
+        Ok(connection)
+    }
+
+    /// Each request has a permit from before its `read` until its reply. So a restart finds all
+    /// unanswered ones in the kernel's queue.
+    fn serve_requests(self: &Arc<Self>) -> Errno {
+        let (admission, runtime) =
+            (self.context.invalidator.get_admission(), self.context.client.get_runtime());
+        let request_count = metrics::counter!("stripefold_fuse_snapshot_requests_total");
+        let mut buffer = vec![0; BUFFER_LENGTH];
+        loop {
+            let permit = futures::executor::block_on(admission.acquire_permit(Gate::Transfers));
+            let request = match rustix::io::read(&self.device, &mut buffer[..]) {
+                Ok(length) => Request::new(&buffer[..length]),
+                Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => {
+                    drop(permit);
+                    let _ = poll(&mut [PollFd::new(&self.device, PollFlags::IN)], None);
+                    continue;
+                }
+                Err(error) => return error,
+            };
+            if request.needs_reply() {
+                request_count.increment(1);
+                let connection = self.clone();
+                let answer = async move {
+                    let result = connection.answer_request(&request).await;
+                    let code = result.as_ref().map_or_else(|errno| -errno, |_| 0);
+                    connection.send_message(request.get_id(), code, &result.unwrap_or_default());
+                    drop(permit);
+                };
+                runtime.run_woken_tasks(|| _ = runtime.poll_then_spawn(answer));
+            }
+        }
+    }
+
+    fn send_message(&self, request_id: u64, code: i32, body: &[u8]) {
+        let header = wire::encode_header(request_id, code, body.len());
+        if let Err(error) = rustix::io::writev(&self.device, &[&header, body].map(IoSlice::new)) {
+            tracing::debug!(%error, request_id, code, "the kernel has refused a message");
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(SeqCst)
+    }
+
+    fn get_path(&self, view: &View) -> PathBuf {
+        self.mountpoint.path.join(format!("{}/{}", view.key.uid, view.number))
+    }
+
+    pub fn reuse_view(&self, key: &ViewKey) -> Option<PathBuf> {
+        self.views.lock().reuse_view(key).map(|view| self.get_path(&view))
+    }
+
+    /// Blocks while the kernel drops the names of the views that this evicts.
+    pub fn add_view(&self, key: ViewKey, tree: ImageTree) -> PathBuf {
+        let mut views = self.views.lock();
+        let view = views.reuse_view(&key).unwrap_or_else(|| views.insert_view(key, tree));
+        let evicted = views.evict_idle_views(&self.context.client);
+        drop(views);
+        for view in evicted {
+            let body =
+                wire::encode_invalidation(get_user_node(view.key.uid), &view.number.to_string());
+            self.send_message(0, wire::NOTIFY_INVAL_ENTRY, &body);
+        }
+        self.get_path(&view)
+    }
+
+    pub fn set_descriptor_flags(&self, flags: FdFlags) -> io::Result<()> {
+        fcntl_setfd(&self.device, flags)?;
+        self.mountpoint.set_descriptor_flags(flags)
+    }
+
+    pub fn save_state(&self) -> Option<SavedConnection> {
+        Some(SavedConnection {
+            has_xattrs: self.has_xattrs,
+            device: self.device.as_raw_fd(),
+            mountpoint: self.mountpoint.save_state()?,
+            views: self.views.lock().clone(),
+        })
+    }
+}

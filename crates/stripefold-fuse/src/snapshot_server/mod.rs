@@ -1,0 +1,140 @@
+//! Serves snapshots through further, read-only FUSE connections, on which a warm read sends no request.
+//! See docs/design/snapshot-connections.md.
+
+mod connection;
+mod mountpoint;
+mod nodes;
+mod requests;
+mod views;
+mod wire;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::io::FdFlags;
+use stripefold_client::Client;
+use stripefold_protocol::image::ImageTree;
+use stripefold_protocol::{InodeId, Result, UserCredentials};
+
+use self::connection::Connection;
+pub use self::connection::SavedConnection;
+use self::views::ViewKey;
+use crate::MountOptions;
+use crate::invalidation::Invalidator;
+
+#[derive(Clone)]
+pub struct SnapshotServer {
+    context: ServerContext,
+    connections: Arc<Mutex<Vec<Arc<Connection>>>>,
+    start_lock: Arc<Mutex<()>>,
+}
+
+#[derive(Clone)]
+struct ServerContext {
+    client: Client,
+    /// Has the gates of a restart.
+    invalidator: Invalidator,
+    options: MountOptions,
+}
+
+impl SnapshotServer {
+    pub fn new(client: Client, invalidator: Invalidator, options: &MountOptions) -> Self {
+        let options =
+            MountOptions { is_read_only: true, should_update_atime: false, ..options.clone() };
+        let (connections, start_lock) = Default::default();
+        Self { context: ServerContext { client, invalidator, options }, connections, start_lock }
+    }
+
+    /// `directory` must be pinned, and `user` must have opened it.
+    pub async fn open_view(
+        &self,
+        directory: InodeId,
+        user: &UserCredentials,
+        should_assign_owner: bool,
+    ) -> Result<Option<PathBuf>> {
+        let client = &self.context.client;
+        // Release 0.2.0 could not resume the connection.
+        if client.get_scope().is_restricted()
+            || !client.get_cluster().get_map().is_version_active(3)
+        {
+            return Ok(None);
+        }
+        let key = ViewKey {
+            directory,
+            uid: user.uid,
+            new_owner: should_assign_owner.then(|| user.clone()),
+        };
+        if let Some(path) = self.list_attached().find_map(|connection| connection.reuse_view(&key))
+        {
+            return Ok(Some(path));
+        }
+        let tree = client.find_image_tree(directory).await?;
+        let Some(tree) = tree.filter(|tree| !should_assign_owner || tree.is_readable_by(user))
+        else {
+            return Ok(None);
+        };
+        let (server, has_xattrs) = (self.clone(), self.can_have_xattrs(&tree).await?);
+        let add_view =
+            move || io::Result::Ok(server.ensure_connection(has_xattrs)?.add_view(key, tree));
+        let result = client.get_runtime().run_blocking(add_view).await;
+        Ok(result
+            .inspect_err(|error| tracing::warn!(%error, "cannot mount a snapshot connection"))
+            .ok())
+    }
+
+    async fn can_have_xattrs(&self, tree: &ImageTree) -> Result<bool> {
+        let reader = self.context.client.get_image_reader();
+        let index = reader.read_index(tree.image, tree.directory.range.clone()).await?;
+        let trailer = reader.read_trailer(&index).await?;
+        Ok(tree.root.has_xattrs() || trailer.is_none_or(|trailer| trailer.has_xattrs))
+    }
+
+    fn list_connections(&self) -> Vec<Arc<Connection>> {
+        let mut connections = self.connections.lock();
+        connections.retain(|connection| !connection.has_ended());
+        connections.clone()
+    }
+
+    /// One that someone has unmounted can still serve running jobs.
+    fn list_attached(&self) -> impl Iterator<Item = Arc<Connection>> {
+        self.list_connections().into_iter().filter(|connection| connection.mountpoint.is_attached())
+    }
+
+    /// Blocks.
+    fn ensure_connection(&self, has_xattrs: bool) -> io::Result<Arc<Connection>> {
+        let _exclusion = self.start_lock.lock();
+        if let Some(connection) = self.list_attached().find(|other| other.has_xattrs == has_xattrs)
+        {
+            return Ok(connection);
+        }
+        let connection = Connection::start_connection(self.context.clone(), has_xattrs)?;
+        self.connections.lock().push(connection.clone());
+        Ok(connection)
+    }
+
+    pub fn detach_mounts(&self) {
+        self.list_connections().iter().for_each(|connection| connection.mountpoint.detach_mount());
+    }
+
+    pub fn save_state(&self) -> Vec<SavedConnection> {
+        self.list_connections().iter().filter_map(|connection| connection.save_state()).collect()
+    }
+
+    /// The saved descriptors stay open across `execve` until the result is dropped.
+    pub fn allow_inheritance(&self) -> io::Result<impl Sized + use<>> {
+        let set_flags = |connections: &[Arc<Connection>], flags| {
+            connections.iter().try_for_each(|connection| connection.set_descriptor_flags(flags))
+        };
+        let restore_flags = move |all: Vec<_>| drop(set_flags(&all, FdFlags::CLOEXEC));
+        let connections = scopeguard::guard(self.connections.lock().clone(), restore_flags);
+        set_flags(&connections, FdFlags::empty()).map(|()| connections)
+    }
+
+    pub fn restore_state(&self, connections: Vec<SavedConnection>) -> io::Result<()> {
+        let resume = |saved| Connection::resume_connection(self.context.clone(), saved);
+        *self.connections.lock() = connections.into_iter().map(resume).collect::<Result<_, _>>()?;
+        Ok(())
+    }
+}

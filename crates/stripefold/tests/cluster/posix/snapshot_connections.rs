@@ -1,0 +1,122 @@
+//! The read-only connections that serve snapshots.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use stripefold_fuse::commands::{CommandChannel, OpenSnapshot};
+
+use super::permissions::run_as_user;
+use super::snapshots::{CREATE_TREE, describe_tree};
+use super::support::*;
+use crate::harness::{TestCluster, list_leftovers, run_command, wait_until};
+use crate::operations::terminate_process;
+
+/// In the order of the listings.
+const LIST_IDENTITIES: &str = "find . -mindepth 1 -printf '%p %i %C@\\n' | cat -v";
+
+fn open_snapshot(path: &str, should_assign_owner: bool) -> (CommandChannel, Option<PathBuf>) {
+    let channel = CommandChannel::open_directory(path.as_ref()).unwrap();
+    let view = channel.run_command(&OpenSnapshot { should_assign_owner }, drop).unwrap();
+    (channel, view)
+}
+
+fn create_view(mount: &Path, arguments: &str) -> (CommandChannel, PathBuf) {
+    let path = run_cli_script(mount, &format!("stripefold snapshot create {arguments}"));
+    let (channel, view) = open_snapshot(&path, false);
+    (channel, view.unwrap())
+}
+
+fn count_requests(cluster: &TestCluster, directory: &Path, script: &str) -> f64 {
+    let read_count = || cluster.read_metric("mount-0", "stripefold_fuse_snapshot_requests_total");
+    let initial_count = read_count();
+    run_script(directory, script);
+    read_count() - initial_count
+}
+
+#[test]
+fn view_equals_its_source_and_outlives_deletion_and_restart() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=1s").start();
+    let [a, b] = cluster.get_mounts();
+    run_cli_script(&a, &format!("{CREATE_TREE}; stripefold tree clone split/2 lazy; rm staged"));
+    let (first_channel, first) = create_view(&a, "parent/tree first");
+    let source = a.join("parent/tree");
+    let expected = describe_tree(&source);
+    assert_eq!(describe_tree(&first), expected);
+    assert_eq!(run_script(&first, LIST_IDENTITIES), run_script(&source, LIST_IDENTITIES));
+    assert_errno(save_file(first.join("large"), "x"), libc::EROFS);
+    let sparse = fs::File::open(first.join("sparse")).unwrap();
+    assert_eq!(rustix::fs::seek(sparse, rustix::fs::SeekFrom::Data(0)), Ok(700 << 10));
+
+    let script = "ls -l . split; cat large symlink split/*/packed | wc; ! test -e absent";
+    // Another test can drop the kernel's caches.
+    wait_until("a warm job sends no request", || count_requests(&cluster, &first, script) == 0.0);
+
+    run_script(&source, "echo changed > split/3/packed");
+    let (second_channel, second) = create_view(&a, "parent/tree second");
+    assert_eq!(describe_tree(&second), describe_tree(&source));
+    assert_eq!(run_script(&second, LIST_IDENTITIES), run_script(&source, LIST_IDENTITIES));
+    // A lock belongs to the kernel's inode, as the cached pages do.
+    let are_shared = ["large", "split/3/packed"].map(|name| {
+        let files = [&first, &second].map(|view| fs::File::open(view.join(name)).unwrap());
+        files.iter().any(|file| file.try_lock().is_err())
+    });
+    assert_eq!(are_shared, [true, false]);
+    drop(second_channel);
+
+    // The purge of `last` follows that of the snapshots.
+    run_script(&b, "head -c 32M /dev/zero > last");
+    wait_until("last is stored", || cluster.get_status().stored_bytes > 40 << 20);
+    let script = "for name in first second; do stripefold snapshot delete parent/tree $name; done";
+    run_cli_script(&b, &format!("{script}; rm -r parent"));
+    run_cli_script(&a, "stripefold restart-mount .; sleep 4; stripefold restart-mount .; rm last");
+    wait_until("last is purged", || cluster.get_status().stored_bytes < 32 << 20);
+    run_script(&first, "find . -type f -exec dd if={} iflag=nocache count=0 status=none ';'");
+    assert_eq!(describe_tree(&first), expected);
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    drop(first_channel);
+    wait_until("all space returns", || cluster.get_status().stored_bytes == 0);
+
+    let mountpoint = first.ancestors().nth(2).unwrap();
+    cluster.kill_process("mount-0");
+    wait_until("the mountpoint is removed", || list_leftovers(mountpoint).is_empty());
+    assert_errno(fs::metadata(mountpoint), libc::ENOENT);
+}
+
+#[test]
+fn view_enforces_modes_and_acls_for_one_uid_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    let script = "mkdir -p plain acls/inner; echo text | tee plain/file acls/inner/{allowed,denied}
+        cd acls/inner; chmod 600 allowed; setfacl -m u:1000:r allowed; setfacl -m u:1000:- denied
+        setfattr -n user.name -v value allowed";
+    run_script(&a, script);
+    let [plain, acls] = ["plain", "acls"]
+        .map(|name| run_cli_script(&a, &format!("stripefold snapshot create {name} base")));
+    let mut views = Vec::new();
+    run_as_user(1000, || {
+        for (path, should_assign_owner) in [(&plain, false), (&plain, true), (&acls, false)] {
+            views.push(open_snapshot(path, should_assign_owner).1.unwrap());
+        }
+        assert_eq!(fs::read(views[2].join("inner/allowed")).unwrap(), b"text\n");
+        assert_errno(fs::read(views[2].join("inner/denied")), libc::EACCES);
+        assert_eq!(open_snapshot(&acls, true).1, None);
+    });
+    run_as_user(1001, || assert_errno(fs::read(views[0].join("file")), libc::EACCES));
+    assert_eq!([0, 1].map(|index| run_script(&views[index], "stat -c %u file")), ["0", "1000"]);
+    let script = "getfattr -R -d -m - .";
+    assert_eq!(run_script(&views[2], script), run_script(&a.join("acls"), script));
+    assert_eq!(open_snapshot(a.to_str().unwrap(), false).1, None);
+
+    // Only views of other directories are idle while one is opened.
+    let other = run_cli_script(&a, "stripefold snapshot create plain other");
+    (2000..2020).for_each(|uid| run_as_user(uid, || drop(open_snapshot(&other, false))));
+    let (_channel, view) = create_view(&a, "plain last");
+    assert_errno(fs::metadata(&views[0]), libc::ENOENT);
+    assert_eq!(run_script(&view, "cat file"), "text");
+
+    terminate_process(&cluster, "mount-0");
+    views.iter().for_each(|view| {
+        assert_errno(fs::metadata(view.ancestors().nth(2).unwrap()), libc::ENOENT)
+    });
+}

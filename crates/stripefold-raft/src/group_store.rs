@@ -19,11 +19,18 @@ use crate::write_set::RecordedChange;
 const CHANGE_OVERHEAD: usize = 128;
 
 #[derive(Clone)]
-struct Change {
+pub(crate) struct Change {
     value: Option<Bytes>,
     /// The layers below do not hold the key.
     is_new: bool,
 }
+
+fn compute_change_size(key: &[u8], value: &Option<Bytes>) -> usize {
+    CHANGE_OVERHEAD + key.len() + value.as_ref().map_or(0, Bytes::len)
+}
+
+/// A position in the write set that is being recorded.
+pub struct Savepoint(usize);
 
 type Overlay = BTreeMap<OverlayKey, Change>;
 
@@ -180,26 +187,60 @@ impl GroupStore {
     }
 
     fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
-        self.change_overlay(&key, value.clone(), is_new);
+        let replaced = self.change_overlay(&key, value.clone(), is_new);
         if let Some(changes) = &mut self.recorded_changes {
-            changes.push(RecordedChange { key, value, is_new });
+            changes.push(RecordedChange { key, value, is_new, replaced });
         }
     }
 
-    pub(crate) fn change_overlay(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
+    /// Returns `None` outside [`Self::record_write_set`].
+    pub fn create_savepoint(&self) -> Option<Savepoint> {
+        Some(Savepoint(self.recorded_changes.as_ref()?.len()))
+    }
+
+    /// Undoes the changes since `savepoint`, and passes each restored key and value to `observe`.
+    pub fn roll_back(
+        &mut self,
+        savepoint: Savepoint,
+        mut observe: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
+    ) -> Result<()> {
+        let changes = self.recorded_changes.as_mut().map(|changes| changes.split_off(savepoint.0));
+        for RecordedChange { key, replaced, .. } in changes.into_iter().flatten().rev() {
+            if let Some(change) = self.active.remove(&OverlayKey::new(&key)) {
+                self.active_size -= compute_change_size(&key, &change.value);
+            }
+            if let Some(Change { value, is_new }) = replaced {
+                self.change_overlay(&key, value, is_new);
+            }
+            observe(&key, self.get(&key)?.as_deref())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the key's previous element of the overlay.
+    pub(crate) fn change_overlay(
+        &mut self,
+        key: &[u8],
+        value: Option<Bytes>,
+        is_new: bool,
+    ) -> Option<Change> {
         let is_new = is_new && !self.is_copy;
-        let key_size = CHANGE_OVERHEAD + key.len();
-        let get_size = |value: &Option<Bytes>| key_size + value.as_ref().map_or(0, Bytes::len);
-        self.active_size += get_size(&value);
-        match self.active.entry(OverlayKey::new(key)) {
-            Entry::Vacant(entry) => drop(entry.insert(Change { value, is_new })),
+        self.active_size += compute_change_size(key, &value);
+        let replaced = match self.active.entry(OverlayKey::new(key)) {
+            Entry::Vacant(entry) => {
+                entry.insert(Change { value, is_new });
+                return None;
+            }
             Entry::Occupied(entry) if value.is_none() && entry.get().is_new => {
-                self.active_size -= key_size + get_size(&entry.remove().value);
+                self.active_size -= compute_change_size(key, &value);
+                entry.remove()
             }
             Entry::Occupied(mut entry) => {
-                self.active_size -= get_size(&std::mem::replace(&mut entry.get_mut().value, value));
+                entry.insert(Change { value, is_new: entry.get().is_new })
             }
-        }
+        };
+        self.active_size -= compute_change_size(key, &replaced.value);
+        Some(replaced)
     }
 
     /// Copies only the range's changes since the last checkpoint. `None` for an empty range.

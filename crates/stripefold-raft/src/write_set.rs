@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, Result};
 
 use crate::GroupStore;
+use crate::group_store::Change;
 
 pub const WRITE_SET_VERSION: u8 = 2;
 
@@ -29,6 +30,8 @@ pub(crate) struct RecordedChange<B = Bytes> {
     pub value: Option<B>,
     /// The key was absent before this change.
     pub is_new: bool,
+    /// The previous element of the overlay, for a rollback.
+    pub replaced: Option<Change>,
 }
 
 impl GroupStore {
@@ -52,8 +55,8 @@ impl GroupStore {
             )));
         };
         while !changes.is_empty() {
-            let RecordedChange { key, value, is_new } =
-                decode_change(&mut changes).ok_or_else(|| {
+            let RecordedChange { key, value, is_new, .. } = decode_change(&mut changes)
+                .ok_or_else(|| {
                     let offset = write_set.len() - changes.len();
                     Error::Corrupt(format!("a write set is malformed at offset {offset}"))
                 })?;
@@ -96,7 +99,12 @@ fn decode_change<'a>(changes: &mut &'a [u8]) -> Option<RecordedChange<&'a [u8]>>
         Action::Delete => None,
         Action::Put { length } | Action::PutNew { length } => Some(take_bytes(length)?),
     };
-    Some(RecordedChange { key, value, is_new: matches!(action, Action::PutNew { .. }) })
+    Some(RecordedChange {
+        key,
+        value,
+        is_new: matches!(action, Action::PutNew { .. }),
+        replaced: None,
+    })
 }
 
 #[cfg(test)]

@@ -68,6 +68,11 @@ impl Applier<'_> {
     pub(super) fn read_parent(&self, directory: InodeId) -> Result<InodeId> {
         self.check_parent_unlocked(directory)?;
         // The previous directory of the check can have moved, which lets this one be removed.
-        Ok(self.get_reader().find_inode(directory)?.ok_or(Error::Conflict)?.inode.parent)
+        Ok(self
+            .get_reader()
+            .find_materialized_inode(directory)?
+            .ok_or(Error::Conflict)?
+            .inode
+            .parent)
     }
 }

@@ -194,10 +194,13 @@ impl Applier<'_> {
         self.state.captures.check_not_frozen(directory)?;
         self.get_reader().check_no_fence(directory)?;
         self.check_no_exclusive_lease(directory, Some(self.cache))?;
-        match self.get_reader().read_unlocked_name(directory, name) {
-            Err(error) => self.request_materialization(error),
-            result => result,
+        let reader = self.get_reader();
+        let state = reader.read_unlocked_name(directory, name)?;
+        // The last steps of a workflow change the entry's inode, and cannot fail.
+        if let Some(entry) = state.record.entry.filter(|_| is_image_id(directory)) {
+            reader.find_materialized_inode(entry.inode)?;
         }
+        Ok(state)
     }
 
     /// Creates an inode in the shard of its entry.

@@ -152,7 +152,7 @@ impl Applier<'_> {
         for inode in inodes {
             if !is_pinned {
                 self.unpin_inode(inode, session)?;
-            } else if self.get_reader().find_inode(inode)?.is_some() {
+            } else if self.get_reader().find_materialized_inode(inode)?.is_some() {
                 self.state.pins.insert(self.store, (inode, session), ());
             }
         }

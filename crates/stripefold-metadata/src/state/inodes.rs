@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline;
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
@@ -199,6 +200,9 @@ impl Applier<'_> {
         if self.get_reader().get_partition(directory)?.is_read_only {
             return Err(Errno::ReadOnly.into());
         }
+        if is_image_id(directory) {
+            self.get_reader().find_materialized_inode(directory)?;
+        }
         let id = self.create_inode(directory, inode).inode;
         let mut record = self.get_reader().get_inode(id)?;
         (record.inode.link_count, record.unnamed_index) = (0, Some(self.index));
@@ -209,7 +213,7 @@ impl Applier<'_> {
     }
 
     pub(super) fn add_link(&mut self, target: Entry) -> Result<()> {
-        let record = self.get_reader().find_inode(target.inode)?;
+        let record = self.get_reader().find_materialized_inode(target.inode)?;
         let mut record = record
             .filter(|record| record.inode.link_count > 0 || record.unnamed_index.is_some())
             .ok_or(Errno::NotFound)?;
@@ -256,7 +260,7 @@ impl Applier<'_> {
         if new_parent.is_some() {
             self.unlock_parent(id);
         }
-        if let Some(mut record) = self.get_reader().find_inode(id)? {
+        if let Some(mut record) = self.get_reader().find_materialized_inode(id)? {
             record.inode.parent = new_parent.unwrap_or(record.inode.parent);
             record.inode.is_relinked = !self.is_format_1;
             self.update_inode(record);

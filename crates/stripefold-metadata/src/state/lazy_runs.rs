@@ -224,17 +224,6 @@ impl Applier<'_> {
         start..start + descendant_count + 1
     }
 
-    /// Has the leader materialize the records of `items`, and fails with `Conflict` until then.
-    pub(super) fn require_materialized(&mut self, items: Vec<Prefetch>) -> Result<()> {
-        let result = items.iter().try_for_each(|item| self.get_reader().check_materialized(item));
-        result.or_else(|error| self.request_materialization(error))
-    }
-
-    pub(super) fn request_materialization<T>(&mut self, error: Error) -> Result<T> {
-        self.events.lazy_items.push(LazyItem::from_error(error)?);
-        Err(Error::Conflict)
-    }
-
     /// Stores `run`, whose directory has `source`. The caller stores that.
     pub(super) fn write_run(&mut self, source: &mut ImageSource, run: LazyRun) {
         if run.range.end == source.directory.range.end {

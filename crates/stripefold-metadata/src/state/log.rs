@@ -72,7 +72,7 @@ impl Applier<'_> {
     ) -> Result<Result<()>> {
         let time = self.time;
         for index in (log.next_position - request.start) as usize..request.operations.len() {
-            let result = separate_fatal_error(apply(self, index))?;
+            let result = self.run_atomically(|applier| apply(applier, index))?;
             // No other cache has a lease to wait for, except in a replay, whose leader finds the keys.
             self.lease_keys.clear();
             self.effects = Effects::default();

@@ -34,6 +34,7 @@ mod removal;
 pub mod repair;
 mod replay;
 mod rewrite;
+mod savepoints;
 mod sessions;
 mod shared_extents;
 mod snapshots;
@@ -289,8 +290,8 @@ impl ShardState {
 
 /// The context in which one command is executed.
 ///
-/// There is no rollback: a method checks everything that can fail before it changes anything. Only
-/// disk errors, which end the process, can occur later.
+/// Each operation and step runs in [`Self::run_atomically`], so it may fail after a change. The leader's
+/// own commands keep their progress when they fail.
 struct Applier<'a> {
     state: &'a mut ShardState,
     store: &'a mut GroupStore,

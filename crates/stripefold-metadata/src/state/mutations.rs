@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{FileChange, Operation, ReservedFile, check_n
 use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
 
 use super::workflows::Workflow;
-use super::{Applier, Outcome, Prefetch, Progress, separate_fatal_error};
+use super::{Applier, Outcome, Progress};
 
 /// True for the operations that are refused while the metadata disk is nearly full.
 pub fn needs_space(operation: &Operation) -> bool {
@@ -37,13 +37,14 @@ impl Applier<'_> {
         sequence: u64,
         operation: Operation,
     ) -> Result<Progress> {
-        let result = match separate_fatal_error(self.dispatch_operation(session, operation))? {
-            Ok(Some(workflow)) => {
-                return self.start_transaction(Some((session, sequence)), workflow);
-            }
-            Ok(None) => Ok(take(&mut self.effects)),
-            Err(error) => Err(error),
-        };
+        let result =
+            match self.run_atomically(|applier| applier.dispatch_operation(session, operation))? {
+                Ok(Some(workflow)) => {
+                    return self.start_transaction(Some((session, sequence)), workflow);
+                }
+                Ok(None) => Ok(take(&mut self.effects)),
+                Err(error) => Err(error),
+            };
         Ok(Progress::Finished(Outcome::from_effects(result, take(&mut self.lease_keys))))
     }
 
@@ -53,7 +54,6 @@ impl Applier<'_> {
         session: SessionId,
         operation: Operation,
     ) -> Result<Option<Workflow>> {
-        self.require_materialized(Prefetch::list_for_operation(&operation))?;
         match operation {
             Operation::Create { directory, name, inode } if inode.kind == FileKind::Directory => {
                 return self.start_tree(directory, name, inode).map(Some);

@@ -1,6 +1,5 @@
 //! The records that a command will probably read. Loading them in advance overlaps their disk reads
-//! with those of other commands. The lists of operations and steps must have each id that a client
-//! can have read from an image.
+//! with those of other commands. They are only hints: a command that misses a record asks for it.
 
 use stripefold_protocol::metadata::{
     ApplyLog, LeaseKey, MAX_BATCH_LENGTH, Operation, TemporaryTree,

@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
 use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
 
 use super::directories::is_directory;
-use super::{Applier, Outcome, PartitionSummary, Prefetch, RemovalCheck, separate_fatal_error};
+use super::{Applier, Outcome, PartitionSummary, RemovalCheck};
 use crate::requests::ExecuteStep;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -151,12 +151,11 @@ impl Applier<'_> {
     /// The outer error is fatal. The inner result is the step's outcome.
     pub(super) fn execute_step(&mut self, step: Step) -> Result<Result<StepOutput>> {
         self.effects = Effects::default();
-        let result = separate_fatal_error(self.dispatch_step(step))?;
+        let result = self.run_atomically(|applier| applier.dispatch_step(step))?;
         Ok(result.map(|value| StepOutput { value, effects: take(&mut self.effects) }))
     }
 
     fn dispatch_step(&mut self, step: Step) -> Result<StepValue> {
-        self.require_materialized(Prefetch::list_for_step(&step))?;
         match step {
             Step::LockEntry { directory, name, must_exist } => {
                 let state = self.read_changeable_name(directory, name)?;

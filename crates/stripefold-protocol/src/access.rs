@@ -154,14 +154,18 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             accesses
         },
         WriteFragment => vec![Access::StripeWrite(request.stripe.id)],
-        // Checksums and parity depend on all bytes of the stripe.
-        ReadFragment | RepairFragment => {
-            vec![Access::StripeRead(request.stripe.id, 0..request.stripe.length)]
-        },
+        ReadFragment | RepairFragment => list_fragment_accesses(&request.stripe),
+        ReadOrRedirect => list_fragment_accesses(&request.0.stripe),
+        ReadCachedFragment => list_fragment_accesses(&request.read.stripe),
         ReadStripeRange | DecodeStripeRange => {
             vec![Access::StripeRead(request.stripe.id, request.range.clone())]
         },
     } else return None))
+}
+
+/// Checksums and parity depend on all bytes of `stripe`.
+fn list_fragment_accesses(stripe: &crate::Stripe) -> Vec<Access> {
+    vec![Access::StripeRead(stripe.id, 0..stripe.length)]
 }
 
 /// Returns `None` for an operation that no restricted client may send. Add no wildcard arm.

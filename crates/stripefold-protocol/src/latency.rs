@@ -15,6 +15,8 @@ pub enum LatencyClass {
     Query,
     ShortRead,
     ShortWrite,
+    /// Bytes from a storage node with a long queue. They show only that the node serves clients.
+    Queued,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -22,7 +24,7 @@ pub struct NodeLatency {
     pub node: NodeId,
     pub class: LatencyClass,
     pub latency: Duration,
-    /// The node has asked its clients to send fewer packets.
+    /// The node has asked its clients to send fewer packets, or the client finds the storage tier overloaded.
     pub is_congested: bool,
 }
 

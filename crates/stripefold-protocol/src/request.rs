@@ -35,13 +35,15 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Implements [`Request`], with a test of its golden bytes: `define_request!(200, WriteFragment => (), Role::ANY);`
+///
+/// The successor of a method can pass that method's name last, so that its metrics continue.
 #[macro_export]
 macro_rules! define_request {
-    ($method:literal, $request:ident => $response:ty, $roles:expr) => {
+    ($method:literal, $request:ident => $response:ty, $roles:expr $(, $name:expr)?) => {
         impl $crate::Request for $request {
             type Response = $response;
             const METHOD: u16 = $method;
-            const NAME: &'static str = stringify!($request);
+            const NAME: &'static str = [$($name,)? stringify!($request)][0];
             const ROLES: &'static [$crate::Role] = $roles;
         }
 

@@ -43,6 +43,20 @@ impl ReadFragment {
     }
 }
 
+/// Like [`ReadFragment`], but for a hot fragment the holder returns no payload, and names the node
+/// to send a [`ReadCachedFragment`] to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOrRedirect(pub ReadFragment);
+define_request!(1200, ReadOrRedirect => Option<NodeId>, Role::ANY, ReadFragment::NAME);
+
+/// Like [`ReadFragment`], but to any storage node. It fetches the fragment from `holder` once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCachedFragment {
+    pub read: ReadFragment,
+    pub holder: NodeId,
+}
+define_request!(1201, ReadCachedFragment => (), Role::ANY);
+
 /// Response payload: exactly `range` of the stripe's user data, which the node has verified. The
 /// range lies within one fragment.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! docs/design/storage.md describes the protocols and the on-disk format.
 
 mod heartbeat;
+mod hot_fragments;
 mod identity;
 mod maintenance;
 mod node;
@@ -105,6 +106,7 @@ impl Launcher {
                 )
                 .map(drop),
             ),
+            runtime.spawn_scoped(hot_fragments::expire_entries(node.clone())),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
             runtime.spawn_scoped(repair::repair_fragments(node.clone())),
             runtime.spawn_scoped(maintenance::sweep_orphans(node.clone())),

@@ -16,6 +16,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::heartbeat::Reports;
+use crate::hot_fragments::HotFragments;
 use crate::maintenance::Reclamation;
 use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Decoders, Pacer, SourceLoads};
 use crate::store::{SlotId, Store};
@@ -36,6 +37,7 @@ pub struct Node {
     pub store: Store,
     pub pacer: Pacer,
     pub reports: Reports,
+    pub hot_fragments: HotFragments,
     pub damage: DamageQueue,
     pub reclamation: Reclamation,
     /// Set once the controller has accepted the node and the map reflects that. Until then the
@@ -60,6 +62,7 @@ impl Node {
             runtime,
             store,
             reports: Reports::default(),
+            hot_fragments: HotFragments::default(),
             damage: DamageQueue::default(),
             reclamation: Reclamation::default(),
             has_joined: SetOnce::new(),

@@ -8,17 +8,17 @@ use stripefold_erasure::{BlockLayout, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::storage::{
-    DeleteStripes, LatencySample, ProbeStorage, ReadFragment, ReadStripeRange, RepairFragment,
-    WriteFragment,
+    DeleteStripes, LatencySample, ProbeStorage, ReadCachedFragment, ReadFragment, ReadOrRedirect,
+    ReadStripeRange, RepairFragment, WriteFragment,
 };
 use stripefold_protocol::{
-    BLOCK_SIZE, ClusterMap, Error, PlacementGroup, PlacementGroupId, Request, Result,
+    BLOCK_SIZE, ClusterMap, Error, NodeId, PlacementGroup, PlacementGroupId, Request, Result,
 };
 use stripefold_rpc::{Authorizer, Router};
 
 use crate::node::{MAP_TIMEOUT, Node, find_slot};
 use crate::store::{ClientWrite, Fragment, measure_parts};
-use crate::{maintenance, repair};
+use crate::{hot_fragments, maintenance, repair};
 
 /// A longer copy from the page cache would delay the other requests of the connection.
 const MAX_INLINE_READ_LENGTH: usize = 256 << 10;
@@ -54,6 +54,8 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, &service, |service, request, _| service.read_stripe_range(request));
     add_route(&mut router, &service, Service::write_fragment);
     add_route(&mut router, &service, |service, request, _| service.read_fragment(request));
+    add_route(&mut router, &service, |service, request, _| service.read_or_redirect(request));
+    add_route(&mut router, &service, |service, request, _| service.read_cached_fragment(request));
     add_route(&mut router, node, |node, request: DeleteStripes, _| async move {
         node.require_membership().await?;
         Ok((node.store.delete_stripes(&request.stripes).await?, Vec::new()))
@@ -184,6 +186,27 @@ impl Service {
             measure_parts(&parts),
             request.latency_sample,
         );
+        Ok(((), parts))
+    }
+
+    async fn read_or_redirect(
+        self: Arc<Self>,
+        ReadOrRedirect(read): ReadOrRedirect,
+    ) -> Result<(Option<NodeId>, Vec<Bytes>)> {
+        read.stripe.validate()?;
+        Ok(match hot_fragments::choose_cache_node(&self.node, &read) {
+            None => (None, self.read_fragment(read).await?.1),
+            cache_node => (cache_node, Vec::new()),
+        })
+    }
+
+    async fn read_cached_fragment(
+        self: Arc<Self>,
+        request: ReadCachedFragment,
+    ) -> Result<((), Vec<Bytes>)> {
+        let (start, sample) = (self.node.runtime.now(), request.read.latency_sample);
+        let parts = hot_fragments::read_cached_fragment(&self.node, &request).await?;
+        self.record_request(&self.read_metrics, start, measure_parts(&parts), sample);
         Ok(((), parts))
     }
 

@@ -1,5 +1,6 @@
 //! When a request to a storage node is slow enough to be hedged, and how often that may happen.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use stripefold_platform::{DecayingLatency, Instant};
@@ -12,10 +13,14 @@ const MIN_HEDGE_DELAY: Tunable = Tunable::from_millis(10);
 /// These two apply until the first response of a class arrives.
 const INITIAL_HEDGE_DELAY: Tunable = Tunable::from_millis(40);
 const INITIAL_GAP_LIMIT: Tunable = Tunable::from_secs(1);
-const MIN_STALL_DELAY: Tunable = Tunable::from_millis(60);
-/// One hedge is earned per this many responses. A hedge costs up to k + m requests.
-const RESPONSES_PER_HEDGE: u32 = 100;
-const MAX_SAVED_HEDGES: u32 = 32;
+const MIN_STALL_DELAY: Tunable = Tunable::from_millis(50);
+/// Hedges of slow requests add at most this fraction to the cost of the answered requests.
+const BUDGET_DIVISOR: usize = 25;
+/// The cost of a request beyond its bytes.
+const REQUEST_COST: usize = 16 << 10;
+/// Small, because a thousand clients can start at once.
+const INITIAL_BUDGET: usize = 128 << 10;
+const MAX_BUDGET: usize = 16 << 20;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
 const MARGIN_STEP: Tunable = Tunable::from_millis(10);
 const MAX_MARGIN: Tunable = Tunable::from_secs(2);
@@ -26,6 +31,16 @@ const PEAK_DECAY_FACTOR: f64 = 0.999;
 const PEAK_HALF_LIFE: Tunable = Tunable::from_secs(30);
 /// Stalls on three nodes within this time are attributed to overload and not to disks.
 const STALL_WINDOW: Tunable = Tunable::from_secs(10);
+
+/// Delays in more failure domains than this point to overload, not to a fault.
+pub const MAX_FAULTY_DOMAIN_COUNT: usize = 3;
+/// Shorter silences of many nodes are no overload.
+const TOLERATED_SILENCE: Tunable = Tunable::from_millis(20);
+const SILENCE_HALF_LIFE: Tunable = Tunable::from_secs(2);
+/// Under overload, the longest silence of a healthy node is about this multiple of a common one.
+const OVERLOAD_MARGIN_FACTOR: u32 = 8;
+/// Gives a margin within which the controller marks a dead node as down.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 /// Requests with comparable latency.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +53,10 @@ impl RequestClass {
 
     pub fn for_write(length: usize) -> Self {
         Self(2 + usize::from(length > MAX_SMALL_REQUEST_LENGTH))
+    }
+
+    pub fn is_read(self) -> bool {
+        self.0 < 2
     }
 
     pub fn is_bulk(self) -> bool {
@@ -69,12 +88,15 @@ pub struct HedgePolicy {
     estimates: [Option<LatencyEstimate>; LatencySample::CLASS_COUNT],
     /// The last response of each class, until a request reports it.
     samples: [Option<LatencySample>; LatencySample::CLASS_COUNT],
-    /// In units of one response.
-    budget: u32,
+    /// In bytes.
+    budget: usize,
     /// The margin at the time of the last false alarm.
     margin: DecayingLatency,
     /// The longest recent silence of a node during a bulk request.
     peak_gap: DecayingLatency,
+    /// The failure domains with the longest recent silences that have ended, the longest first.
+    silences: Vec<(String, DecayingLatency)>,
+    queue_delay: DecayingLatency,
     /// The last two nodes with a stall, newest first.
     stalls: [Option<(NodeId, Instant)>; 2],
 }
@@ -84,7 +106,9 @@ impl Default for HedgePolicy {
         Self {
             estimates: Default::default(),
             samples: Default::default(),
-            budget: MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE,
+            budget: INITIAL_BUDGET,
+            silences: Vec::new(),
+            queue_delay: Default::default(),
             margin: Default::default(),
             peak_gap: Default::default(),
             stalls: [None; 2],
@@ -94,7 +118,6 @@ impl Default for HedgePolicy {
 
 impl HedgePolicy {
     pub fn record_response(&mut self, class: RequestClass, start: Instant, now: Instant) {
-        self.budget = (self.budget + 1).min(MAX_SAVED_HEDGES * RESPONSES_PER_HEDGE);
         if class.is_bulk() {
             self.peak_gap.value = self.peak_gap.value.mul_f64(PEAK_DECAY_FACTOR);
         }
@@ -162,7 +185,41 @@ impl HedgePolicy {
     /// Extends the delays of the hedges that are exempt from the budget. On a saturated network
     /// healthy nodes look silent or stalled, and each such hedge would saturate it further.
     pub fn get_margin(&self, now: Instant) -> Duration {
-        self.margin.get_estimate(MARGIN_HALF_LIFE.get_value(), now)
+        self.margin
+            .get_estimate(MARGIN_HALF_LIFE.get_value(), now)
+            .max(self.get_overload_margin(now))
+    }
+
+    /// Zero unless more nodes have answered late than can be faulty, or a redirect was late.
+    pub fn get_overload_margin(&self, now: Instant) -> Duration {
+        let delay = self.queue_delay.get_estimate(SILENCE_HALF_LIFE.get_value(), now);
+        delay.saturating_sub(TOLERATED_SILENCE.get_value()) * OVERLOAD_MARGIN_FACTOR
+    }
+
+    /// `delay` is due to load, and not to a fault.
+    pub fn record_queue_delay(&mut self, delay: Duration, now: Instant) {
+        let raise = |peak: Duration| peak.max(delay.min(MAX_QUEUE_DELAY));
+        self.queue_delay.update_estimate(SILENCE_HALF_LIFE.get_value(), now, raise);
+    }
+
+    /// A node in `domain` has sent a byte after it was silent for `duration`.
+    pub fn record_silence(&mut self, domain: &str, duration: Duration, now: Instant) {
+        if duration <= TOLERATED_SILENCE.get_value() {
+            return;
+        }
+        let index =
+            self.silences.iter().position(|(other, _)| other == domain).unwrap_or_else(|| {
+                self.silences.push((domain.to_owned(), DecayingLatency::default()));
+                self.silences.len() - 1
+            });
+        let half_life = SILENCE_HALF_LIFE.get_value();
+        let duration = duration.min(MAX_QUEUE_DELAY);
+        self.silences[index].1.update_estimate(half_life, now, |peak| peak.max(duration));
+        self.silences.sort_by_key(|(_, peak)| Reverse(peak.get_estimate(half_life, now)));
+        self.silences.truncate(MAX_FAULTY_DOMAIN_COUNT + 1);
+        if let Some((_, peak)) = self.silences.get(MAX_FAULTY_DOMAIN_COUNT) {
+            self.record_queue_delay(peak.get_estimate(half_life, now), now);
+        }
     }
 
     /// A healthy node has looked faulty for `delay`.
@@ -188,8 +245,15 @@ impl HedgePolicy {
         self.stalls[0] = Some((node, now));
     }
 
-    pub fn try_spend_hedge(&mut self) -> bool {
-        self.budget.checked_sub(RESPONSES_PER_HEDGE).map(|rest| self.budget = rest).is_some()
+    /// A request for `length` bytes was answered.
+    pub fn earn_budget(&mut self, length: usize) {
+        self.budget = (self.budget + (length + REQUEST_COST) / BUDGET_DIVISOR).min(MAX_BUDGET);
+    }
+
+    /// The hedge consists of `request_count` requests for `length` bytes each.
+    pub fn try_spend_hedge(&mut self, request_count: usize, length: usize) -> bool {
+        let cost = request_count * (length + REQUEST_COST);
+        self.budget.checked_sub(cost).map(|rest| self.budget = rest).is_some()
     }
 }
 
@@ -198,18 +262,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hedges_are_a_bounded_share_of_responses() {
-        let mut policy = HedgePolicy::default();
-        let mut hedge_count = 0;
-        for _ in 0..10_000 {
-            hedge_count += u32::from(policy.try_spend_hedge());
-            policy.record_response(
-                RequestClass::for_read(1),
-                Instant::default(),
-                Instant::default(),
-            );
+    fn hedges_are_a_bounded_share_of_requests_and_bytes() {
+        for (request_count, length) in [(1, 1), (8, 1), (8, 1 << 20)] {
+            let mut policy = HedgePolicy::default();
+            let mut added_count = 0;
+            for _ in 0..10_000 {
+                added_count +=
+                    request_count * usize::from(policy.try_spend_hedge(request_count, length));
+                policy.earn_budget(length);
+            }
+            assert!((390..=410).contains(&added_count), "{added_count}");
         }
-        assert!((100..=100 + MAX_SAVED_HEDGES).contains(&hedge_count), "{hedge_count}");
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Reads, writes and checks stripes, for mounts and metadata nodes. See docs/design/data-path.md.
 
 mod buffer_pool;
+mod fragment_reader;
 mod hedge;
 mod image_index;
 mod image_reader;

@@ -15,23 +15,27 @@ use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{DecayingLatency, Instant, Runtime};
-use stripefold_protocol::latency::NodeLatency;
+use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result};
+use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::hedge::{HedgePolicy, RequestClass};
+use crate::fragment_reader::Redirects;
+use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass};
 use crate::outage::StorageOutage;
 use crate::placement::GroupAffinity;
 
 const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(10);
+const MAX_CHECK_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_FIRST_CHECK_DELAY: Tunable = Tunable::from_millis(25);
 /// Silence is counted in timer expirations, so that a stall of this process counts only once.
 const SILENT_CHECK_COUNT: u32 = 4;
-/// Bulk requests that are overdue in more failure domains than this point to overload, not to a fault.
-const MAX_FAULTY_DOMAIN_COUNT: usize = 3;
+/// A read on a connection that makes progress may take this multiple of `request_timeout`.
+const QUEUED_READ_TIMEOUT_FACTOR: u32 = 8;
+/// After this time, the disk of the holder that a cache node waits for can be stalled.
+const MAX_CACHE_FILL_DELAY: Tunable = Tunable::from_millis(500);
 const PROBE_TIMEOUT: Tunable = Tunable::from_secs(2);
 const PROBE_INTERVAL: Tunable = Tunable::from_millis(100);
 /// How long a response overrides the node's down state in the cluster map.
@@ -105,6 +109,7 @@ pub struct StorageNodes {
     pub cluster: ClusterClient,
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
+    pub redirects: Redirects,
     pub outage: StorageOutage,
     /// Until then, full nodes count as having no garbage, and stripes may leave them out.
     pub narrow_stripes_end: Mutex<Instant>,
@@ -114,10 +119,36 @@ pub struct StorageNodes {
 }
 
 /// The parameters of a request that do not depend on its type.
+#[derive(Clone, Copy)]
 pub struct Call<'a> {
     pub node: &'a Arc<Node>,
+    /// The node that `node` waits for in place of its disk.
+    pub upstream: Option<&'a Arc<Node>>,
     pub class: RequestClass,
+    pub length: usize,
+    /// A hedge consists of this many requests of the same length.
+    pub hedge_request_count: usize,
     pub deadline: Instant,
+}
+
+impl<'a> Call<'a> {
+    pub fn for_read(
+        node: &'a Arc<Node>,
+        stripe: &Stripe,
+        length: usize,
+        deadline: Instant,
+    ) -> Self {
+        let (class, hedge_request_count) =
+            (RequestClass::for_read(length), stripe.data_count.into());
+        Self { node, upstream: None, class, length, hedge_request_count, deadline }
+    }
+
+    pub fn for_write(node: &'a Arc<Node>, stripe: &Stripe, deadline: Instant) -> Self {
+        let length = stripe.get_fragment_length() as usize;
+        let (class, hedge_request_count) =
+            (RequestClass::for_write(length), stripe.get_fragment_count());
+        Self { node, upstream: None, class, length, hedge_request_count, deadline }
+    }
 }
 
 impl StorageNodes {
@@ -127,6 +158,7 @@ impl StorageNodes {
             cluster,
             affinity: Mutex::default(),
             narrow_stripes_end: Mutex::default(),
+            redirects: Redirects::default(),
             outage: StorageOutage::default(),
             state: Mutex::default(),
             suspicion_raised: Notify::new(),
@@ -152,6 +184,11 @@ impl StorageNodes {
             self.start_probe(node);
         }
         health
+    }
+
+    /// True while more nodes answer late than can be faulty.
+    pub fn is_overloaded(&self) -> bool {
+        !self.state.lock().policy.get_overload_margin(self.runtime.now()).is_zero()
     }
 
     pub fn is_full(&self, node: NodeId, now: Instant) -> bool {
@@ -184,7 +221,7 @@ impl StorageNodes {
         request: &R,
         payload: Vec<Bytes>,
         report_late: impl FnOnce(),
-    ) -> Result<Bytes> {
+    ) -> Result<(R::Response, Bytes)> {
         let start = self.runtime.now();
         let (mut probe_time, mut _bulk_start) = (start, None);
         let hedge_delay = {
@@ -199,12 +236,10 @@ impl StorageNodes {
                 probe_time = start + policy.get_expected_latency(call.class);
                 node.busy_until = node.busy_until.max(probe_time);
             }
+            probe_time = probe_time + policy.get_overload_margin(start) / 16;
             policy.get_hedge_delay(call.class)
         };
-        // Half of the time is left for another attempt.
-        let timeout = (call.deadline - start).min(self.cluster.get_settings().request_timeout / 2);
-        let rpc = self.cluster.get_rpc();
-        let response = pin!(rpc.call_with_payload(&call.node.address, request, payload, timeout));
+        let response = pin!(self.send_request(&call, request, payload, start));
         let lateness = pin!(self.wait_until_late(&call, start, probe_time, hedge_delay));
         let result = match select(response, lateness).await {
             Either::Left((result, _)) => {
@@ -219,26 +254,79 @@ impl StorageNodes {
             }
         };
         self.record_outcome(call.node, start, result.as_ref().err());
-        if result.is_ok() {
+        if let Ok((_, payload)) = &result {
             let (now, State { nodes, policy }) = (self.runtime.now(), &mut *self.state.lock());
+            if call.class.is_read() && payload.is_empty() {
+                // A redirect, which has waited behind the other readers of a hot fragment.
+                policy.record_queue_delay(now - start, now);
+                return result;
+            }
             policy.record_response(call.class, start, now);
+            policy.earn_budget(call.length);
             if call.class.is_bulk() {
                 let latency = &mut nodes.entry(call.node.id).or_default().bulk_latency;
                 let add_sample = |previous| (previous + (now - start)) / 2;
                 latency.update_estimate(BULK_LATENCY_HALF_LIFE.get_value(), now, add_sample);
             }
         }
-        result.map(|(_, payload)| payload)
+        result
+    }
+
+    /// A read outlasts its timeout while the responses in front of it arrive, because another
+    /// attempt would only queue the same bytes again.
+    async fn send_request<R: Request>(
+        &self,
+        call: &Call<'_>,
+        request: &R,
+        payload: Vec<Bytes>,
+        start: Instant,
+    ) -> Result<(R::Response, Bytes)> {
+        let request_timeout = self.cluster.get_settings().request_timeout;
+        // Half of the time is left for another attempt.
+        let timeout = (call.deadline - start).min(request_timeout / 2);
+        let expiry = async {
+            self.runtime.sleep_until(start + timeout).await;
+            while call.class.is_read()
+                && self.has_received_since(
+                    call.node,
+                    Instant(self.runtime.now().0.saturating_sub(request_timeout / 4)),
+                )
+                && (call.upstream.is_some()
+                    || self.measure_reordering(call.node, start) < request_timeout / 4)
+            {
+                self.runtime.sleep(request_timeout / 8).await;
+            }
+        };
+        let (rpc, max_duration) =
+            (self.cluster.get_rpc(), request_timeout * QUEUED_READ_TIMEOUT_FACTOR);
+        tokio::select! {
+            biased;
+            result = rpc.call_with_payload(&call.node.address, request, payload, max_duration) => result,
+            () = expiry => Err(Error::Timeout),
+        }
+    }
+
+    /// How long after `start` the latest request began that `node` has answered. A connection keeps
+    /// the order of responses, so a queue in the network adds nothing to this.
+    fn measure_reordering(&self, node: &Node, start: Instant) -> Duration {
+        self.update_node(node.id, |state| state.latest_answered_start - start)
     }
 
     fn record_latency(&self, call: &Call<'_>, latency: Duration) {
-        if let Some(class) = call.class.to_latency_class() {
-            self.cluster.record_latency(NodeLatency {
-                node: call.node.id,
-                class,
-                latency,
-                is_congested: false,
-            });
+        if let Some(class) = call.class.to_latency_class().filter(|_| !self.is_overloaded()) {
+            let node = call.node.id;
+            self.cluster.record_latency(NodeLatency { node, class, latency, is_congested: false });
+        }
+    }
+
+    /// Tells the controller that bytes arrive from `node`, if they take long enough to matter.
+    fn report_traffic(&self, node: NodeId, latency: Duration) {
+        let is_congested = self.is_overloaded();
+        if (is_congested || latency >= MAX_CHECK_INTERVAL.get_value())
+            && self.cluster.get_map().is_version_active(3)
+        {
+            let class = LatencyClass::Queued;
+            self.cluster.record_latency(NodeLatency { node, class, latency, is_congested });
         }
     }
 
@@ -260,27 +348,39 @@ impl StorageNodes {
         self: &Arc<Self>,
         call: &Call<'_>,
         start: Instant,
-        probe_time: Instant,
+        mut probe_time: Instant,
         hedge_delay: Duration,
     ) -> &'static str {
         self.runtime.sleep_until(start + hedge_delay.min(MAX_FIRST_CHECK_DELAY.get_value())).await;
-        let (mut previous_check, mut arrival) = (start, start);
+        let mut previous_check = start;
         loop {
             let suspicion_raised = pin!(self.suspicion_raised.notified());
             let now = self.runtime.now();
             if self.check_health(call.node, now) >= Health::Silent {
                 return "suspected";
             }
-            if now >= probe_time && !self.has_received_since(call.node, previous_check) {
+            let overload_margin = self.state.lock().policy.get_overload_margin(now);
+            if self.has_received_since(call.node, previous_check) {
+                self.report_traffic(call.node.id, now - start);
+            } else if now >= probe_time {
                 self.start_probe(call.node);
+                probe_time = now + overload_margin / 2;
             }
-            // A bulk request can be in transit until the node answers something that followed it.
-            if call.class.is_bulk()
-                && self.update_node(call.node.id, |state| state.latest_answered_start <= start)
-            {
-                arrival = now;
-            }
-            if self.state.lock().policy.is_stalled(call.class, start, now - arrival, now) {
+            let reordering = self.measure_reordering(call.node, start);
+            if let Some(upstream) = call.upstream {
+                if reordering > overload_margin {
+                    if self.check_health(upstream, now) >= Health::Silent {
+                        return "suspected";
+                    }
+                    self.start_probe(upstream);
+                }
+                if reordering
+                    >= MAX_CACHE_FILL_DELAY.get_value()
+                        + 4 * self.state.lock().policy.get_margin(start)
+                {
+                    return "stalled";
+                }
+            } else if self.state.lock().policy.is_stalled(call.class, start, reordering, now) {
                 self.update_node(call.node.id, |state| {
                     state.impaired_until = now + DISK_PENALTY.get_value()
                 });
@@ -289,13 +389,17 @@ impl StorageNodes {
             }
             if call.class.is_hedged_when_slow()
                 && now - start >= hedge_delay
-                && self.state.lock().policy.try_spend_hedge()
+                && !self.is_overloaded()
+                && self.state.lock().policy.try_spend_hedge(call.hedge_request_count, call.length)
             {
                 return "slow";
             }
             previous_check = now;
-            let interval =
-                MIN_CHECK_INTERVAL.get_value().max((now - start) / 8).max(probe_time - now);
+            let interval = MIN_CHECK_INTERVAL
+                .get_value()
+                .max((now - start + overload_margin) / 8)
+                .max(probe_time - now)
+                .min(MAX_CHECK_INTERVAL.get_value());
             select(suspicion_raised, self.runtime.sleep(interval)).await;
         }
     }
@@ -316,7 +420,7 @@ impl StorageNodes {
             };
             let error = result.map_or_else(Some, |id| (id != node.id).then_some(Error::WrongNode));
             if error.is_none() {
-                nodes.end_silence(node.id);
+                nodes.end_silence(&node);
             }
             nodes.record_outcome(&node, start, error.as_ref());
             let next_probe = nodes.runtime.now() + PROBE_INTERVAL.get_value();
@@ -349,7 +453,7 @@ impl StorageNodes {
                     self.suspect(node, Health::Silent);
                 }
             }
-            self.end_silence(node.id);
+            self.end_silence(node);
         }
     }
 
@@ -357,7 +461,10 @@ impl StorageNodes {
         let (map, now) = (self.cluster.get_map(), self.runtime.now());
         let State { nodes, policy } = &*self.state.lock();
         let min_end = silence.start + MIN_CHECK_INTERVAL.get_value() * (SILENT_CHECK_COUNT - 1);
-        if now < min_end.max(busy_until + MIN_CHECK_INTERVAL.get_value()) + policy.get_margin(now) {
+        if now
+            < min_end.max(busy_until + MIN_CHECK_INTERVAL.get_value())
+                + policy.get_margin(silence.start)
+        {
             return false;
         }
         let Some(class) = silence.bulk_class else { return true };
@@ -372,11 +479,12 @@ impl StorageNodes {
     }
 
     /// Bytes have arrived from `node` during a probe.
-    fn end_silence(&self, node: NodeId) {
-        let now = self.runtime.now();
+    fn end_silence(&self, node: &Node) {
+        let (now, domain) = (self.runtime.now(), &node.failure_domain);
         let State { nodes, policy } = &mut *self.state.lock();
-        let node = nodes.entry(node).or_default();
+        let node = nodes.entry(node.id).or_default();
         let Some(Silence { start, bulk_class, suspicion_time }) = node.silence else { return };
+        policy.record_silence(domain, now - start, now);
         if suspicion_time.is_some() {
             policy.record_false_alarm(now - start, now);
         }
@@ -404,8 +512,10 @@ impl StorageNodes {
                 }
             }),
         }
-        if let Some(Error::Posix(Errno::NoSpace)) = error {
-            self.set_full(node.id, true);
+        match error {
+            None => self.report_traffic(node.id, now - start),
+            Some(Error::Posix(Errno::NoSpace)) => self.set_full(node.id, true),
+            Some(_) => {}
         }
     }
 

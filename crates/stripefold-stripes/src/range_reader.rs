@@ -15,7 +15,6 @@ use stripefold_protocol::storage::{DecodeStripeRange, ReadStripeRange};
 use stripefold_protocol::{Error, Result, Stripe};
 use stripefold_rpc::CapabilityTable;
 
-use crate::hedge::RequestClass;
 use crate::nodes::{Call, StorageNodes};
 use crate::stripe_reader::{Piece, find_preferred_holder};
 
@@ -60,9 +59,9 @@ async fn read_range(
         let report_late = move || drop(late_sender);
         let (fragment_index, _) = stripe.locate_range(&range)?;
         let node = find_preferred_holder(nodes, &stripe, fragment_index).ok_or(Error::Busy)?;
-        let call = Call { node: &node, class: RequestClass::for_read(range.len()), deadline };
+        let call = Call::for_read(&node, &stripe, range.len(), deadline);
         let request = ReadStripeRange { stripe, range: range.clone() };
-        nodes.call(call, &request, Vec::new(), report_late).await
+        nodes.call(call, &request, Vec::new(), report_late).await.map(|((), payload)| payload)
     };
     let decode = async {
         let _ = late_receiver.await;

@@ -9,12 +9,12 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use metrics::counter;
-use stripefold_erasure::{Decoder, FragmentBlocks};
+use stripefold_erasure::Decoder;
 use stripefold_platform::Instant;
-use stripefold_protocol::storage::{ReadFragment, RepairFragment};
+use stripefold_protocol::storage::RepairFragment;
 use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe};
 
-use crate::hedge::RequestClass;
+use crate::fragment_reader::read_blocks;
 use crate::nodes::{Call, Health, StorageNodes};
 use crate::range_reader::read_permitted_ranges;
 
@@ -105,7 +105,12 @@ pub async fn read_piece(
     let target = piece.get_fragment_index();
     let start = piece.start % stripe.get_fragment_length();
     let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);
-    let mut sources = list_sources(nodes, &stripe, target);
+    // With k = 1 each fragment suffices, so the readers of a hot stripe use all its holders.
+    let preferred_index = match stripe.data_count {
+        1 => nodes.runtime.generate_index(stripe.get_fragment_count()) as u8,
+        _ => target,
+    };
+    let mut sources = list_sources(nodes, &stripe, preferred_index);
     let is_blocked_by = |failed_nodes: &BTreeSet<NodeId>| {
         let usable = sources.iter().filter(|source| !failed_nodes.contains(&source.node.id));
         let mask = usable.fold(0u32, |mask, source| mask | 1 << source.fragment_index);
@@ -130,8 +135,7 @@ pub async fn read_piece(
             let (blocks, late_sender) = (blocks.clone(), &late_sender);
             responses.push(async move {
                 let report_late = || drop(late_sender.unbounded_send(index));
-                let class = RequestClass::for_read(piece.get_length());
-                let call = Call { node: &node, class, deadline };
+                let call = Call::for_read(&node, &stripe, piece.get_length(), deadline);
                 (index, read_blocks(nodes, call, stripe, fragment_index, blocks, report_late).await)
             });
         }
@@ -169,27 +173,15 @@ pub async fn read_piece(
             Err(_) => Progress::Failed,
         };
         if missing_count == 0 {
-            counter!("stripefold_client_decoded_reads_total").increment(1);
+            if stripe.data_count > 1 || source.fragment_index != preferred_index {
+                counter!("stripefold_client_decoded_reads_total").increment(1);
+            }
             break decoder.decode_data(target);
         }
     };
     report_damage(nodes, &stripe, &sources, result.is_ok());
     let skipped_length = (start % BLOCK_SIZE) as usize;
     result.map(|bytes| bytes.slice(skipped_length..skipped_length + piece.get_length()))
-}
-
-async fn read_blocks(
-    nodes: &Arc<StorageNodes>,
-    call: Call<'_>,
-    stripe: Stripe,
-    fragment_index: u8,
-    blocks: Range<u32>,
-    report_late: impl FnOnce(),
-) -> Result<FragmentBlocks> {
-    let mut request = ReadFragment::new(stripe, fragment_index, blocks.clone());
-    request.latency_sample = nodes.take_latency_sample(call.class);
-    let payload = nodes.call(call, &request, Vec::new(), report_late).await?;
-    FragmentBlocks::parse(&stripe, fragment_index, blocks, payload)
 }
 
 /// `None` if decoding is preferable to asking a holder of fragment `target`.
@@ -219,7 +211,11 @@ fn list_sources(nodes: &Arc<StorageNodes>, stripe: &Stripe, target: u8) -> Vec<S
         }
     }
     sources.sort_by_cached_key(|source| -> (Health, bool, bool) {
-        let health = nodes.check_health(&source.node, now);
+        let health = match nodes.check_health(&source.node, now) {
+            // Decoding would multiply the bytes by k.
+            Health::Impaired if stripe.data_count > 1 && nodes.is_overloaded() => Health::Healthy,
+            health => health,
+        };
         (health, source.fragment_index != target, !source.must_have_fragment)
     });
     sources

@@ -18,7 +18,6 @@ use stripefold_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::buffer_pool::{BufferPool, PooledBuffer};
-use crate::hedge::RequestClass;
 use crate::nodes::{Call, StorageNodes};
 use crate::placement::{Placement, SpaceClass, choose_placement};
 
@@ -202,11 +201,11 @@ async fn write_stripes<R>(
         let encoded = EncodedStripe::encode_with_buffer(&stripe, data.slice_ref(chunk), parity)
             .map_err(|error| (NodeId::default(), error))?;
         let stripe = encoded.get_stripe();
-        let class = RequestClass::for_write(fragment_length);
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
             let group_epoch = placement.group.epoch;
-            let latency_sample = nodes.take_latency_sample(class);
+            let call = Call::for_write(node, &stripe, deadline);
+            let latency_sample = nodes.take_latency_sample(call.class);
             let request = WriteFragment {
                 node: node.id,
                 stripe,
@@ -217,7 +216,6 @@ async fn write_stripes<R>(
             };
             let payload = encoded.get_payload(fragment_index);
             writes.push(async move {
-                let call = Call { node, class, deadline };
                 let result = nodes.call(call, &request, payload, || report_late(node.id)).await;
                 result.map_err(|error| (node.id, error))
             });

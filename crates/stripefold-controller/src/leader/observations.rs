@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
+use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::{
     Membership, Node, NodeId, NodeKind, RaftGroupId, Settings, SharedSettings, Timestamp,
 };
@@ -62,6 +63,18 @@ impl Observations {
         let observation = self.0.entry(id).or_default();
         (observation.silence, observation.has_reported) = (Duration::ZERO, true);
         observation
+    }
+
+    /// The heartbeats and probes of a saturated node queue behind its responses, so those keep it
+    /// up (I12). Only a heartbeat brings a node up again.
+    pub fn record_client_traffic(&mut self, samples: &[NodeLatency]) {
+        for sample in samples.iter().filter(|sample| sample.class == LatencyClass::Queued) {
+            if let Some(seen) = self.0.get_mut(&sample.node)
+                && seen.silence < DOWN_TIMEOUT
+            {
+                (seen.silence, seen.probe_failure_count) = (Duration::ZERO, 0);
+            }
+        }
     }
 
     pub fn record_process(&mut self, id: NodeId, process: ProcessDescription) {

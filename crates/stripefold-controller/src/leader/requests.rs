@@ -24,6 +24,7 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| leader.administer(request));
     add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));
     add_route(controller, router, |leader, _, ReportLatencies(samples)| async move {
+        leader.observations.lock().record_client_traffic(&samples);
         Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
     });
 

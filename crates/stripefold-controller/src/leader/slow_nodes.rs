@@ -27,6 +27,9 @@ const MIN_SAMPLE_COUNT: usize = 5;
 /// A node with more requests than this multiple of the median has a hot shard or file, which would be
 /// as slow on another node.
 const MAX_REQUEST_FACTOR: usize = 3;
+const STORAGE_CLASSES: [LatencyClass; 2] = [LatencyClass::ShortRead, LatencyClass::ShortWrite];
+/// With fewer ordinary samples, the storage tier is saturated.
+const MIN_SAMPLES_PER_CONGESTED_SAMPLE: usize = 8;
 /// Lets the backlog of the last leadership transfers pass.
 const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
 /// Lets the backlog of an overload pass.
@@ -110,6 +113,10 @@ impl SlowNodes {
         {
             self.overload_end = now + OVERLOAD_RECOVERY_DURATION;
         }
+        if self.is_storage_saturated() {
+            classes.retain(|class, _| !STORAGE_CLASSES.contains(class));
+        }
+        classes.remove(&LatencyClass::Queued);
         classes.retain(|_, nodes| is_representative(map, nodes));
         for slow_node in classes.into_values().flat_map(find_slow_nodes) {
             self.exclude_node(map, slow_node, now);
@@ -119,6 +126,15 @@ impl SlowNodes {
             .filter(|(_, exclusion)| now < exclusion.end)
             .map(|(id, _)| *id)
             .collect()
+    }
+
+    /// An exclusion would then only add the bytes of decoding.
+    fn is_storage_saturated(&self) -> bool {
+        let samples = || self.samples.iter().map(|(_, sample)| sample);
+        let congested =
+            samples().filter(|sample| sample.class == LatencyClass::Queued && sample.is_congested);
+        let ordinary = samples().filter(|sample| STORAGE_CLASSES.contains(&sample.class));
+        MIN_SAMPLES_PER_CONGESTED_SAMPLE * congested.count() > ordinary.count()
     }
 
     /// True if the load explains the congestion: much of the tier has it, or a hot shard does.

@@ -5,6 +5,7 @@ mod failures;
 mod fixture;
 mod latency;
 mod mapped_pages;
+mod overload;
 mod packs;
 mod placement;
 mod prefetch;

@@ -127,7 +127,10 @@ impl Caller {
         ));
         assert_denied(self.call_shard(stripe.id.shard, DecodeStripeRange { stripe, range }));
         for index in 0..stripe.get_fragment_count() as u8 {
-            assert_denied(self.call_holder(stripe, index, ReadFragment::new(stripe, index, 0..1)));
+            let (read, holder) = (ReadFragment::new(stripe, index, 0..1), Default::default());
+            assert_denied(self.call_holder(stripe, index, read.clone()));
+            assert_denied(self.call_holder(stripe, index, ReadOrRedirect(read.clone())));
+            assert_denied(self.call_holder(stripe, index, ReadCachedFragment { read, holder }));
         }
         assert_denied(self.write_fragment(stripe));
     }

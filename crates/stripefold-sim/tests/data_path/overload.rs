@@ -1,0 +1,131 @@
+//! Many cold clients that saturate the links of the storage nodes (I12).
+
+use futures::future::join_all;
+use stripefold_client::{Client, OpenOptions};
+use stripefold_protocol::InodeId;
+
+use crate::fixture::*;
+
+const NODE_COUNT: usize = 24;
+const READ_LENGTH: usize = 128 * KIB;
+
+type StoredFile = (InodeId, Vec<u8>);
+
+fn run_on_large_cluster(test: impl AsyncFn(&Fixture)) {
+    let configure = |options: &mut stripefold_sim::ClusterOptions| {
+        options.storage_node_count = NODE_COUNT;
+        options.settings.erasure_code = "8+3".parse().ok();
+    };
+    run_test_on_cluster(1, configure, test);
+}
+
+async fn add_clients(fixture: &Fixture, count: usize) -> Vec<Client> {
+    let add_client = async |index| fixture.cluster.add_mount(&format!("job{index}")).await.client;
+    join_all((0..count).map(add_client)).await
+}
+
+async fn stream_file(client: &Client, (inode, data): &StoredFile) {
+    let handle = client.open(*inode, OpenOptions::default()).await.unwrap().handle;
+    for (index, expected) in data.chunks(READ_LENGTH).enumerate() {
+        let actual = client.read(handle, (index * READ_LENGTH) as u64, READ_LENGTH as _).await;
+        assert!(actual.unwrap() == expected);
+    }
+    client.release(handle).await.unwrap();
+}
+
+/// Returns the duration of `reads`, which need `length` bytes, as a multiple of the time in which
+/// all nodes together can send them.
+async fn measure_overload(
+    fixture: &Fixture,
+    link_rate: u64,
+    length: usize,
+    reads: impl Future,
+) -> f64 {
+    let network = fixture.world.get_network();
+    let machines = || fixture.storage_nodes.iter().map(|node| &node.machine);
+    machines().for_each(|machine| network.set_link_rate(machine, link_rate));
+    let count_bytes = || machines().map(|machine| network.get_sent_bytes(machine)).sum::<u64>();
+    let initial_bytes = count_bytes();
+    let false_verdict = fixture.cluster.get_admin().wait_for_map(|map| {
+        !map.policy.slow_nodes.is_empty() || map.nodes.values().any(|node| !node.is_up)
+    });
+    let duration = tokio::select! {
+        biased;
+        map = false_verdict => panic!("a node is down, or one of {:?}", map.policy.slow_nodes),
+        (_, duration) = fixture.measure_duration(reads) => duration,
+    };
+    let byte_ratio = (count_bytes() - initial_bytes) as f64 / length as f64;
+    let time_ratio =
+        duration.as_secs_f64() * (link_rate as f64 * NODE_COUNT as f64) / length as f64;
+    println!("{byte_ratio:.3} times the bytes in {duration:?}, {time_ratio:.2} times the minimum");
+    assert!(byte_ratio <= 1.1);
+    time_ratio
+}
+
+#[test]
+fn saturating_reads_of_distinct_files_are_not_amplified() {
+    run_on_large_cluster(async |fixture| {
+        let files = join_all((0..8).map(|_| fixture.write_file(4 * MIB))).await;
+        let clients = add_clients(fixture, 32).await;
+        let pairs = clients.iter().zip(files.iter().cycle());
+        let reads = join_all(pairs.map(|(client, file)| stream_file(client, file)));
+        measure_overload(fixture, 4_000_000, clients.len() * 4 * MIB, reads).await;
+    });
+}
+
+#[test]
+fn all_nodes_share_the_reads_of_a_hot_file() {
+    run_on_large_cluster(async |fixture| {
+        let file = fixture.write_file(MIB).await;
+        let clients = add_clients(fixture, 256).await;
+        let reads = join_all(clients.iter().map(|client| stream_file(client, &file)));
+        // The 8 holders alone would need 3 times the minimum.
+        assert!(
+            measure_overload(fixture, 10_000_000, clients.len() * file.1.len(), reads).await < 2.5
+        );
+    });
+}
+
+#[test]
+fn paused_cache_node_or_holder_of_a_hot_fragment_adds_little_delay() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (inode, data) = fixture.write_file(MIB).await;
+            for node in &fixture.storage_nodes[..4] {
+                for _ in 0..20 {
+                    fixture.assert_content(inode, &data).await;
+                }
+                assert!(fixture.take_count("ReadCachedFragment") > 0);
+                node.machine.pause();
+                let ((), latency) =
+                    fixture.measure_duration(fixture.assert_content(inode, &data)).await;
+                assert!(latency.as_millis() <= 100, "{latency:?}");
+                node.machine.resume();
+                fixture.sleep_milliseconds(20_000).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn all_holders_share_the_reads_of_a_stripe_with_one_data_fragment() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, data) = fixture.write_file(30 * KIB).await;
+            let holders = fixture.get_holders(&fixture.get_stripes(inode).await[0]);
+            for _ in 0..40 * holders.len() {
+                fixture.assert_content(inode, &data).await;
+            }
+            for holder in &holders {
+                assert!(
+                    fixture.world.get_network().get_sent_bytes(&holder.machine)
+                        > 20 * data.len() as u64
+                );
+            }
+        },
+    );
+}

@@ -12,16 +12,19 @@ use stripefold_stripes::Piece;
 use super::{Context, Files};
 
 const MAX_FILE_SIZE: u64 = 512 << 10;
-/// The cost of a request, in bytes. It is the least weight of a file.
-const MIN_FILE_WEIGHT: i64 = 8 << 10;
+/// A storage node returns whole blocks.
+const MIN_FILE_WEIGHT: i64 = 4 << 10;
 /// From this miss on, each prefetches its directory. A compiler reads few headers per directory at first.
 const REQUIRED_MISS_COUNT: u32 = 3;
-/// A prefetch spends credit. A miss earns its own weight, up to this, so readers of random files
-/// fetch at most twice what they read.
-const INITIAL_CREDIT: i64 = 4 << 20;
+/// A prefetch spends credit. A miss earns half its weight, up to this. It is small, because each of
+/// a thousand jobs that read random files wastes it.
+const INITIAL_CREDIT: i64 = 1 << 20;
 const MAX_CREDIT: i64 = 32 << 20;
 /// A hit earns this multiple of its weight.
-const HIT_CREDIT_FACTOR: i64 = 8;
+const HIT_CREDIT_FACTOR: i64 = 4;
+/// While the storage tier is overloaded, a prefetch costs this multiple of its weight. It then
+/// continues only if three files in four are hits.
+const OVERLOAD_COST_FACTOR: i64 = 3;
 const MAX_BATCH_WEIGHT: i64 = 4 << 20;
 /// The unread files of one directory take at most this fraction of `read_ahead_size`.
 const READ_AHEAD_SHARE_DIVISOR: u64 = 4;
@@ -58,8 +61,6 @@ struct Directory {
     /// The files that were read or prefetched, with their weight while they are unread.
     seen_files: FxHashMap<InodeId, i64>,
     unread_weight: i64,
-    /// Set by the hit on its last file.
-    is_exhausted: bool,
     /// The files to prefetch, the next one last.
     candidates: Vec<InodeId>,
     /// The misses until `candidates` may be listed again.
@@ -139,19 +140,6 @@ impl Context {
         self.prefetch_files(Vec::new(), files);
     }
 
-    /// A reader that has used all files of `key` continues nearby, even without a listing.
-    fn prefetch_neighbors(self: &Arc<Self>, key: (ShardId, InodeId)) {
-        let lock_state = || self.sibling_files.0.lock();
-        let take_flag = |directory: &mut Directory| std::mem::take(&mut directory.is_exhausted);
-        if lock_state().directories.0.get_mut(&key).is_some_and(take_flag) {
-            let is_unseen = |id: &InodeId| !lock_state().directories.0.contains_key(&(key.0, *id));
-            let ids = self.metadata.list_neighbors(key.1).filter(is_unseen);
-            self.prefetch_directories(
-                Vec::from_iter(ids.take(MAX_WALK_DIRECTORY_COUNT)).into_iter(),
-            );
-        }
-    }
-
     /// Call when the start of `inode` is read.
     pub(super) fn prefetch_siblings(self: &Arc<Self>, inode: &Inode) {
         let Some(pieces) = self.list_remote_pieces(inode) else { return };
@@ -159,7 +147,6 @@ impl Context {
         if !(is_absent && self.are_on_disk(&pieces)) {
             // In a pack this file lies between its siblings, so it shares their request.
             self.prefetch_files(pieces, self.record_file_read(inode, is_absent));
-            self.prefetch_neighbors((inode.id.get_shard(), inode.parent));
         }
     }
 
@@ -224,13 +211,12 @@ impl Context {
             Some(0) => false,
             Some(weight) if !is_absent => {
                 *credit = (*credit + HIT_CREDIT_FACTOR * weight).min(MAX_CREDIT);
-                directory.is_exhausted =
-                    directory.unread_weight == 0 && directory.candidates.is_empty();
                 // The files follow in batches, whose pieces can share requests.
                 free_weight >= MAX_BATCH_WEIGHT.min(self.get_max_unread_weight() / 2)
+                    && *credit >= MAX_BATCH_WEIGHT.min(directory.unread_weight)
             }
             _ => {
-                *credit = (*credit + get_weight(inode)).min(INITIAL_CREDIT).max(*credit);
+                *credit = (*credit + get_weight(inode) / 2).min(INITIAL_CREDIT).max(*credit);
                 *miss_count = miss_count.saturating_add(1);
                 let should_prefetch = *miss_count >= REQUIRED_MISS_COUNT && *credit > 0;
                 if let Some(writer) = directory.find_other_writer(inode) {
@@ -265,15 +251,16 @@ impl Context {
         ids
     }
 
-    /// Moves candidates to `files` until their weight, which it returns, reaches `budget`.
+    /// Moves candidates to `files` until their cost, which it returns, reaches `budget`.
     fn select_files(
         &self,
         directory: &mut Directory,
         budget: i64,
         files: &mut Vec<Selection>,
     ) -> i64 {
+        let cost_factor = if self.nodes.is_overloaded() { OVERLOAD_COST_FACTOR } else { 1 };
         let mut batch_weight = 0;
-        while batch_weight < budget
+        while batch_weight * cost_factor < budget
             && let Some(id) = directory.candidates.pop()
         {
             if !directory.seen_files.contains_key(&id)
@@ -289,7 +276,7 @@ impl Context {
             }
         }
         directory.unread_weight += batch_weight;
-        batch_weight
+        batch_weight * cost_factor
     }
 
     async fn prefetch_extents(self: Arc<Self>, file: InodeId) {

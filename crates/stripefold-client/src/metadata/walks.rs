@@ -82,12 +82,6 @@ impl Metadata {
         }
     }
 
-    /// The cached subdirectories of `directory`, and then its siblings.
-    pub fn list_neighbors(self: &Arc<Self>, directory: InodeId) -> impl Iterator<Item = InodeId> {
-        let parent = self.find_inode(directory).map(|inode| inode.parent);
-        [directory].into_iter().chain(parent).flat_map(|id| self.list_local_subdirectories(id))
-    }
-
     /// Those in other shards start other trees, such as the clones of other jobs.
     fn list_local_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
         let mut subdirectories = self.list_cached_subdirectories(directory);

@@ -262,7 +262,7 @@ fn random_reads_in_a_large_directory_prefetch_a_bounded_amount() {
                 read_file(&fixture.reader, *file).await.unwrap();
             }
             let file_count = fixture.take_count(FILE_COUNTER);
-            assert!((400..=512 + 20).contains(&file_count), "{file_count} files");
+            assert!((200..=256 + 10).contains(&file_count), "{file_count} files");
         },
     );
 }

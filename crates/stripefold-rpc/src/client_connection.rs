@@ -38,7 +38,8 @@ const SUSPICION_DELAY: Duration = Duration::from_millis(150);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The period of the silence and idle checks. It is long because long polls are always outstanding.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Outlasts a long compile, after which each storage node would cost a handshake again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(240);
 /// For this long after a failed handshake, calls fail without a new connection attempt.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const FAILURE_SUSPICION_DURATION: Duration = Duration::from_secs(1);

@@ -21,6 +21,8 @@ use crate::{ClusterClient, Router};
 const RELAY_DURATION: Duration = Duration::from_secs(10);
 /// A long search asks the same follower only every few probes.
 const MAX_REPORT_GAP: Duration = MAX_PROBE_INTERVAL.saturating_mul(5);
+/// Longer than the silence of a node that is only congested.
+const CONGESTED_RELAY_DELAY: Duration = Duration::from_secs(4);
 /// Longer than any long poll.
 const DELEGATION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -103,6 +105,10 @@ impl ClusterClient {
             *reports = first_report();
         }
         reports.last_time = now;
+        // A congested leader is slow on every route, and a relay would triple the packets.
+        let is_congested = self.is_node_congested(leader) || self.is_node_congested(follower);
+        let min_duration =
+            if is_congested { min_duration.max(CONGESTED_RELAY_DELAY) } else { min_duration };
         if now - reports.first_time >= min_duration && follower != leader {
             reports.relay = Some((follower, now + RELAY_DURATION));
         }

@@ -23,7 +23,7 @@ use crate::frame::{FrameKind, Header, OutgoingFrame, Reader, SendQueue, create_p
 use crate::server::ServerState;
 
 /// Longer than the client's idle timeout, so that the client normally closes first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Limits how long a client that stops within a frame holds its share of the server's budget.
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// No request is read while the peer leaves this many response bytes unread.

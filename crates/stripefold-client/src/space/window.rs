@@ -8,7 +8,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::{StreamExt, future};
+use futures::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::space::compute_share;
@@ -22,6 +22,8 @@ use crate::metadata::{Metadata, Session};
 const REOPEN_INTERVAL: Tunable = Tunable::from_millis(250);
 const RESIZE_INTERVAL: Tunable = Tunable::from_secs(60);
 const PROBE_TIMEOUT: Tunable = Tunable::from_secs(1);
+/// A probe needs m + 1 replies. It asks m + 2 nodes, and after this time the rest of their group.
+const SPARE_QUERY_DELAY: Tunable = Tunable::from_millis(50);
 /// The cluster map rounds `used_percent`, so the reserve of such a node can be in use.
 const FULL_PERCENT: u8 = 98;
 
@@ -142,10 +144,18 @@ impl Window {
         let session = self.metadata.get_session(InodeId::ROOT.get_shard()).await?;
         let cluster = self.metadata.get_cluster();
         let map = cluster.get_map();
-        let (nodes, parity_count) = list_sample_nodes(cluster, &map, 1);
-        let reserves = query_nodes(cluster, nodes, 0).filter_map(|(_, space)| {
-            future::ready((space.available_bytes > 0).then_some(space.write_reserve_bytes))
-        });
+        let (mut nodes, parity_count) = list_sample_nodes(cluster, &map, 1);
+        let first_index = cluster.get_runtime().generate_index(nodes.len());
+        nodes.rotate_left(first_index);
+        let spare_nodes = nodes.split_off(nodes.len().min(parity_count + 2));
+        let spare_delay = cluster.get_runtime().sleep(SPARE_QUERY_DELAY.get_value());
+        let spare_replies =
+            spare_delay.map(|()| query_nodes(cluster, spare_nodes, 0)).flatten_stream();
+        let reserves = stream::select(query_nodes(cluster, nodes, 0), spare_replies).filter_map(
+            |(_, space)| {
+                future::ready((space.available_bytes > 0).then_some(space.write_reserve_bytes))
+            },
+        );
         let reserves: Vec<_> = reserves.take(parity_count + 1).collect().await;
         let Some(reserve) = reserves.iter().min().filter(|_| reserves.len() > parity_count) else {
             return Err(Error::Unavailable("too few storage nodes report free space".to_owned()));

@@ -14,7 +14,7 @@ use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStaging
 use stripefold_protocol::usage::{
     CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
 };
-use stripefold_protocol::{Errno, Error, InodeId, Peer, Request, Result, Role, ShardId};
+use stripefold_protocol::{Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
 
 use crate::leader::Leader;
@@ -24,7 +24,9 @@ use crate::requests::{
     PushSummaries, PushUsage, RenewNodeSession,
 };
 use crate::scope_routes::grant_permitted_leases;
-use crate::state::{Command, LockChange, Prefetch, Reader, Reply, collect_reads, list_page};
+use crate::state::{
+    Command, Exposure, LockChange, Prefetch, Reader, Reply, collect_reads, list_page,
+};
 use crate::stripe_states::{read_image_states, read_stripe_states};
 
 /// The methods for clients that reveal no name, and that a repair or its operator needs.
@@ -349,28 +351,61 @@ async fn poll_revocations(
     }
 }
 
+async fn look_up_name(
+    leader: Arc<Leader>,
+    Lookup { directory, name, cache, is_prefetch, .. }: Lookup,
+    should_lease: bool,
+) -> Result<Versioned<(Option<FoundEntry>, bool)>> {
+    leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
+    let query_leader = leader.clone();
+    let read_entry = move |reader: Reader<'_>| {
+        query_leader.check_no_logged_changes(reader, directory, cache)?;
+        let Exposure { value: found, index } = reader.look_up(directory, name.clone())?;
+        let inodes = found.iter().flat_map(|found| &found.inode);
+        let is_leased = query_leader.admit_inode_read(reader, inodes, cache, should_lease)?;
+        Ok(Exposure { value: (found, is_leased), index })
+    };
+    let entry = match is_prefetch {
+        true => leader.query_in_background(read_entry).await?,
+        false => leader.query(read_entry).await?,
+    };
+    let mark_hidden = |(found, _): &mut (Option<FoundEntry>, bool)| {
+        found.iter_mut().for_each(|found| found.is_hidden = true);
+    };
+    leader.expose_entries(directory, entry, mark_hidden).await
+}
+
+async fn read_inodes(
+    leader: Arc<Leader>,
+    peer: Peer,
+    GetInodes { inodes: ids, cache, .. }: GetInodes,
+    should_lease: bool,
+) -> Result<Versioned<(Vec<Option<Inode>>, bool)>> {
+    check_length("inodes", ids.len(), MAX_PAGE_LENGTH)?;
+    let query_leader = leader.clone();
+    let query = leader.query(move |reader| {
+        let inodes = collect_reads(ids.iter().map(|id| reader.read_inode(*id)))?;
+        let is_leased =
+            query_leader.admit_inode_read(reader, inodes.iter().flatten(), cache, should_lease)?;
+        Ok((inodes, is_leased))
+    });
+    let mut reply = query.await?;
+    if peer.scope.root != InodeId::ROOT {
+        Box::pin(leader.guard.redact_ancestors(peer.scope, &mut reply.value.0)).await?;
+    }
+    Ok(reply)
+}
+
 fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
-        |leader, _, Lookup { directory, name, cache, is_prefetch, .. }| async move {
-            leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
-            let query_leader = leader.clone();
-            let read_entry = move |reader: Reader<'_>| {
-                query_leader.check_no_logged_changes(reader, directory, cache)?;
-                let entry = reader.look_up(directory, name.clone())?;
-                let inode = entry.value.iter().flat_map(|found| &found.inode);
-                query_leader.check_no_logged_attributes(reader, inode, cache)?;
-                Ok(entry)
-            };
-            let entry = match is_prefetch {
-                true => leader.query_in_background(read_entry).await?,
-                false => leader.query(read_entry).await?,
-            };
-            let mark_hidden = |found: &mut Option<FoundEntry>| {
-                found.iter_mut().for_each(|found| found.is_hidden = true);
-            };
-            leader.expose_entries(directory, entry, mark_hidden).await
+        |leader, _, request| async move {
+            Ok(look_up_name(leader, request, false).await?.map_value(|(found, _)| found))
         },
+    );
+    routes.add(
+        |request: &LookupAndLease| request.0.shard,
+        |leader, _, request| look_up_name(leader, request.0, true),
     );
     routes.add(
         |request: &WaitForRevocations| request.shard,
@@ -382,23 +417,12 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetInodes| request.shard,
         |leader, peer, request| async move {
-            check_length("inodes", request.inodes.len(), MAX_PAGE_LENGTH)?;
-            let query_leader = leader.clone();
-            let inodes = leader.query(move |reader| {
-                let inodes = collect_reads(request.inodes.iter().map(|id| reader.read_inode(*id)))?;
-                query_leader.check_no_logged_attributes(
-                    reader,
-                    inodes.iter().flatten(),
-                    request.cache,
-                )?;
-                Ok(inodes)
-            });
-            let mut inodes = inodes.await?;
-            if peer.scope.root != InodeId::ROOT {
-                Box::pin(leader.guard.redact_ancestors(peer.scope, &mut inodes.value)).await?;
-            }
-            Ok(inodes)
+            Ok(read_inodes(leader, peer, request, false).await?.map_value(|(inodes, _)| inodes))
         },
+    );
+    routes.add(
+        |request: &GetInodesAndLease| request.0.shard,
+        |leader, peer, request| read_inodes(leader, peer, request.0, true),
     );
     routes.add(
         |request: &GetPartitionReport| request.shard,

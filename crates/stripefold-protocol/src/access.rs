@@ -122,6 +122,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
         Lookup => vec![Inode(request.directory, Search)],
+        LookupAndLease | GetInodesAndLease => list_accesses(&request.0)?,
         ReadDirectory | FindLazyDirectory => vec![Inode(request.directory, Read)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
@@ -290,6 +291,12 @@ pub fn disclose_response<R: Request>(
         },
         Versioned<Option<FoundEntry>> => disclosure.add_found_entries(response.value.iter_mut()),
         Versioned<Vec<Option<Inode>>> => disclosure.add_inodes(response.value.iter_mut().flatten()),
+        Versioned<(Option<FoundEntry>, bool)> => {
+            disclosure.add_found_entries(response.value.0.iter_mut())
+        },
+        Versioned<(Vec<Option<Inode>>, bool)> => {
+            disclosure.add_inodes(response.value.0.iter_mut().flatten())
+        },
         Versioned<PartitionReport> => disclosure.add_inodes(&mut response.value.inode),
         Versioned<DirectoryPage> => {
             disclosure.add_found_entries(response.value.entries.iter_mut().map(|(_, found)| found))

@@ -38,6 +38,9 @@ pub fn compute_max_unnoticed_suspend(lease_term: Duration) -> Duration {
     compute_lease_margin(lease_term) - 2 * compute_lapse_check_interval(lease_term)
 }
 
+/// How long after sending its request a client may use the lease of a file. A new leader assumes it too.
+pub const FILE_LEASE_TERM: Duration = Duration::from_millis(100);
+
 /// An unlinked inode lasts for `garbage_retention`, so an open one needs a pin only from this age on.
 pub fn compute_pin_age(garbage_retention: Duration) -> Duration {
     garbage_retention / 2

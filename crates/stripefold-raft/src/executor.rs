@@ -44,7 +44,7 @@ pub trait Executable: StateMachine {
 
 /// Runs right after a command. Returns the encoded response to its client if nothing but the commit
 /// of the entry has to precede that.
-pub type Preview<M> = fn(&M, &<M as Executable>::Reply) -> Option<Bytes>;
+pub type Preview<M> = Box<dyn FnOnce(&M, &<M as Executable>::Reply) -> Option<Bytes> + Send + Sync>;
 
 /// Makes the replicas acknowledge an entry to the client that has chosen `ticket`.
 pub struct TicketRequest<M: Executable> {

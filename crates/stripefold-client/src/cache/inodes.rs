@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{AccessTime, ExtentPage, LeaseKey};
 use stripefold_protocol::{Extent, ExtentData, FileKind, Inode, InodeId};
 
@@ -15,8 +16,9 @@ const MAX_EXTENT_PAGES_PER_INODE: usize = 64;
 pub(crate) type Xattrs = Arc<[(Bytes, Bytes)]>;
 
 pub(super) struct CachedInode {
-    inode: Arc<Inode>,
+    pub inode: Arc<Inode>,
     index: u64,
+    pub file_lease_start: Instant,
     xattrs: Option<Xattrs>,
     /// Each page with the offset from which it is complete.
     extent_pages: VecDeque<(u64, Arc<ExtentPage>)>,
@@ -132,6 +134,7 @@ impl ShardCache {
         let cached = CachedInode {
             inode: inode.clone(),
             index,
+            file_lease_start: Instant::default(),
             xattrs: None,
             extent_pages: VecDeque::new(),
             byte_count: 0,

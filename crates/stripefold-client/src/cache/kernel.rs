@@ -60,6 +60,7 @@ impl ShardCache {
 
     pub fn end_term(&mut self) {
         self.term_end = Instant::default();
+        self.end_file_leases();
         self.revoke_lapsed_kernel_leases();
     }
 }

@@ -208,6 +208,7 @@ impl ShardCache {
 
     pub fn abandon_all_leases(&mut self) {
         self.generation += 1;
+        self.end_file_leases();
         for key in self.scopes.keys().copied().collect::<Vec<_>>() {
             self.abandon_lease(key);
         }

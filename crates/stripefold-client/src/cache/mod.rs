@@ -5,6 +5,7 @@
 
 mod attached_trees;
 mod directory_attributes;
+mod file_leases;
 mod handover;
 mod inodes;
 mod kernel;
@@ -92,6 +93,8 @@ pub(crate) struct ShardCache {
     now: Instant,
     session: Option<SessionId>,
     term_end: Instant,
+    /// The file leases that were requested up to this time have ended.
+    file_lease_cutoff: Instant,
     /// Raised when all leases are dropped, which voids the grants in flight.
     generation: u64,
     scopes: FxHashMap<LeaseKey, LeaseScope>,
@@ -175,6 +178,7 @@ impl ShardCache {
             now: Instant::default(),
             session: None,
             term_end: Instant::default(),
+            file_lease_cutoff: Instant::default(),
             generation: 0,
             scopes: FxHashMap::default(),
             inodes: FxHashMap::default(),

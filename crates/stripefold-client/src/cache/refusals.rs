@@ -24,6 +24,11 @@ impl Refusals {
         self.0.read().get(&key).is_some_and(|refusal| now < refusal.retry_time)
     }
 
+    /// Stays true for a while after the backoff.
+    pub fn has_refusal(&self, key: LeaseKey) -> bool {
+        self.0.read().contains_key(&key)
+    }
+
     pub fn record_refusal(&self, key: LeaseKey, now: Instant) {
         let mut refusals = self.0.write();
         let mut backoff = match refusals.get(&key) {

@@ -83,7 +83,7 @@ impl Client {
             let inode = match found {
                 None => None,
                 Some((_, Some(inode))) => Some(inode),
-                Some((entry, None)) => match metadata.get_inode(entry.inode).await {
+                Some((entry, None)) => match metadata.get_named_inode(directory, entry).await {
                     Err(Error::Posix(Errno::Stale)) => continue,
                     result => Some(result?),
                 },

@@ -119,7 +119,11 @@ impl Client {
 }
 
 impl Metadata {
-    pub fn record_pin_request(&self, session: &Session, request: u64) {
+    pub fn record_pin_request(self: &Arc<Self>, session: &Session, request: u64) {
+        if request > session.pin_requests.lock().latest_request {
+            // They can hide an unlink that the request covers.
+            self.access_cache(session.get_handle().shard, |cache| cache.end_file_leases());
+        }
         let mut requests = session.pin_requests.lock();
         if request > requests.latest_request {
             (requests.latest_request, requests.arrival_time) = (request, self.get_runtime().now());

@@ -76,7 +76,11 @@ impl Client {
             return Ok(());
         }
         let previous_version = file.get_data_version();
-        file.revalidate(metadata.get_inode(id).await?);
+        // A file lease can hide a commit that precedes the grant.
+        file.revalidate(match grant {
+            Some(_) => Box::pin(metadata.fetch_inode(id)).await?,
+            None => metadata.get_inode(id).await?,
+        });
         let is_unchanged = file.get_data_version() == previous_version;
         let mut lease = open.revalidation.lease.lock();
         (lease.confirmed_grant, lease.query_time) = (grant, now);

@@ -5,12 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use stripefold_platform::Backoff;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::metadata::{
-    DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes, GetXattrs,
-    LeaseKey, Lookup, MAX_PAGE_LENGTH, ReadDirectory, Versioned,
+    DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes,
+    GetInodesAndLease, GetXattrs, LeaseKey, Lookup, LookupAndLease, MAX_PAGE_LENGTH, ReadDirectory,
+    Versioned,
 };
 use stripefold_protocol::{
     Entry, Errno, Error, FileKind, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
@@ -91,6 +92,35 @@ impl Metadata {
         cache.insert_inode(inode, index)
     }
 
+    /// Sends `request`, or `add_lease(request)` if `directory` is too busy for its own lease. Adds the
+    /// start of the file leases to the reply.
+    async fn query_files<R, L, T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        directory: Option<InodeId>,
+        request: R,
+        add_lease: fn(R) -> L,
+    ) -> Result<Versioned<(T, Option<Instant>)>>
+    where
+        R: Request<Response = Versioned<T>>,
+        L: Request<Response = Versioned<(T, bool)>>,
+    {
+        let is_busy = |directory| {
+            let (key, is_split) =
+                (LeaseKey::Contents(directory), self.get_partitions(directory).is_some());
+            self.access_cache(shard, |cache| {
+                !cache.has_lease(key) && (is_split || cache.is_lease_refused(key))
+            })
+        };
+        if !(directory.is_some_and(is_busy) && self.cluster.get_map().is_version_active(3)) {
+            return Ok(self.query_shard(shard, &request).await?.map_value(|value| (value, None)));
+        }
+        let request_time = self.get_runtime().now();
+        let start = self.limit_term(request_time, request_time);
+        let reply = self.query_shard(shard, &add_lease(request)).await?;
+        Ok(reply.map_value(|(value, is_leased)| (value, is_leased.then_some(start))))
+    }
+
     /// Returns the entry, and its inode if the same reply contains it.
     pub async fn fetch_name(
         self: &Arc<Self>,
@@ -118,8 +148,8 @@ impl Metadata {
             cache: self.get_cache_id(),
             is_prefetch: false,
         };
-        let query = pin!(self.query_shard(shard, &request));
-        let Versioned { index, value } =
+        let query = pin!(self.query_files(shard, Some(directory), request, LookupAndLease));
+        let Versioned { index, value: (value, lease_start) } =
             self.cluster.measure_leader_call(shard, LatencyClass::Query, query).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
@@ -137,6 +167,7 @@ impl Metadata {
                 cache.request_inode_leases(&inode);
                 self.insert_inode(cache, inode, index)
             });
+            inode.iter().for_each(|inode| cache.install_file_lease(inode.id, lease_start));
             Some((found.entry, inode.filter(|_| is_inode_current)))
         }))
     }
@@ -148,21 +179,55 @@ impl Metadata {
     /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
     /// if the inode no longer exists. The times and link count of a directory can be outdated.
     pub async fn get_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
-        if let Some(inode) = self.find_inode(inode) {
+        self.read_inode(inode, None).await
+    }
+
+    /// Like `get_inode`, for an `entry` of `directory`.
+    pub async fn get_named_inode(
+        self: &Arc<Self>,
+        directory: InodeId,
+        entry: Entry,
+    ) -> Result<Arc<Inode>> {
+        self.read_inode(entry.inode, (entry.kind == FileKind::Regular).then_some(directory)).await
+    }
+
+    /// `directory` is given only for a regular file.
+    async fn read_inode(
+        self: &Arc<Self>,
+        inode: InodeId,
+        directory: Option<InodeId>,
+    ) -> Result<Arc<Inode>> {
+        let shard = inode.get_shard();
+        let find_inode = |cache: &mut ShardCache| {
+            cache.find_inode(inode).or_else(|| cache.find_leased_file(inode))
+        };
+        if let Some(inode) = self.access_cache(shard, find_inode) {
             return Ok(inode);
         }
         if let Some(inode) = self.read_unchanged_inode(inode).await? {
             return Ok(inode);
         }
-        Box::pin(self.fetch_inode(inode)).await.inspect(|inode| self.record_inode_miss(inode))
+        let stale_inode = self.access_cache(shard, |cache| cache.find_stale_inode(inode));
+        let stale_file = stale_inode.filter(|inode| inode.kind == FileKind::Regular);
+        let fetch =
+            self.fetch_and_lease_inode(inode, stale_file.map(|file| file.parent).or(directory));
+        Box::pin(fetch).await.inspect(|inode| self.record_inode_miss(inode))
     }
 
     /// Like `get_inode`, but always asks the shard.
     pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
+        self.fetch_and_lease_inode(inode, None).await
+    }
+
+    async fn fetch_and_lease_inode(
+        self: &Arc<Self>,
+        inode: InodeId,
+        directory: Option<InodeId>,
+    ) -> Result<Arc<Inode>> {
         if let Some(directory) = self.fetch_directory_if_fenced(inode).await? {
             return Ok(directory);
         }
-        let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode]).await?;
+        let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode], directory).await?;
         inodes.pop().ok_or(Errno::Stale.into())
     }
 
@@ -171,16 +236,19 @@ impl Metadata {
         self: &Arc<Self>,
         shard: ShardId,
         inodes: Vec<InodeId>,
+        directory: Option<InodeId>,
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
         self.drain_inode_log(shard, &inodes).await?;
-        let reply = self
-            .query_shard(shard, &GetInodes { shard, inodes, cache: self.get_cache_id() })
-            .await?;
+        let request = GetInodes { shard, inodes, cache: self.get_cache_id() };
+        let Versioned { index, value: (inodes, lease_start) } =
+            self.query_files(shard, directory, request, GetInodesAndLease).await?;
         let mut keys = Vec::new();
         let inodes = self.access_cache(shard, |cache| {
-            let inodes = reply.value.into_iter().flatten().map(|inode| {
+            let inodes = inodes.into_iter().flatten().map(|inode| {
                 keys.extend(cache.request_inode_leases(&inode).into_iter().flatten());
-                self.insert_inode(cache, inode, reply.index)
+                let inode = self.insert_inode(cache, inode, index);
+                cache.install_file_lease(inode.id, lease_start);
+                inode
             });
             inodes.collect()
         });
@@ -197,7 +265,7 @@ impl Metadata {
         for (&shard, inodes) in &missing_inodes {
             for batch in inodes.chunks(MAX_PAGE_LENGTH) {
                 fetches.push(async move {
-                    if let Ok((_, keys)) = self.fetch_inodes(shard, batch.to_vec()).await {
+                    if let Ok((_, keys)) = self.fetch_inodes(shard, batch.to_vec(), None).await {
                         self.wait_for_lease_answers(shard, &keys).await;
                     }
                 });

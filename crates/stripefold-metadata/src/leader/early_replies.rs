@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::metadata::{Effects, LogReply};
-use stripefold_protocol::{Result, Timestamp, encode};
+use stripefold_protocol::{CacheId, Result, Timestamp, encode};
 use stripefold_raft::{Preview, TicketRequest};
 
 use super::Leader;
@@ -67,17 +67,46 @@ impl Leader {
         observed_time: Timestamp,
         command: Command,
         ticket: Option<Ticket>,
-        preview: Preview<ShardState>,
+        cache: CacheId,
     ) -> Result<Output> {
         let Some(ticket) = ticket else { return self.propose_after(observed_time, command).await };
         let start = self.runtime.now();
         let is_admitted = self.early_replies.admit_entry(start);
+        let leader = self.clone();
+        let preview: Preview<ShardState> =
+            Box::new(move |state, output| leader.preview_reply(state, output, cache));
         let request = TicketRequest { ticket, preview: is_admitted.then_some(preview) };
         let result = self.propose_command(observed_time, command, Some(request)).await;
         if is_admitted {
             self.early_replies.finish_entry(start, self.runtime.now());
         }
         result
+    }
+
+    /// The encoded reply, unless its mutation waits for another shard or for a lease.
+    fn preview_reply(&self, state: &ShardState, output: &Output, cache: CacheId) -> Option<Bytes> {
+        let find_effects = |progress| {
+            find_final_effects(state, progress).filter(|effects| {
+                self.file_leases.admit_early_reply(
+                    output.index,
+                    &effects.inodes,
+                    cache,
+                    self.runtime.now(),
+                )
+            })
+        };
+        let bytes = match &output.reply {
+            Reply::Progress(progress) => encode(find_effects(progress)?),
+            Reply::Log(report, progress) => {
+                let mutation_result = match progress {
+                    Some(progress) => Some(Ok(find_effects(progress.as_ref().ok()?)?.clone())),
+                    None => None,
+                };
+                encode(&LogReply { report: report.clone(), mutation_result })
+            }
+            _ => return None,
+        };
+        Some(bytes.into())
     }
 }
 
@@ -88,18 +117,4 @@ fn find_final_effects<'a>(state: &ShardState, progress: &'a Progress) -> Option<
     };
     let has_revocations = lease_keys.iter().any(|key| state.leases.has_revocations(*key));
     (!has_revocations).then_some(&step.effects)
-}
-
-pub(super) fn preview_mutation(state: &ShardState, output: &Output) -> Option<Bytes> {
-    let Reply::Progress(progress) = &output.reply else { return None };
-    Some(encode(find_final_effects(state, progress)?).into())
-}
-
-pub(super) fn preview_log(state: &ShardState, output: &Output) -> Option<Bytes> {
-    let Reply::Log(report, progress) = &output.reply else { return None };
-    let mutation_result = match progress {
-        Some(progress) => Some(Ok(find_final_effects(state, progress.as_ref().ok()?)?.clone())),
-        None => None,
-    };
-    Some(encode(&LogReply { report: report.clone(), mutation_result }).into())
 }

@@ -24,6 +24,7 @@ impl Leader {
         let deadline = self.runtime.now() + READER_TIMEOUT.get_value();
         for (key, grant) in keys.iter().zip(grants).filter(|(_, grant)| grant.is_some()) {
             let LeaseKey::Exclusive(directory) = *key else { continue };
+            self.wait_for_directory_files(directory, cache).await;
             let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
             let revocations = self.wait_for_revocations(&read_keys, cache);
             match self.runtime.run_until(deadline, revocations).await {

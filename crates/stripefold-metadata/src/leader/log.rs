@@ -6,7 +6,6 @@ use stripefold_protocol::metadata::{ApplyLog, Effects, LeaseKey, LogReply, Repla
 use stripefold_protocol::{Error, Result};
 
 use super::Leader;
-use super::early_replies::preview_log;
 use crate::state::{Command, Reply};
 
 impl Leader {
@@ -25,6 +24,7 @@ impl Leader {
             inode.get_lease_key().into_iter().chain([LeaseKey::Contents(inode.id)])
         });
         self.wait_for_revocations(&Vec::from_iter(name_keys.chain(inode_keys)), cache).await?;
+        self.wait_for_file_leases(&report.inodes, cache).await;
         Ok(report)
     }
 
@@ -41,7 +41,8 @@ impl Leader {
         }
         let (time, ticket) = (request.observed_time, request.ticket);
         let command = Command::ApplyLog { owner, is_disk_full, request };
-        let output = self.propose_with_ticket(time, command, ticket, preview_log);
+        let cache = origin.map(|(_, _, cache)| cache).unwrap_or_default();
+        let output = self.propose_with_ticket(time, command, ticket, cache);
         let Reply::Log(report, progress) = output.await?.reply else { return Err(Error::Busy) };
         let mutation_result = match progress.zip(origin) {
             Some((Ok(progress), origin)) => {

@@ -40,6 +40,7 @@ impl Leader {
             drop(self.clear_volatile_inodes(&mut volatile_clock).await);
             self.end_abandoned_backups().await;
             self.contention.lock().remove_idle_keys(self.runtime.now());
+            self.file_leases.remove_expired(self.runtime.now());
             self.lock_queues.lock().recalls.remove_idle_polls();
             self.quota_ledgers.lock().remove_expired_holders(self.runtime.now());
 

@@ -9,6 +9,7 @@ mod contention;
 mod early_collection;
 mod early_replies;
 mod exclusive;
+mod file_leases;
 mod garbage;
 mod index_clock;
 mod lock_queues;
@@ -56,6 +57,7 @@ use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
+use self::file_leases::FileLeases;
 use self::lock_queues::LockQueues;
 use self::materialization::Materializations;
 use self::packing::Packing;
@@ -107,6 +109,7 @@ pub struct Leader {
     /// The log index of each reply that waits for a revocation.
     delayed_replies: Mutex<Vec<Weak<u64>>>,
     early_replies: EarlyReplies,
+    file_leases: FileLeases,
     packing: Packing,
     image_reader: Arc<ImageReader>,
     materializations: Mutex<Materializations>,
@@ -128,6 +131,7 @@ impl Leader {
         let term_ended = Arc::new(SetOnce::new());
         let stop_signal = term_ended.clone();
         let stop_executor = async move { *stop_signal.wait().await };
+        let last_inode_id = group.read(|state, _, _| state.get_last_inode_id());
         let leader = Arc::new(Self {
             shard,
             term,
@@ -136,6 +140,7 @@ impl Leader {
             term_ended,
             group,
             runtime: cluster.get_runtime().clone(),
+            file_leases: FileLeases::new(last_inode_id, cluster.get_runtime().now()),
             packing: Packing::new(node.pack_store.clone(), cluster.get_runtime().now()),
             usage_propagation: usage::Propagation::new(cluster.get_runtime().now()),
             scope_reads: scope_reads::ScopeReads::new(cluster.get_runtime().now()).into(),

@@ -10,7 +10,6 @@ use stripefold_platform::Worker;
 use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
 
-use super::early_replies::preview_mutation;
 use super::scope_reads::list_moved_directories;
 use super::split_conflicts::find_routing_name;
 use super::{Leader, SHARD_CALL_TIMEOUT};
@@ -42,7 +41,7 @@ impl Leader {
         let (observed_time, ticket) = (request.observed_time, request.ticket);
         let routing_name = find_routing_name(&request.operation);
         let command = Command::Mutate { owner, is_disk_full, request };
-        let output = self.propose_with_ticket(observed_time, command, ticket, preview_mutation);
+        let output = self.propose_with_ticket(observed_time, command, ticket, origin.2);
         match (self.finish_mutation(output.await?.reply, origin).await?, routing_name) {
             (Err(Error::Conflict), Some((directory, name))) => {
                 Err(Box::pin(self.wait_for_split(directory, name)).await)
@@ -120,6 +119,9 @@ impl Leader {
         };
         if result.is_ok() {
             self.wait_for_revocations(&lease_keys, cache).await?;
+        }
+        if let Ok(output) = &result {
+            self.wait_for_file_leases(&output.effects.inodes, cache).await;
         }
         Ok(result)
     }

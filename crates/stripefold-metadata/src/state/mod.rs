@@ -183,6 +183,11 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    /// Every inode that this shard has created or reserved has at most this id.
+    pub fn get_last_inode_id(&self) -> InodeId {
+        InodeId::new(self.id, self.header.last_inode_number)
+    }
+
     pub fn get_configuration(&self) -> Configuration {
         self.header.configuration
     }

@@ -15,6 +15,12 @@ pub struct Versioned<T> {
     pub value: T,
 }
 
+impl<T> Versioned<T> {
+    pub fn map_value<U>(self, convert: impl FnOnce(T) -> U) -> Versioned<U> {
+        Versioned { index: self.index, value: convert(self.value) }
+    }
+}
+
 /// Returns `None` for an absent name, and `NotFound` if the directory is removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
@@ -56,6 +62,17 @@ pub struct GetInodes {
     pub cache: CacheId,
 }
 define_request!(111, GetInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
+
+/// The flag is true if the inode in the reply is leased: no other cache's change of it returns within
+/// [`FILE_LEASE_TERM`](crate::timing::FILE_LEASE_TERM). The name is not leased.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupAndLease(pub Lookup);
+define_request!(1240, LookupAndLease => Versioned<(Option<FoundEntry>, bool)>, Role::ANY);
+
+/// Like [`LookupAndLease`], for all inodes in the reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetInodesAndLease(pub GetInodes);
+define_request!(1241, GetInodesAndLease => Versioned<(Vec<Option<Inode>>, bool)>, Role::ANY);
 
 /// Returns the cluster's time, as the root directory's leader computes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

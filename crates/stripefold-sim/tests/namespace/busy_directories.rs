@@ -5,7 +5,7 @@ use stripefold_protocol::metadata::RenameMode;
 use crate::*;
 
 /// Runs `test` while 8 mounts keep making subdirectories in a directory, split and not split.
-fn run_busy_scenarios(test: impl AsyncFn(&Scenario, InodeId)) {
+pub fn run_busy_scenarios(test: impl AsyncFn(&Scenario, InodeId)) {
     for entry_count in [8192, 16] {
         let configure = |settings: &mut Settings| settings.directory_split_entries = entry_count;
         run_scenario(1, configure, async |scenario| {

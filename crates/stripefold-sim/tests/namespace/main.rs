@@ -8,6 +8,7 @@ mod early_replies;
 mod evictions;
 mod exclusive;
 mod failover;
+mod file_leases;
 mod images;
 mod kernel;
 mod lapsed_terms;

@@ -3,7 +3,7 @@
 //! The leader edits a copy of the state and proposes the difference, so applying a command involves
 //! no decision and replicas with different settings stay identical.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
 use stripefold_protocol::{
-    ClusterMap, ClusterPolicy, Membership, Node, NodeId, NodeKind, PlacementGroup, RaftGroupId,
-    ReplicaPlan, Result, Timestamp, decode, encode,
+    ClusterMap, ClusterPolicy, Error, Membership, Node, NodeId, NodeKind, PlacementGroup,
+    RaftGroupId, ReplicaPlan, Result, Timestamp, decode, encode,
 };
 use stripefold_raft::{GroupStore, StateMachine};
 
@@ -272,6 +272,18 @@ fn load_values<T: DeserializeOwned>(store: &GroupStore, prefix: u8) -> Result<Ve
     values.into_iter().collect()
 }
 
+/// The planner relies on this, and a damaged store can lack a node.
+fn check_slot_holders(state: &ClusterState) -> Result<()> {
+    let storage_ids: BTreeSet<_> =
+        state.iterate_nodes(NodeKind::Storage).map(|node| node.id).collect();
+    let slots = state.map.placement_groups.iter().flat_map(|group| &group.slots);
+    let mut holders = slots.flat_map(|slot| slot.previous_holders.iter().chain([&slot.holder]));
+    if let Some(id) = holders.find(|id| !storage_ids.contains(id)) {
+        return Err(Error::Corrupt(format!("a slot names {id}, which is no storage node")));
+    }
+    Ok(())
+}
+
 pub struct ControllerMachine {
     pub state: Arc<ClusterState>,
 }
@@ -294,6 +306,7 @@ impl StateMachine for ControllerMachine {
         for (group, cohort) in load_values(store, GROUP_PREFIX)? {
             state.set_group(group, cohort);
         }
+        check_slot_holders(&state)?;
         Ok(Self { state: Arc::new(state) })
     }
 

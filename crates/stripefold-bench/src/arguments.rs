@@ -11,6 +11,16 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const MAX_DURATION: std::time::Duration = std::time::Duration::from_secs(7 * 24 * 3600);
 
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum TemporaryName {
+    /// NAME.tmp
+    Suffix,
+    /// A random name beside the target, as from mkstemp
+    Random,
+    /// A random name in a shared sibling directory
+    Sibling,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
@@ -85,6 +95,9 @@ pub struct RunArguments {
     /// The shared directories that receive the created files
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=65536), help_heading = "Data")]
     pub directories: u32,
+    /// How create-rename names a file before its rename
+    #[arg(long, value_name = "STYLE", default_value = "suffix", help_heading = "Data")]
+    pub temporary_name: TemporaryName,
     /// The size of created files and headers
     #[arg(long, default_value = "16KiB", help_heading = "Data")]
     pub file_size: ByteSize,

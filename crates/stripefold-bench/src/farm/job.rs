@@ -9,6 +9,7 @@ use super::build::{Build, get_object_path};
 use super::layout::{Content, OBJECT_COUNT, write_file};
 use super::report::JobReport;
 use super::{RunArguments, wait_until};
+use crate::arguments::TemporaryName;
 
 const OBJECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -23,16 +24,6 @@ pub const STEPS: [(&str, Step); 7] = [
     ("verify", |job| job.verify_peer_objects()),
     ("remove", |job| job.remove_workspace()),
 ];
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum TemporaryName {
-    /// NAME.tmp
-    Suffix,
-    /// A random name beside the target, as from mkstemp
-    Random,
-    /// A random name in a shared sibling directory
-    Sibling,
-}
 
 pub struct Job<'a> {
     pub arguments: &'a RunArguments,

@@ -15,9 +15,10 @@ use clap::{Args, Subcommand};
 
 use self::build::Build;
 use self::counters::{Counters, read_machine_cpu_seconds};
-use self::job::{Job, TemporaryName};
+use self::job::Job;
 use self::layout::{Layout, OBJECT_COUNT};
 use self::report::{FarmReport, merge_reports};
+use crate::arguments::TemporaryName;
 use crate::report::write_json;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);

@@ -89,6 +89,7 @@ impl Plan {
         paths.extend(
             (0..self.arguments.directories).map(|index| self.get_output_directory(index.into())),
         );
+        paths.push(self.get_temporary_directory());
         paths.extend(self.list_header_directories());
         for path in paths {
             client

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::{KeyDomain, Plan};
 use crate::FileSystem;
+use crate::arguments::TemporaryName;
 use crate::worker::{FileDescription, Worker, verify_size};
 
 /// The files per worker that read-warm repeats.
@@ -19,6 +20,19 @@ impl Plan {
 
     fn choose_output_directory(&self, worker: u64, number: u64) -> u64 {
         self.derive_key(KeyDomain::Output, worker, number).0 % u64::from(self.arguments.directories)
+    }
+
+    pub(super) fn get_temporary_directory(&self) -> String {
+        format!("{}/tmp", self.root)
+    }
+
+    fn choose_temporary_path(&self, FileDescription { path, key, .. }: &FileDescription) -> String {
+        let directory = match self.arguments.temporary_name {
+            TemporaryName::Suffix => return format!("{path}.tmp"),
+            TemporaryName::Random => path.rsplit_once('/').unwrap_or_default().0.to_owned(),
+            TemporaryName::Sibling => self.get_temporary_directory(),
+        };
+        format!("{directory}/tmp{:016x}", key.0)
     }
 
     fn describe_output(&self, worker: u64, number: u64) -> FileDescription {
@@ -43,8 +57,8 @@ impl<F: FileSystem> Worker<F> {
     pub(super) async fn create_output(&mut self, should_rename: bool) -> Result<u64> {
         let mut output = self.plan.describe_output(self.id, self.outputs.end);
         if should_rename {
-            let target = output.path.clone();
-            output.path += ".tmp";
+            let source = self.plan.choose_temporary_path(&output);
+            let target = std::mem::replace(&mut output.path, source);
             self.write_file(&output, false).await?;
             let renamed = self.own_client.rename_file(&output.path, &target).await;
             renamed.with_context(|| format!("cannot rename {}", output.path))?;

@@ -97,7 +97,10 @@ fn new_leader_waits_for_the_leases_of_its_predecessor() {
 
 #[test]
 fn change_of_a_leased_file_gets_no_early_reply() {
-    check_change_after(|settings| settings.early_reply_round_trip = Duration::ZERO, async |_, _| {});
+    check_change_after(
+        |settings| settings.early_reply_round_trip = Duration::ZERO,
+        async |_, _| {},
+    );
 }
 
 #[test]

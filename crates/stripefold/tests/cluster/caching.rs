@@ -45,7 +45,16 @@ fn warm_tree_stays_local_across_lease_terms_and_is_never_stale() {
             }
         }
     };
-    let methods = ["Lookup", "GetInodes", "GetExtents", "ReadDirectory", "AcquireLeases", "Mutate"];
+    let methods = [
+        "Lookup",
+        "LookupAndLease",
+        "GetInodes",
+        "GetInodesAndLease",
+        "GetExtents",
+        "ReadDirectory",
+        "AcquireLeases",
+        "Mutate",
+    ];
     let count_requests = || count_requests(&cluster, "mount-1", "client", &methods);
     // On a loaded machine a term can lapse, and the attempt is repeated.
     wait_until("a walk after two lease terms sends no request", || {
@@ -116,7 +125,9 @@ fn create_in_a_hot_directory_fetches_no_attributes() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
     run_concurrent_creates(&cluster, |create_count, _| {
         let count_fetches = || -> f64 {
-            let count = |node| count_requests(&cluster, node, "server", &["GetInodes"]);
+            let count = |node| {
+                count_requests(&cluster, node, "server", &["GetInodes", "GetInodesAndLease"])
+            };
             METADATA_NODES.map(count).iter().sum()
         };
         wait_for_creates(create_count, 300);

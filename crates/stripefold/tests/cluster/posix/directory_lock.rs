@@ -170,9 +170,8 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
     run_script(&cluster.get_mountpoint(0), "mkdir include");
     warm_caches(|| assert!(!b.join("header").exists()));
     assert!((0..10_000).all(|index| !b.join(index.to_string()).exists()));
-    let count_lookups = || {
-        cluster.read_metric("mount-1", "stripefold_rpc_client_requests_total{method=\"Lookup\"}")
-    };
+    let count_lookups =
+        || cluster.read_metric("mount-1", "stripefold_rpc_client_requests_total{method=\"Lookup");
     let look_up = |thread_index, index| {
         assert!(!b.join(format!("{thread_index}-{index}")).exists());
         thread::sleep(Duration::from_micros(500));

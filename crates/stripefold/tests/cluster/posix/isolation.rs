@@ -61,8 +61,7 @@ fn kernel_caches_names_only_for_visible_threads() {
         (0..100).for_each(|_| assert!(!path.exists()));
         cluster.read_metric("mount-0", metric) - initial_count
     };
-    let count_lookups =
-        || count_requests(r#"stripefold_rpc_client_requests_total{method="Lookup"}"#);
+    let count_lookups = || count_requests(r#"stripefold_rpc_client_requests_total{method="Lookup"#);
     wait_until("the mount has the lease", || count_lookups() == 0.0);
     let count_kernel_requests = || count_requests("stripefold_fuse_requests_total");
     match get_mount_isolation().as_deref() {

@@ -50,7 +50,7 @@ fn describe_inode(kind: FileKind, mode: u16) -> NewInode {
 
 impl LibraryClient {
     async fn find_entry(&self, directory: InodeId, name: &Name) -> Result<Option<Arc<Inode>>> {
-        self.client.get_needed_attributes(directory, || false).await?;
+        self.client.get_needed_attributes(directory, std::future::ready(false)).await?;
         Ok(match self.client.lookup(directory, name).await? {
             LookupReply::Found(entry) => Some(entry.attributes.inode),
             LookupReply::Absent(_) => None,

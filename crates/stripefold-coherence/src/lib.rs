@@ -110,11 +110,6 @@ impl Coherence {
         state.has_hidden_callers |= is_hidden == Some(true);
     }
 
-    /// False if a GETATTR of a directory from `thread` can only be a permission check.
-    pub fn needs_directory_times(&self, thread: ThreadId) -> bool {
-        matches!(self.0.threads.read_system_call(thread), None | Some(SystemCall::Other))
-    }
-
     /// Call it for each OPEN, which shows that the path walk of `thread` has succeeded.
     pub fn end_path_walk(&self, thread: ThreadId) {
         self.update_state(|state| {

@@ -112,7 +112,8 @@ impl Adapter {
     }
 
     pub async fn clear_setgid_bit(&self, inode: InodeId) -> Result<()> {
-        let mode = self.client.get_needed_attributes(inode, || false).await?.inode.mode;
+        let mode =
+            self.client.get_needed_attributes(inode, std::future::ready(false)).await?.inode.mode;
         if mode & SETGID_BIT != 0 {
             let changes = AttributeChanges { mode: Some(mode & !SETGID_BIT), ..Default::default() };
             self.client.set_attributes(inode, None, changes).await?;

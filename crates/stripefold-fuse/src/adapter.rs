@@ -124,7 +124,8 @@ impl Adapter {
         match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
             None => {
-                let needs_times = || self.coherence.needs_directory_times(caller.thread_id);
+                let needs_times =
+                    self.processes.can_return_times(self.client.get_runtime(), caller.thread_id);
                 self.client.get_needed_attributes(inode, needs_times).await
             }
         }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::io::Read;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -137,8 +138,11 @@ pub struct LinuxHost;
 
 impl Host for LinuxHost {
     fn read_proc_file(&self, path: &str) -> Option<String> {
+        let (file, mut bytes) =
+            (std::fs::File::open(format!("/proc/{path}")).ok()?, Vec::with_capacity(2048));
+        // Unlike `fs::read`, it does not ask for the size, which is 0 in `/proc`.
+        file.take(u64::MAX).read_to_end(&mut bytes).ok()?;
         // A file can contain a thread's name, which need not be UTF-8.
-        let bytes = std::fs::read(format!("/proc/{path}")).ok()?;
         Some(String::from_utf8_lossy(&bytes).into_owned())
     }
 

@@ -88,7 +88,7 @@ impl Adapter {
     /// a permission check. So does a change of data, to remove setid bits or after it has removed
     /// capabilities. That request must succeed, and the change then clears the bits itself.
     async fn check_empty_change(&self, caller: CallerIds, id: InodeId) -> Result<bool> {
-        let inode = self.client.get_needed_attributes(id, || false).await?.inode;
+        let inode = self.client.get_needed_attributes(id, std::future::ready(false)).await?.inode;
         if inode.kind == FileKind::Directory || inode.mode & SETID_BITS == 0 {
             return Ok(false);
         }

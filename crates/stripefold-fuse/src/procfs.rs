@@ -11,6 +11,7 @@ use stripefold_protocol::timing::Tunable;
 use crate::kernel::Host;
 
 const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+const MAX_YIELD_COUNT: usize = 2;
 
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
@@ -46,6 +47,19 @@ const CHECKING_CALLS: &[c_long] = &[
     libc::SYS_access,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_creat,
+];
+const WALKING_CALLS: &[c_long] = &[
+    libc::SYS_readlinkat,
+    libc::SYS_chdir,
+    libc::SYS_fchmodat,
+    libc::SYS_fchownat,
+    libc::SYS_utimensat,
+    libc::SYS_getxattr,
+    libc::SYS_lgetxattr,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_readlink,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_chmod,
 ];
 pub const STAT_CALLS: &[c_long] = &[
     libc::SYS_statx,
@@ -110,14 +124,25 @@ impl ProcessTable {
         runtime: &Runtime,
         thread_id: ThreadId,
     ) -> Option<Registers> {
+        let mut yield_count = 0;
         loop {
             let line = self.read_file(thread_id, "syscall").unwrap_or_default();
             if !line.starts_with("running") {
                 return Registers::parse(&line);
             }
-            // The thread has sent its request, but is not blocked yet.
-            runtime.sleep(SYSTEM_CALL_POLL_INTERVAL.get_value()).await;
+            // The thread has sent its request, but is not blocked yet. This one has often preempted it.
+            if yield_count < MAX_YIELD_COUNT {
+                yield_count += 1;
+                std::thread::yield_now();
+            } else {
+                runtime.sleep(SYSTEM_CALL_POLL_INTERVAL.get_value()).await;
+            }
         }
+    }
+
+    /// False if the call of the thread uses a directory's attributes only to check permissions.
+    pub async fn can_return_times(&self, runtime: &Runtime, thread_id: ThreadId) -> bool {
+        self.find_system_call(runtime, thread_id).await.is_none_or(|call| !call.is_plain_walk())
     }
 
     /// True if the thread will not return to user space, so that nothing observes its call's result.
@@ -198,6 +223,13 @@ impl Registers {
                 && stat_flags.is_some_and(|flags| flags & libc::AT_EMPTY_PATH as u64 == 0)
     }
 
+    /// True if the call walks a path and returns no attributes.
+    fn is_plain_walk(&self) -> bool {
+        self.get_open_flags().is_some()
+            || [CHECKING_CALLS, WALKING_CALLS].iter().any(|calls| calls.contains(&self.number))
+            || classify_call(self) != SystemCall::Other
+    }
+
     fn get_open_flags(&self) -> Option<u64> {
         match self.number {
             libc::SYS_openat => Some(self.arguments[2]),
@@ -213,10 +245,13 @@ fn parse_system_call(line: &str) -> Option<SystemCall> {
     if line.starts_with("-1 ") {
         return Some(SystemCall::Other);
     }
-    let registers @ Registers { number, .. } = Registers::parse(line)?;
+    Some(classify_call(&Registers::parse(line)?))
+}
+
+fn classify_call(registers @ &Registers { number, .. }: &Registers) -> SystemCall {
     let is_create =
         registers.get_open_flags().is_some_and(|flags| flags & libc::O_CREAT as u64 != 0);
-    Some(match number {
+    match number {
         _ if is_create => SystemCall::Change,
         libc::SYS_renameat2 => SystemCall::Rename,
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
@@ -233,7 +268,7 @@ fn parse_system_call(line: &str) -> Option<SystemCall> {
             SystemCall::Create
         }
         _ => SystemCall::Other,
-    })
+    }
 }
 
 fn find_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
@@ -348,6 +383,14 @@ mod tests {
             });
         }
         assert_eq!(parse_system_call("running\n"), None);
+    }
+
+    #[test]
+    fn only_known_calls_without_attributes_are_plain_walks() {
+        let is_plain_walk = |number| Registers { number, arguments: [0; 6] }.is_plain_walk();
+        let walks = [libc::SYS_openat, libc::SYS_faccessat, libc::SYS_renameat2, libc::SYS_chdir];
+        assert!(walks.into_iter().all(is_plain_walk));
+        assert!(!STAT_CALLS.iter().copied().chain([libc::SYS_io_uring_enter]).any(is_plain_walk));
     }
 
     #[test]

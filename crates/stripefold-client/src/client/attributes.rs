@@ -11,15 +11,15 @@ use crate::{AttributeReply, Permissions, Validity, get_permissions};
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
-        self.get_needed_attributes(inode, || true).await
+        self.get_needed_attributes(inode, std::future::ready(true)).await
     }
 
     /// Like [`Self::get_attributes`], but the times and link count of a directory can be outdated
-    /// if `needs_times` returns false. It is called only if that saves a message.
+    /// if `needs_times` yields false. It is polled only if that saves a message.
     pub async fn get_needed_attributes(
         &self,
         inode: InodeId,
-        needs_times: impl FnOnce() -> bool,
+        needs_times: impl Future<Output = bool>,
     ) -> Result<AttributeReply> {
         let metadata = &self.0.metadata;
         if let Some(inode) = metadata.fetch_directory_if_fenced(inode).await? {

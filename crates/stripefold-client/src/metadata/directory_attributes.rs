@@ -49,18 +49,18 @@ impl Metadata {
         Some(AttributeReply { inode, validity })
     }
 
-    /// Attributes that show every completed change, of entries only if `needs_times` returns true.
+    /// Attributes that show every completed change, of entries only if `needs_times` yields true.
     pub async fn get_directory(
         self: &Arc<Self>,
         id: InodeId,
-        needs_times: impl FnOnce() -> bool,
+        needs_times: impl Future<Output = bool>,
     ) -> Result<AttributeReply> {
         if let Some(reply) = self.find_directory(id) {
             return Ok(reply);
         }
         let find_hot_inode =
             || self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
-        let inode = if !needs_times() {
+        let inode = if !needs_times.await {
             let inode = Box::pin(self.get_parent_inode(id)).await?;
             let is_unknown = |shard: &&ShardId| {
                 self.access_cache(**shard, |cache| cache.find_partition_attributes(id).is_none())

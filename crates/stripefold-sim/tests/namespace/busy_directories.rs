@@ -39,7 +39,7 @@ fn walk_through_a_subdirectory_stays_local_and_sees_its_replacement() {
         let Scenario { a, b, .. } = scenario;
         let [job, other] = ["job", "other"].map(|name| create_location(directory, name));
         let walk_path = async || {
-            b.client.get_needed_attributes(directory, || false).await.unwrap();
+            b.client.get_needed_attributes(directory, std::future::ready(false)).await.unwrap();
             b.lookup(&job).await.unwrap()
         };
         for author in [a, b, a] {

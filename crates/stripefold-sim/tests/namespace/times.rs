@@ -91,7 +91,8 @@ fn directory_shows_each_change_of_one_mount_at_once_and_then_stays() {
 fn permission_check_stays_local_while_another_mount_changes_entries() {
     run_directory_scenarios(async |scenario, directory| {
         let Scenario { a, b, .. } = scenario;
-        let check_permissions = || b.client.get_needed_attributes(directory, || false);
+        let check_permissions =
+            || b.client.get_needed_attributes(directory, std::future::ready(false));
         let get_timeout = |reply: stripefold_client::AttributeReply| {
             reply.validity.get_timeout(b.client.get_runtime().now())
         };

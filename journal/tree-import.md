@@ -13,5 +13,7 @@ Linux's source (1.37 GB), alternating with `tar x` and `sync` on the ext4 disk t
 The mount's peak memory was 284 MB, and 540 MB for ten times the names with one byte each.
 
 - Files below 1 KiB go into packs too, because each clone would log its own copy of inline bytes.
-- `tar-core` parses all sparse formats within limits. It skips a single zero block, which would hide a damaged header, and refuses pax times before 1970.
+- `tar-core` parses all sparse formats within limits. It skips a single zero block, which would hide a damaged header. It also refuses pax times before 1970, and a sparse map of version 1.0 whose size is only in the pax header, so the CLI parses those two itself.
+- GNU tar accepts an archive without its end marker. An import does not, since a writer that dies between two members leaves the same bytes.
+- The decoders of `flate2` and `zstd` for several frames take trailing zeros for a damaged frame, so the CLI opens each frame itself.
 - Wrong guess: rustix's `flistxattr` with an empty buffer returns the size. It returns 0, which dropped every attribute until the comparison test ran.

@@ -648,7 +648,9 @@ impl Filesystem for RequestHandler {
         reply: ReplyCopyFileRange,
     ) {
         // After a copy the kernel discards whole pages, even with a mapping's stores beside the range.
-        let is_mapped = || self.0.client.find_mapped_size(to_id(inode)).is_some();
+        // No mapping has a page beyond the end of the file.
+        let is_aligned = offset.is_multiple_of(rustix::param::page_size() as u64);
+        let is_mapped = || self.0.client.find_mapped_size(to_id(inode)).is_some_and(|size| offset < size || !is_aligned);
         if length < client::MIN_SHARED_LENGTH || is_mapped() {
             // The kernel then copies with READ and WRITE.
             return self.0.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));

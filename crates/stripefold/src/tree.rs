@@ -24,7 +24,7 @@ pub enum TreeCommand {
     TakeOver { path: PathBuf },
     /// Create a tree on a mount at once, from local files or a tar archive
     Import {
-        /// A directory, an uncompressed tar file, or - for a tar stream
+        /// A directory, a tar file, or - for a tar stream; gzip, xz and zstd are decompressed
         source: PathBuf,
         /// A path on a mount that does not exist
         target: PathBuf,

@@ -133,6 +133,13 @@ fn parse_path(path: &[u8]) -> Result<Vec<Name>> {
     path.split(|byte| *byte == b'/').filter_map(parse_component).collect()
 }
 
+/// False for what Linux could neither set nor read, such as the attributes of macOS.
+fn is_xattr_supported(name: &[u8], kind: FileKind) -> bool {
+    name.starts_with(b"trusted.")
+        || name.starts_with(b"security.")
+        || name.starts_with(b"user.") && matches!(kind, FileKind::Regular | FileKind::Directory)
+}
+
 impl TreeImport {
     /// After an error the import has to be dropped.
     pub async fn add_record(&mut self, record: ImportRecord) -> Result<()> {
@@ -170,7 +177,11 @@ impl TreeImport {
     }
 
     fn insert_entry(&mut self, parent_key: u64, name: Name, key: u64) -> Result<u64> {
-        if self.builder.find_entry(parent_key, &name).is_some_and(|key| self.is_directory(key)) {
+        if self
+            .builder
+            .find_entry(parent_key, &name)
+            .is_some_and(|key| self.builder.has_entries(key))
+        {
             return Err(Errno::IsDirectory.into());
         }
         self.memory
@@ -252,7 +263,7 @@ impl TreeImport {
             }
             if let Some(xattr) = SecurityXattr::from_name(&name) {
                 inode.security.set_value(xattr, Some(&value), inode.kind, &mut inode.mode)?;
-            } else if !name.starts_with(b"system.") {
+            } else if is_xattr_supported(&name, inode.kind) {
                 inode.xattrs.push((name, value));
             }
         }

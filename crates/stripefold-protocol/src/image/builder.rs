@@ -77,6 +77,10 @@ impl ImageBuilder {
         self.names.directories.get(&parent_key)?.get(name).copied()
     }
 
+    pub fn has_entries(&self, key: u64) -> bool {
+        self.names.directories.contains_key(&key)
+    }
+
     fn get_inode(&self, key: u64) -> Result<&ImageInode> {
         self.inodes
             .get(&key)

@@ -5,27 +5,30 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use indicatif::ProgressBarIter;
 use stripefold_client::ImportRecord;
 use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{FileKind, SecurityXattr, Timestamp};
 use tar_core::parse::{Limits, ParseEvent, ParsedEntry, Parser};
-use tar_core::{HEADER_SIZE, PaxExtensions, SparseEntry};
+use tar_core::{HEADER_SIZE, Header, PaxExtensions, SparseEntry};
 
 use super::accounts::{AccountKind, Accounts};
+use super::compression::decompress_input;
 use super::{BLOCK_LENGTH, RecordSink, build_inode, encode_device};
 
 /// Limits the headers of one entry, with its map of holes.
 const MAX_HEADER_BYTES: usize = 64 << 20;
 const MAX_SPARSE_RANGE_COUNT: usize = 1_000_000;
-/// `tar` pads an archive to a multiple of this.
-const RECORD_LENGTH: u64 = 10_240;
+/// Of the padding after the end marker.
+const MAX_TRAILER_BYTES: u64 = 1 << 30;
+/// The parser refuses a negative time, and a sparse map of version 1.0 whose entry has a pax `size`.
+/// It ignores these keys in upper case, which leaves them to this module.
+const SELF_PARSED_KEYS: [&[u8]; 2] = [b"mtime", b"GNU.sparse.major"];
 const UNSUPPORTED_GLOBAL_KEYS: [&str; 8] =
     ["path", "linkpath", "size", "uid", "gid", "uname", "gname", "mtime"];
 
 struct Archive<'a> {
-    input: BufReader<ProgressBarIter<File>>,
+    input: BufReader<Box<dyn Read>>,
     /// The bytes that were consumed from `input`.
     position: u64,
     accounts: Accounts,
@@ -33,21 +36,20 @@ struct Archive<'a> {
 }
 
 pub fn read_archive(file: File, sink: &mut RecordSink) -> Result<()> {
-    let input = BufReader::with_capacity(BLOCK_LENGTH, sink.progress.wrap_read(file));
+    let input =
+        BufReader::with_capacity(BLOCK_LENGTH, decompress_input(sink.progress.wrap_read(file))?);
     let mut archive = Archive { input, position: 0, accounts: Accounts::default(), sink };
     loop {
         let position = archive.position;
         let headers = archive.read_headers().with_context(|| match position {
-            0 => "it is no tar archive; pipe a compressed one through `zcat` or `xzcat`".into(),
+            0 => "it is no tar archive, either plain or in gzip, xz or zstd".into(),
             _ => format!("cannot read the tar header at offset {position}"),
         })?;
-        let (entry, ranges, size) = match parse_headers(&headers)? {
-            ParseEvent::Entry { entry, .. } => {
-                let size = entry.size;
-                (entry, vec![SparseEntry { offset: 0, length: size }], size)
-            }
+        let Some(headers) = headers else { break };
+        let (mut entry, sparse_map) = match parse_headers(&headers)? {
+            ParseEvent::Entry { entry, .. } => (entry, None),
             ParseEvent::SparseEntry { entry, sparse_map, real_size, .. } => {
-                (entry, sparse_map, real_size)
+                (entry, Some((sparse_map, real_size)))
             }
             ParseEvent::GlobalExtensions { pax_data, .. } => {
                 for extension in PaxExtensions::new(pax_data) {
@@ -61,53 +63,120 @@ pub fn read_archive(file: File, sink: &mut RecordSink) -> Result<()> {
             }
             ParseEvent::End { .. } | ParseEvent::NeedData { .. } => break,
         };
-        let result = archive.read_entry(&entry, &ranges, size);
+        let result = archive.read_entry(&mut entry, sparse_map);
         result.with_context(|| format!("cannot read \"{}\"", entry.path.escape_ascii()))?;
     }
-    // Otherwise the writer of a pipe would get SIGPIPE.
-    let padding_length = archive.position.next_multiple_of(RECORD_LENGTH) - archive.position;
-    Ok(std::io::copy(&mut archive.input.take(padding_length), &mut std::io::sink()).map(drop)?)
+    // This verifies a compressed stream's checksum, and the writer of a pipe gets no SIGPIPE.
+    let length = std::io::copy(&mut archive.input.take(MAX_TRAILER_BYTES), &mut std::io::sink());
+    let length = length.context("cannot read past the end marker")?;
+    ensure!(length < MAX_TRAILER_BYTES, "at least {length} bytes follow the end marker");
+    Ok(())
 }
 
 fn parse_headers(bytes: &[u8]) -> Result<ParseEvent<'_>> {
-    let limits = Limits { max_sparse_entries: MAX_SPARSE_RANGE_COUNT, ..Limits::default() };
-    // The parser would skip it, and so lose the entry whose header was damaged.
-    let mut zero_blocks = bytes.chunks_exact(HEADER_SIZE).map(|block| block == [0; HEADER_SIZE]);
-    ensure!(
-        (zero_blocks.next(), zero_blocks.next()) != (Some(true), Some(false)),
-        "it is all zeros"
-    );
+    let limits = Limits {
+        max_metadata_size: MAX_HEADER_BYTES as u32,
+        max_sparse_entries: MAX_SPARSE_RANGE_COUNT,
+        ..Limits::default()
+    };
     Ok(Parser::new(limits).parse(bytes)?)
 }
 
+fn find_pax_value<'a>(entry: &ParsedEntry<'a>, key: &str) -> Option<&'a str> {
+    let mut extensions = PaxExtensions::new(entry.pax?).map_while(Result::ok);
+    extensions.find(|extension| extension.key() == Ok(key))?.value().ok()
+}
+
+/// The ranges of a file that have data, and its size.
+type SparseMap = (Vec<SparseEntry>, u64);
+
 impl Archive<'_> {
-    /// Consumes the headers of one event, which is not `NeedData`.
-    fn read_headers(&mut self) -> Result<Vec<u8>> {
-        let mut headers = Vec::new();
+    /// Consumes the headers of one event, which is not `NeedData`. Returns `None` at the end marker.
+    fn read_headers(&mut self) -> Result<Option<Vec<u8>>> {
+        ensure!(
+            !self.input.fill_buf()?.is_empty() || self.position == 0,
+            "the archive is truncated; if it lacks only its end marker, append 1024 zero bytes"
+        );
+        let mut headers = Vec::from(self.read_bytes(HEADER_SIZE as u64)?);
+        if headers == [0; HEADER_SIZE] {
+            // Unless it ends the archive, it is a damaged header.
+            let is_end = self.input.fill_buf()?.is_empty()
+                || self.read_bytes(HEADER_SIZE as u64)? == headers;
+            return is_end.then_some(None).context("it is all zeros");
+        }
+        let header = Header::from_bytes(headers[..].try_into()?);
+        header.verify_checksum()?;
+        if header.entry_type().to_byte() == b'x' {
+            headers.extend(self.read_pax_records(header.entry_size()?)?);
+        }
+        // The last bytes of `headers`, which are still in `input`.
+        let mut peeked_length = 0;
         loop {
-            let (previous_length, buffer) = (headers.len(), self.input.fill_buf()?);
-            ensure!(!buffer.is_empty(), "the archive is truncated");
-            if previous_length > 0 {
-                headers.extend_from_slice(buffer);
+            match parse_headers(&headers)? {
+                ParseEvent::NeedData { .. } => self.consume_bytes(peeked_length),
+                ParseEvent::Entry { consumed, .. }
+                | ParseEvent::SparseEntry { consumed, .. }
+                | ParseEvent::GlobalExtensions { consumed, .. }
+                | ParseEvent::End { consumed } => {
+                    self.consume_bytes(peeked_length.saturating_sub(headers.len() - consumed));
+                    headers.truncate(consumed);
+                    return Ok(Some(headers));
+                }
             }
-            let total_length =
-                match parse_headers(if previous_length > 0 { &headers } else { buffer })? {
-                    ParseEvent::NeedData { .. } => None,
-                    ParseEvent::Entry { consumed, .. }
-                    | ParseEvent::SparseEntry { consumed, .. }
-                    | ParseEvent::GlobalExtensions { consumed, .. }
-                    | ParseEvent::End { consumed } => Some(consumed),
-                };
-            let length = total_length.map_or(buffer.len(), |total| total - previous_length);
-            headers.truncate(previous_length);
-            headers.extend_from_slice(&buffer[..length]);
-            self.input.consume(length);
-            self.position += length as u64;
             ensure!(headers.len() <= MAX_HEADER_BYTES, "it exceeds {MAX_HEADER_BYTES} bytes");
-            if total_length.is_some() {
-                return Ok(headers);
+            let buffer = self.input.fill_buf()?;
+            ensure!(!buffer.is_empty(), "the archive is truncated");
+            peeked_length = buffer.len().min(headers.len());
+            headers.extend_from_slice(&buffer[..peeked_length]);
+        }
+    }
+
+    fn consume_bytes(&mut self, length: usize) {
+        self.input.consume(length);
+        self.position += length as u64;
+    }
+
+    /// Returns them with their padding, and with [`SELF_PARSED_KEYS`] in upper case.
+    fn read_pax_records(&mut self, length: u64) -> Result<Vec<u8>> {
+        ensure!(length <= MAX_HEADER_BYTES as u64, "it exceeds {MAX_HEADER_BYTES} bytes");
+        let records = self.read_bytes(length.next_multiple_of(HEADER_SIZE as u64))?;
+        let mut result = records.to_vec();
+        for extension in PaxExtensions::new(&records[..length as usize]) {
+            let key = extension?.key_bytes();
+            if SELF_PARSED_KEYS.contains(&key) {
+                let offset = key.as_ptr().addr() - records.as_ptr().addr();
+                result[offset..][..key.len()].make_ascii_uppercase();
             }
         }
+        Ok(result)
+    }
+
+    /// A map of version 1.0 precedes the content. Subtracts its length from the size of `entry`.
+    fn read_sparse_map(&mut self, entry: &mut ParsedEntry) -> Result<SparseMap> {
+        if find_pax_value(entry, "GNU.SPARSE.MAJOR") != Some("1") {
+            return Ok((vec![SparseEntry { offset: 0, length: entry.size }], entry.size));
+        }
+        let size = find_pax_value(entry, "GNU.sparse.realsize").and_then(|text| text.parse().ok());
+        let (start_position, count) = (self.position, self.read_map_number()?);
+        ensure!(
+            count <= MAX_SPARSE_RANGE_COUNT as u64,
+            "its sparse map has {count} ranges, but the limit is {MAX_SPARSE_RANGE_COUNT}"
+        );
+        let read_range = |_| {
+            Ok(SparseEntry { offset: self.read_map_number()?, length: self.read_map_number()? })
+        };
+        let ranges = (0..count).map(read_range).collect::<Result<_>>()?;
+        self.read_bytes(self.position.next_multiple_of(HEADER_SIZE as u64) - self.position)?;
+        let content_length = entry.size.checked_sub(self.position - start_position);
+        entry.size = content_length.context("its sparse map exceeds its size")?;
+        Ok((ranges, size.context("it has no valid GNU.sparse.realsize")?))
+    }
+
+    fn read_map_number(&mut self) -> Result<u64> {
+        let mut line = String::new();
+        self.position += (&mut self.input).take(32).read_line(&mut line)? as u64;
+        let number = line.strip_suffix('\n').and_then(|text| text.parse().ok());
+        number.with_context(|| format!("its sparse map has the invalid line {line:?}"))
     }
 
     fn read_bytes(&mut self, length: u64) -> Result<Bytes> {
@@ -121,8 +190,8 @@ impl Archive<'_> {
         Ok(bytes.into())
     }
 
-    /// The entry's content consists of `ranges` of a file of `size` bytes.
-    fn read_entry(&mut self, entry: &ParsedEntry, ranges: &[SparseEntry], size: u64) -> Result<()> {
+    fn read_entry(&mut self, entry: &mut ParsedEntry, map: Option<SparseMap>) -> Result<()> {
+        let (ranges, size) = map.map_or_else(|| self.read_sparse_map(entry), Ok)?;
         let target = Bytes::copy_from_slice(entry.link_target.as_deref().unwrap_or_default());
         let kind = match entry.entry_type.to_byte() {
             b'0' | b'7' | b'S' if !entry.path.ends_with(b"/") => FileKind::Regular,
@@ -133,6 +202,8 @@ impl Archive<'_> {
                 let path = Bytes::copy_from_slice(&entry.path);
                 return self.sink.send_record(ImportRecord::HardLink { path, target });
             }
+            // A volume label.
+            b'V' => return Ok(()),
             b'2' => FileKind::Symlink,
             b'3' => FileKind::CharacterDevice,
             b'4' => FileKind::BlockDevice,
@@ -185,7 +256,7 @@ impl Archive<'_> {
                 anyhow::Ok(())
             };
             match extension.key()? {
-                "mtime" => inode.mtime = parse_time(extension.value()?)?,
+                "MTIME" | "mtime" => inode.mtime = parse_time(extension.value()?)?,
                 "atime" => atime = Some(parse_time(extension.value()?)?),
                 "SCHILY.acl.access" => add_acl(SecurityXattr::AccessAcl)?,
                 "SCHILY.acl.default" => add_acl(SecurityXattr::DefaultAcl)?,

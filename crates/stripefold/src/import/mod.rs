@@ -2,6 +2,7 @@
 
 mod accounts;
 mod archive;
+mod compression;
 mod directory;
 
 use std::fs::File;

@@ -23,6 +23,14 @@ fn copies_in_any_shard_share_stripes_and_outlive_their_source() {
         for name in $(seq 8); do mkdir $name; cp $previous $name/copy; previous=$name/copy; done
         rm source; : > 2/copy; echo changed | dd of=3/copy conv=notrunc status=none",
     );
+    // Go's `os.Create` opens a target like this.
+    let target = File::create_new(b.join("1/read-write")).unwrap();
+    let source = File::open(b.join("1/copy")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(copy_file_range(&source, None, &target, None, 4 * MIB), Ok(4 * MIB));
+    }
+    drop((source, target));
+    assert!(fs::read(a.join("1/read-write")).unwrap() == content);
     let get_shard = |name: u8| a.join(format!("{name}/copy")).metadata().unwrap().ino() >> 48;
     assert!((1..=8).any(|name| get_shard(name) != 0));
     // Once this later garbage is gone, so is the source.

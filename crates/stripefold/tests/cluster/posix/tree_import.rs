@@ -22,6 +22,25 @@ pub const DESCRIBE_TREE: &str = r#"
 pub const DESCRIBE_DETAILS: &str = r#"
     find . -printf '%p %T@\n' | sort | cat -v
     find . -print0 | sort -z | xargs -0 getfattr -hdm - -e hex | cat -v"#;
+const CREATE_UNUSUAL_ARCHIVES: &str = r#"
+    echo text > file; tar c file | head -c 1536 > one-zero-block.tar
+    touch -d @-3600.25 file; tar cf negative-time.tar --format pax file
+    tar cf macos.tar --format pax --pax-option SCHILY.xattr.com.apple.provenance:=1 file
+    ln -s /dev/null link; tar cf symlink.tar --format pax --pax-option SCHILY.xattr.user.a:=1 link
+    mkdir empty; tar cf replaced-directory.tar --transform s/empty/file/ empty file
+    python3 -c '
+import tarfile
+with open("ranges", "wb") as file:
+    for index in range(20000):
+        file.seek(index * 1024), file.write(b"x")
+    file.truncate(1 << 25)
+# As for 8 GiB of data, the size is only in the pax header.
+member = tarfile.TarInfo("GNUSparseFile.0/disk")
+member.pax_headers = {"GNU.sparse.major": "1", "GNU.sparse.minor": "0", "GNU.sparse.name": "disk",
+                      "GNU.sparse.realsize": "8704", "size": "1024"}
+content = b"1\n8192\n512\n".ljust(512, b"\0") + b"x" * 512
+open("pax-size.tar", "wb").write(member.tobuf() + content + bytes(1024))'
+    tar cSf ranges.tar --format pax --sparse-version 0.0 --hole-detection raw ranges"#;
 
 #[test]
 fn directory_and_each_archive_format_keep_all_attributes() {
@@ -39,6 +58,11 @@ fn directory_and_each_archive_format_keep_all_attributes() {
         ("stripefold tree import source", true),
         ("tar cf archive -C source -S .; stripefold tree import archive", false),
         (&format!("{pax} . | stripefold tree import -"), true),
+        // Several frames each, and padding as from bsdtar.
+        ("(split -b 5M --filter 'gzip -1' archive; head -c 99 /dev/zero) | stripefold tree import -", false),
+        ("(split -b 5M --filter zstd archive; head -c 99 /dev/zero) | stripefold tree import -", false),
+        ("split -b 5M --filter 'xz -0' archive > archive.xz; stripefold tree import archive.xz", false),
+        ("set -o pipefail; tar c -V label -b 8192 -C source -S . | stripefold tree import -", false),
         (&format!("{pax} --sparse-version 0.1 . | dd bs=100 | stripefold tree import -"), true),
     ]
     .into_iter()
@@ -53,6 +77,16 @@ fn directory_and_each_archive_format_keep_all_attributes() {
             assert_eq!(run_script(target, "stat -c %b sparse hole"), "640\n0", "{command}");
         }
     }
+    run_script(local.path(), CREATE_UNUSUAL_ARCHIVES);
+    let script = format!(
+        r#"describe_tree() (cd $1; find . -mindepth 1 -printf '%p %y %s %T@\n'; md5sum *; getfattr -hdm - *)
+        for archive in *.tar; do
+            mkdir $archive.expected; tar xf $archive -C $archive.expected
+            stripefold tree import $archive {a:?}/$archive
+            diff <(describe_tree $archive.expected) <(describe_tree {b:?}/$archive) >&2
+        done"#
+    );
+    run_cli_script(local.path(), &script);
     assert_eq!(run_script(&b, "echo new > 0/link; cat 0/a/1"), "new");
     run_command(&mut cluster.create_command(&["admin", "fsck"]));
 }
@@ -71,6 +105,11 @@ fn bad_archives_and_targets_get_clear_errors_and_leave_nothing() {
         ("head -c 589824 archive", "header at offset 589824: the archive is truncated"),
         ("true", "no tar archive"),
         ("gzip < archive", "no tar archive"),
+        ("gzip < archive | head -c -1", "past the end marker"),
+        ("xz < archive | head -c -1", "premature eof"),
+        ("zstd < archive | head -c -1", "incomplete frame"),
+        ("(gzip < archive | head -c -8; echo 1234567)", "checksum"),
+        ("(head -c 512 /dev/zero; cat archive)", "it is all zeros"),
         ("sed s/up/xx/ archive", "checksum"),
         ("tar cP --transform 's,^,../,' file", "contains \"..\""),
         ("tar c --transform 's,^file,up/file,' up file", "\"up\" is not a directory"),

@@ -104,7 +104,7 @@ fn bad_archives_and_targets_get_clear_errors_and_leave_nothing() {
         ("head -c 100000 archive", "\"file\": the archive is truncated"),
         ("head -c 589824 archive", "header at offset 589824: the archive is truncated"),
         ("true", "no tar archive"),
-        ("gzip < archive", "no tar archive"),
+        ("gzip < file", "no tar archive"),
         ("gzip < archive | head -c -1", "past the end marker"),
         ("xz < archive | head -c -1", "premature eof"),
         ("zstd < archive | head -c -1", "incomplete frame"),

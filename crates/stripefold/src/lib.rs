@@ -22,6 +22,7 @@ mod credential_reload;
 mod daemon;
 mod data_directory;
 mod disk_cache;
+mod files;
 mod founding_marker;
 mod generate;
 mod history;
@@ -70,6 +71,8 @@ pub enum Command {
     /// Create, list, delete and schedule read-only snapshots of directories on a mount
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    /// List, download or upload files without a mount
+    Files(files::FilesArguments),
     /// Limit the bytes and inodes of a directory tree on a mount
     #[command(subcommand)]
     Quota(usage::QuotaCommand),
@@ -103,6 +106,7 @@ impl Command {
             Self::Workspace(command) => command.run(),
             Self::Tree(command) => command.run(),
             Self::Snapshot(command) => command.run(),
+            Self::Files(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Quota(command) => command.run(),
             Self::Wait(arguments) => arguments.run(),

@@ -76,6 +76,16 @@ pub fn remove_tree(path: &Path) -> Result<()> {
     result.with_context(|| format!("cannot remove {path:?}"))
 }
 
+/// Draws a count of bytes on a terminal. `length` is their total, if that is known.
+pub fn create_transfer_progress(length: Option<u64>) -> ProgressBar {
+    let template = match length {
+        Some(_) => "{wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} remaining",
+        None => "{spinner} {bytes}, {bytes_per_sec}, {elapsed}",
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    length.map_or_else(ProgressBar::no_length, ProgressBar::new).with_style(style)
+}
+
 /// Draws a command's progress on a terminal from its first report on, until it is dropped.
 pub fn create_progress_reporter(unit: &'static str) -> impl FnMut(Progress) {
     let bar = ProgressBar::no_length().with_message(unit).with_finish(ProgressFinish::AndClear);

@@ -44,9 +44,26 @@ impl MountCommand for ImportTree {
 }
 
 async fn add_records(context: &CommandContext, import: &mut TreeImport) -> Result<()> {
-    let (mut input, mut last_path) = (BytesMut::new(), Bytes::new());
+    let mut decoder = RecordDecoder::default();
     while let Some(chunk) = context.read_input().await? {
-        input.extend_from_slice(&chunk);
+        decoder.add_input(&chunk, import).await?;
+    }
+    ensure!(decoder.input.is_empty(), "the input ends within a record");
+    Ok(())
+}
+
+/// Decodes what [`ImportTree::append_record`] has encoded.
+#[derive(Default)]
+pub struct RecordDecoder {
+    input: BytesMut,
+    last_path: Bytes,
+}
+
+impl RecordDecoder {
+    /// Adds the records that `chunk` completes to `import`.
+    pub async fn add_input(&mut self, chunk: &[u8], import: &mut TreeImport) -> Result<()> {
+        let Self { input, last_path } = self;
+        input.extend_from_slice(chunk);
         while let Some((prefix, rest)) = input.split_first_chunk() {
             let length = u32::from_le_bytes(*prefix) as usize;
             ensure!(length <= MAX_RECORD_LENGTH, "an entry exceeds {MAX_RECORD_LENGTH} bytes");
@@ -54,12 +71,11 @@ async fn add_records(context: &CommandContext, import: &mut TreeImport) -> Resul
             input.advance(PREFIX_LENGTH + length);
             if let ImportRecord::Inode { path, .. } | ImportRecord::HardLink { path, .. } = &record
             {
-                last_path = path.clone();
+                *last_path = path.clone();
             }
             let result = import.add_record(record).await;
             result.with_context(|| format!("cannot add \"{}\"", last_path.escape_ascii()))?;
         }
+        Ok(())
     }
-    ensure!(input.is_empty(), "the input ends within a record");
-    Ok(())
 }

@@ -23,7 +23,7 @@ pub use self::arguments::ListArguments;
 pub use self::channel::CommandChannel;
 pub use self::clone::CloneTree;
 pub use self::context::CommandContext;
-pub use self::import::ImportTree;
+pub use self::import::{ImportTree, RecordDecoder};
 pub use self::inspection::{InspectSnapshot, OverlaySupport};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;

@@ -8,17 +8,21 @@ mod directory;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::OnceLock;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use rustix::fs::Mode;
 use stripefold_client::ImportRecord;
 use stripefold_fuse::commands::{CommandChannel, ImportTree};
 use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{InodeId, Timestamp};
+
+use crate::tree::create_transfer_progress;
 
 /// The data in one record and the input in one batch. Small enough to stay in the CPU's cache.
 const BLOCK_LENGTH: usize = 256 << 10;
@@ -60,45 +64,69 @@ fn encode_device(major: u32, minor: u32) -> Result<u32> {
     device.with_context(|| format!("device number {major}:{minor} is too large"))
 }
 
-pub fn import_tree(source: &Path, target: &Path) -> Result<()> {
+/// `-` is standard input.
+pub fn open_source(source: &Path) -> Result<File> {
     let file = match source.as_os_str() == "-" {
         true => std::io::stdin().as_fd().try_clone_to_owned().map(File::from),
         false => File::open(source),
     };
-    let file = file.with_context(|| format!("cannot open {source:?}"))?;
-    stream_source(file, target).with_context(|| format!("cannot import {source:?} as {target:?}"))
+    file.with_context(|| format!("cannot open {source:?}"))
+}
+
+/// Returns the initial umask. Does not restore it, so the process must create no local file afterwards.
+pub fn take_umask() -> u16 {
+    static UMASK: OnceLock<Mode> = OnceLock::new();
+    UMASK.get_or_init(|| rustix::process::umask(Mode::empty())).bits() as u16
+}
+
+/// A thread that turns a directory or an archive into batches of encoded records.
+pub struct SourceReader {
+    pub batches: Receiver<Vec<u8>>,
+    progress: ProgressBar,
+    thread: JoinHandle<Result<()>>,
+}
+
+impl SourceReader {
+    pub fn spawn_thread(source: File) -> Result<Self> {
+        let metadata = source.metadata()?;
+        let progress = create_transfer_progress(metadata.is_file().then_some(metadata.len()));
+        let (sender, batches) = sync_channel(QUEUED_BATCH_COUNT);
+        let mut sink =
+            RecordSink { batch: Vec::new(), batches: sender, progress: progress.clone() };
+        let thread =
+            std::thread::Builder::new().stack_size(directory::STACK_BYTES).spawn(move || {
+                match metadata.is_dir() {
+                    true => directory::read_directory_tree(source, &mut sink)?,
+                    false => archive::read_archive(source, &mut sink)?,
+                }
+                sink.send_batch()
+            })?;
+        Ok(Self { batches, progress, thread })
+    }
+
+    /// Call it after the last batch. Fails if the batches are not the whole source.
+    pub fn join_thread(self) -> Result<()> {
+        self.thread.join().expect("the reader does not panic")
+    }
+}
+
+pub fn import_tree(source: &Path, target: &Path) -> Result<()> {
+    (stream_source(open_source(source)?, target))
+        .with_context(|| format!("cannot import {source:?} as {target:?}"))
 }
 
 fn stream_source(source: File, target: &Path) -> Result<()> {
-    let metadata = source.metadata()?;
-    let template = match metadata.is_file() {
-        true => "{wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} remaining",
-        false => "{spinner} {bytes}, {bytes_per_sec}, {elapsed}",
-    };
-    let progress =
-        ProgressBar::new(metadata.len()).with_style(ProgressStyle::with_template(template)?);
     let (channel, name) = CommandChannel::open_parent(target)?;
-    // This process creates no file, so its umask need not be restored.
-    let umask = rustix::process::umask(Mode::empty()).bits() as u16;
-    channel.start_command(&ImportTree { name, umask })?;
-    let (sender, batches) = sync_channel::<Vec<u8>>(QUEUED_BATCH_COUNT);
-    let mut sink = RecordSink { batch: Vec::new(), batches: sender, progress: progress.clone() };
-    let reader =
-        std::thread::Builder::new().stack_size(directory::STACK_BYTES).spawn(move || {
-            match metadata.is_dir() {
-                true => directory::read_directory_tree(source, &mut sink)?,
-                false => archive::read_archive(source, &mut sink)?,
-            }
-            sink.send_batch()
-        })?;
-    let refusal = batches
-        .iter()
+    channel.start_command(&ImportTree { name, umask: take_umask() })?;
+    let reader = SourceReader::spawn_thread(source)?;
+    let progress = reader.progress.clone();
+    let refusal = (reader.batches.iter())
         .map(|batch| channel.send_input(&batch))
         .find(|result| !matches!(result, Ok(true)));
     let is_accepted = refusal.transpose()?.is_none();
     if is_accepted {
         // After an error the channel closes before the end of the input, which cancels the import.
-        reader.join().expect("the reader does not panic")?;
+        reader.join_thread()?;
     }
     channel.wait_for_reply::<ImportTree>(|_| progress.tick())?;
     ensure!(is_accepted, "the mount has ended the import early");

@@ -29,6 +29,7 @@ pub mod snapshots;
 pub mod support;
 mod times;
 mod tools;
+mod transfers;
 mod tree_clone;
 mod tree_import;
 mod tree_removal;

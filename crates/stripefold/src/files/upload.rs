@@ -1,0 +1,79 @@
+//! `files put`. The content is durable before it gets its name.
+
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use stripefold_fuse::commands::RecordDecoder;
+use stripefold_protocol::metadata::{NewInode, RenameMode};
+use stripefold_protocol::{
+    EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS, WRITE_ACCESS,
+};
+
+use super::remote::{RemoteFiles, split_path};
+use crate::import::{SourceReader, open_source, take_umask};
+use crate::tree::create_transfer_progress;
+
+const WRITE_LENGTH: u64 = 1 << 20;
+
+pub async fn upload_path(
+    files: &RemoteFiles,
+    source: &Path,
+    path: &Path,
+    is_archive: bool,
+) -> Result<()> {
+    let (source, (parent_path, name)) = (open_source(source)?, split_path(path)?);
+    let parent = files.resolve_path(parent_path).await?;
+    ensure!(parent.kind == FileKind::Directory, "{parent_path:?} is not a directory");
+    files.check_access(&parent, WRITE_ACCESS | EXECUTE_ACCESS)?;
+    match is_archive || source.metadata()?.is_dir() {
+        true => upload_tree(files, source, (parent.id, name)).await,
+        false => upload_file(files, source, (parent.id, name)).await,
+    }
+}
+
+async fn upload_tree(files: &RemoteFiles, source: File, location: (InodeId, Name)) -> Result<()> {
+    let mut import = files.client.begin_import(location, files.user.clone(), take_umask()).await?;
+    let (reader, mut decoder) = (SourceReader::spawn_thread(source)?, RecordDecoder::default());
+    for batch in &reader.batches {
+        decoder.add_input(&batch, &mut import).await?;
+    }
+    reader.join_thread()?;
+    let tree = import.seal_image().await?;
+    Ok(import.attach_tree(tree).await.map(drop)?)
+}
+
+async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name)) -> Result<()> {
+    let (RemoteFiles { client, user }, (directory, name)) = (files, location);
+    let metadata = Some(source.metadata()?).filter(|metadata| metadata.is_file());
+    let mode = metadata.as_ref().map_or(0o666, |metadata| metadata.mode() as u16 & PERMISSION_BITS);
+    let inode = NewInode::new(FileKind::Regular, mode, user.uid, user.gid);
+    let inode = NewInode { umask: take_umask(), ..inode };
+    let (inode, file) = client.create_unlinked(directory, inode).await?;
+    let progress = create_transfer_progress(metadata.map(|metadata| metadata.len()));
+    let (mut source, mut buffer, mut offset) = (progress.wrap_read(source), Vec::new(), 0);
+    while source.by_ref().take(WRITE_LENGTH).read_to_end(&mut buffer)? > 0 {
+        client.write(file.handle, offset, &buffer).await?;
+        offset += buffer.len() as u64;
+        buffer.clear();
+    }
+    client.fsync(file.handle).await?;
+    match client.link(inode.id, directory, &name).await {
+        Err(Error::Posix(Errno::Exists)) => {
+            let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
+            let staged_name = Name::new(staged_name.as_bytes())?;
+            client.link(inode.id, directory, &staged_name).await?;
+            let rename =
+                client.rename(directory, &staged_name, directory, &name, RenameMode::Replace);
+            if let Err(error) = rename.await {
+                client.unlink(directory, &staged_name).await?;
+                return Err(error.into());
+            }
+        }
+        result => drop(result?),
+    }
+    client.release(file.handle).await?;
+    Ok(client.sync_directory(directory).await?)
+}

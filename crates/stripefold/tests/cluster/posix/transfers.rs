@@ -1,0 +1,64 @@
+//! `stripefold files`.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use super::support::*;
+use super::tree_import::{CREATE_SOURCE, DESCRIBE_DETAILS, DESCRIBE_TREE};
+use crate::harness::{TestCluster, create_directory, generate_bytes, run_command};
+
+#[test]
+fn transfers_without_a_mount_are_exact_and_whole_or_absent() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let ([a, _], options) = (cluster.get_mounts(), cluster.local.get_cluster_options());
+    let run_commands = |script: &str| {
+        let setup = format!("export STRIPEFOLD_CONFIG_DIR={:?}", options.config_directory);
+        run_cli_script(local.path(), &format!("{setup}; set -o pipefail; umask 022\n{script}"))
+    };
+    run_script(local.path(), CREATE_SOURCE);
+    run_commands(
+        "stripefold files put source /tree; mkdir copy
+         stripefold files get /tree - | zstd | stripefold files put --extract - second
+         stripefold files get second archive; tar xpf archive --xattrs --xattrs-include '*' -C copy",
+    );
+    let script = [DESCRIBE_TREE, DESCRIBE_DETAILS].concat();
+    let expected = run_script(&local.path().join("source"), &script);
+    for tree in [a.join("tree"), a.join("second"), local.path().join("copy")] {
+        assert_eq!(run_script(&tree, &script), expected, "{tree:?}");
+    }
+
+    run_script(&a, "mkdir results; ln -s ../results tree/latest; ln -s loop tree/loop");
+    let output = run_commands(
+        "echo old | stripefold files put - /results/file; stripefold files get /results/file -
+         chmod 775 source/large; stripefold files put source/large /tree/latest/file
+         stripefold files get /results/file file; cmp file source/large; stat -c %a file",
+    );
+    assert_eq!(output, "old\n755");
+
+    let mut command = cluster.create_command(&["files", "put", "-", "/results/file"]);
+    let mut child = command.stdin(Stdio::piped()).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(&generate_bytes(1, 12 << 20)).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    for (arguments, expected) in [
+        ("put --extract <(head -c 99999 archive) /results/new", "truncated"),
+        ("put file /results", "Is a directory"),
+        ("put source /results/file", "File exists"),
+        ("put file /results/absent/new", "\"absent\" does not exist"),
+        ("get /tree/loop file", "loop"),
+        ("get /tree/symlink file", "above the root"),
+    ] {
+        let error = run_commands(&format!("! stripefold files {arguments} 2>&1"));
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+    let script = format!(
+        "stripefold quota set {a:?}/results --bytes 10MB; ! stripefold files put file /results/new 2>&1"
+    );
+    assert!(run_commands(&script).contains("uota exceeded"));
+    run_commands(&format!("cmp file source/large; cmp file {a:?}/results/file"));
+    assert_eq!(list_names(&a), ["results", "second", "tree"]);
+    let listing = run_commands("stripefold files list /results --json");
+    let [row]: [serde_json::Value; 1] = serde_json::from_str(&listing).unwrap();
+    assert_eq!((row["name"].as_str(), row["bytes"].as_u64()), (Some("file"), Some(9_000_000)));
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+}

@@ -37,8 +37,8 @@ A range request carries one capability, so neighboring files no longer share a r
 
 ## Not done
 
-A client builds the image of a clone or import and could name any stripe in it. Restricted clients are refused until
-the shards validate images. The simulator's general workloads cannot run with capabilities, because their mounts
+A client builds the image of a snapshot or import and could name any stripe in it. Restricted clients are refused until
+the shards validate images, and can only [clone existing snapshots](snapshot-series.md). The simulator's general workloads cannot run with capabilities, because their mounts
 share inode numbers without a lookup; one scenario covers restarts, relays and degraded reads instead.
 
 ## Rotation

@@ -21,6 +21,7 @@ const MAX_PUBLISH_ATTEMPT_COUNT: usize = 8;
 pub struct PreparedSnapshot<I> {
     pub snapshot: Snapshot,
     tree: ImageTree,
+    path_ids: Vec<InodeId>,
     _image: I,
 }
 
@@ -94,10 +95,12 @@ async fn check_quotas(context: &impl CaptureContext, directories: &[Inode]) -> R
     Ok(())
 }
 
-/// `report_progress` gets the number of inodes so far.
+/// `report_progress` gets the number of inodes so far. `content` is a directory to capture in place
+/// of the source, which only the source's owner may do.
 pub async fn prepare_snapshot<C: CaptureContext>(
     context: &C,
     key: SnapshotKey,
+    content: Option<InodeId>,
     user: &UserCredentials,
     report_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<PreparedSnapshot<C::Image>> {
@@ -106,13 +109,22 @@ pub async fn prepare_snapshot<C: CaptureContext>(
     check_quotas(context, &directories).await?;
     let (depth, image) = (key.source.len(), context.open_image(InodeId::ROOT.get_shard()).await?);
     let source = directories[depth].id;
-    let mut tree = read_tree(context, &image, source, report_progress).await?;
+    let content = content.unwrap_or(source);
+    if content != source && !user.is_owner(directories[depth].uid) {
+        return Err(Errno::NotPermitted.into());
+    }
+    let mut tree = read_tree(context, &image, content, report_progress).await?;
     let time = context.choose_time();
     // `tree remove` empties a tree after it has lost its path.
-    let directories = resolve_directory_path(context, &key.source, user).await?;
+    let mut directories = resolve_directory_path(context, &key.source, user).await?;
     if directories[depth].id != source {
         return Err(Errno::NotFound.into());
     }
+    let path_ids = Vec::from_iter(directories.iter().map(|directory| directory.id));
+    if path_ids[..depth].contains(&content) {
+        return Err(Error::Invalid("the content is an ancestor of the source".into()));
+    }
+    directories[depth].id = content;
     // Copies of the ancestors hide the snapshot from those who could not reach its source.
     let (mut names, mut ancestor_rules) = (tree.take_names().await?, Vec::new());
     for (pair, name) in directories.windows(2).zip(&key.source) {
@@ -134,7 +146,7 @@ pub async fn prepare_snapshot<C: CaptureContext>(
         ancestor_rules,
         schedule: None,
     };
-    Ok(PreparedSnapshot { snapshot, tree, _image: image })
+    Ok(PreparedSnapshot { snapshot, tree, path_ids, _image: image })
 }
 
 /// Fails with `Exists` if a snapshot has the same key.
@@ -146,7 +158,11 @@ pub async fn publish_snapshot<C: CaptureContext>(
         let Some(directory) = create_snapshot_directory(context).await? else { continue };
         prepared.snapshot.directory = directory;
         let (snapshot, tree) = (prepared.snapshot.clone(), Box::new(prepared.tree.clone()));
-        match change_snapshots(context, SnapshotChange::Create(snapshot, tree)).await {
+        let change = match context.get_cluster().get_map().is_version_active(3) {
+            true => SnapshotChange::CreateWithPathIds(snapshot, tree, prepared.path_ids.clone()),
+            false => SnapshotChange::Create(snapshot, tree),
+        };
+        match change_snapshots(context, change).await {
             Err(Error::Posix(Errno::NotFound)) => {}
             result => return result.map(|()| prepared.snapshot),
         }

@@ -607,6 +607,19 @@ fn add_snapshot_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |_| InodeId::ROOT.get_shard(),
+        |leader, _, FindSnapshot(query)| async move {
+            leader.query(move |reader| reader.find_snapshot(&query)).await
+        },
+    );
+    let shards = routes.shards.clone();
+    routes.add(
+        |_| InodeId::ROOT.get_shard(),
+        move |leader, peer, FindSnapshotTree(query)| {
+            leader.find_snapshot_tree(shards.clone(), peer.scope, query)
+        },
+    );
+    routes.add(
+        |_| InodeId::ROOT.get_shard(),
         |leader, _, ListSnapshotSchedules { after }| async move {
             leader.query(move |reader| Ok(list_page(&reader.state.snapshot_schedules, after))).await
         },

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::clients::ReportFence;
 use crate::controller::{GetClusterMap, GetClusterStatus};
 use crate::history::{DescribeReplicas, FindLeader};
-use crate::image::FindLazyDirectory;
+use crate::image::{AttachOptions, FindImageTree, FindLazyDirectory, ImageTree};
 use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
@@ -37,6 +37,8 @@ pub enum Access {
     /// Reads a range of a stripe's user data.
     StripeRead(StripeId, std::ops::Range<u32>),
     StripeWrite(StripeId),
+    /// Clones the tree of a [`Resource::from_tree`].
+    TreeClone(Resource),
 }
 
 /// What a capability gives access to: the numbers `start..=last` of `domain`.
@@ -55,6 +57,8 @@ pub enum Domain {
     StripeBytes(StripeId),
     /// The sequences of a session's stripes, to write and to read them.
     SessionStripes(SessionHandle),
+    /// The start of the SHA-256 of an [`ImageTree`], all of whose fields a shard trusts.
+    Tree([u8; 20]),
 }
 
 impl Resource {
@@ -69,6 +73,12 @@ impl Resource {
     pub fn from_stripe_range(stripe: StripeId, start: u32, end: u32) -> Self {
         let last = end.saturating_sub(1).max(start).into();
         Self { domain: Domain::StripeBytes(stripe), start: start.into(), last }
+    }
+
+    pub fn from_tree(tree: &ImageTree) -> Self {
+        let digest = ring::digest::digest(&ring::digest::SHA256, &crate::encode(tree));
+        let prefix = *digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        Self { domain: Domain::Tree(prefix), start: 0, last: 0 }
     }
 
     pub fn contains_resource(&self, other: &Self) -> bool {
@@ -89,6 +99,7 @@ impl Access {
                 [Some(bytes), get_session(stripe)]
             }
             Self::StripeWrite(stripe) => [get_session(stripe), None],
+            Self::TreeClone(resource) => [Some(*resource), None],
             Self::Removal(..) | Self::Superuser | Self::Change => [None, None],
         };
         resources.into_iter().flatten()
@@ -123,7 +134,8 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         AcquireLeases | ReadTree => vec![],
         Lookup => vec![Inode(request.directory, Search)],
         LookupAndLease | GetInodesAndLease => list_accesses(&request.0)?,
-        ReadDirectory | FindLazyDirectory => vec![Inode(request.directory, Read)],
+        ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],
+        FindSnapshotTree => vec![Inode(request.0.root, Search)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
@@ -138,6 +150,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
             reads.chain([Access::Change]).collect()
         },
+        RenewTemporaryTree => vec![Inode(request.root, Own)],
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {
@@ -191,11 +204,8 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             vec![Removal(*directory, name.clone())]
         }
         Operation::RemoveTree { directory, name, user, .. } => {
-            let mut ids = user.groups.iter().flatten().chain([&user.uid, &user.gid]);
-            let capabilities = user.capabilities & !(1 << crate::Capability::OwnerOverride as u32);
-            let is_privileged = capabilities != 0 || ids.any(|id| *id == 0);
             let mut accesses = vec![Removal(*directory, name.clone())];
-            accesses.extend(is_privileged.then_some(Access::Superuser));
+            accesses.extend(user.needs_superuser().then_some(Access::Superuser));
             accesses
         }
         Operation::Rename(rename) => {
@@ -230,9 +240,39 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
         Operation::SetQuota { .. } | Operation::ShareExtents(_) => return None,
-        Operation::CreateAndCommit { .. } | Operation::CreateTemporaryTree(..) => return None,
-        Operation::ChangeImage { .. } | Operation::AttachImage { .. } => return None,
+        Operation::CreateAndCommit { .. } => return None,
+        Operation::ChangeImage { .. } => return None,
+        Operation::AttachImage { directory, tree, options, .. } => {
+            list_clone_accesses(*directory, tree, options)?
+        }
+        Operation::CreateTemporaryTree(TemporaryTree { directory, creator, .. }, content) => {
+            let mut accesses = match &**content {
+                TreeContent::EmptyDirectory(inode) => list_creation_accesses(*directory, inode),
+                TreeContent::Image(tree, options) => {
+                    list_clone_accesses(*directory, tree, options)?
+                }
+            };
+            // The shard removes the tree as `creator`.
+            accesses.extend(creator.needs_superuser().then_some(Access::Superuser));
+            accesses
+        }
     })
+}
+
+fn list_clone_accesses(
+    directory: InodeId,
+    tree: &ImageTree,
+    options: &AttachOptions,
+) -> Option<Vec<Access>> {
+    let AttachOptions { is_read_only: false, new_owner: Some(owner), inherited_gid } = options
+    else {
+        return None;
+    };
+    let needs_superuser =
+        owner.needs_superuser() || *inherited_gid == Some(0) || tree.directory.has_devices;
+    let accesses =
+        [Access::Inode(directory, Permission::Write), Access::TreeClone(Resource::from_tree(tree))];
+    Some(accesses.into_iter().chain(needs_superuser.then_some(Access::Superuser)).collect())
 }
 
 /// True if the shard accepts only inline bytes or the session's own stripes in `change`.
@@ -309,6 +349,10 @@ pub fn disclose_response<R: Request>(
         Versioned<ExtentPage> => {
             disclosure.add_inodes([&mut response.value.inode]);
             disclosure.add_extents(&response.value.extents)
+        },
+        Versioned<Option<ImageTree>> => {
+            response.value.take_if(|tree| !scope.can_clone_tree(tree));
+            disclosure.resources.extend(response.value.as_ref().map(Resource::from_tree))
         },
         Effects => disclosure.add_effects(response),
         LogReply => {

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::image::ImageTree;
 use crate::metadata::{AttributeChanges, NewInode};
 use crate::{
-    Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, STICKY_BIT, SecurityXattr,
-    UserCredentials,
+    AccessRules, Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, STICKY_BIT,
+    SecurityXattr, UserCredentials,
 };
 
 /// The user and the group that replace root.
@@ -79,12 +80,7 @@ impl Scope {
             return Ok(());
         }
         let is_directory = inode.kind == FileKind::Directory;
-        let granted_bits = match (inode.uid, inode.gid) {
-            (0, 0) if !inode.security.has_value(SecurityXattr::AccessAcl) => inode.mode,
-            (0, _) => inode.mode | inode.mode >> 3,
-            _ => 0o7,
-        };
-        let has_bits = |bits: u16| (bits | u16::from(is_directory)) & !granted_bits == 0;
+        let has_bits = |bits| self.can_claim_access(&inode.get_access_rules(), bits);
         let runs_as_root = !is_directory
             && (inode.uid == 0 && inode.mode & SETUID_BIT != 0
                 || inode.gid == 0 && inode.mode & SETGID_BIT != 0
@@ -103,6 +99,25 @@ impl Scope {
             }
         };
         if is_permitted { Ok(()) } else { Err(errno.into()) }
+    }
+
+    /// True if the client can act as a user who has `bits`, and who can search a directory.
+    pub fn can_claim_access(self, rules: &AccessRules, bits: u16) -> bool {
+        let granted_bits = match (rules.uid, rules.gid) {
+            (0, 0) if rules.acl.is_none() => rules.mode,
+            (0, _) => rules.mode | rules.mode >> 3,
+            _ => 0o7,
+        };
+        !self.is_root_squashed || (bits | u16::from(rules.is_directory)) & !granted_bits == 0
+    }
+
+    /// The owner of a clone can read all of it, so the client must be able to read all of `tree`.
+    pub fn can_clone_tree(self, tree: &ImageTree) -> bool {
+        let is_readable = |rules: &AccessRules| self.can_claim_access(rules, 0o4);
+        match &tree.directory.access_rules {
+            Some(list) => list.iter().chain([&tree.root.get_access_rules()]).all(is_readable),
+            None => !self.is_root_squashed,
+        }
     }
 
     /// True if removing an entry of `directory` needs [`Permission::Own`] of the entry's inode.
@@ -137,6 +152,14 @@ impl Inode {
         let empty = NewInode::new(self.kind, 0, 0, 0);
         let empty = empty.into_inode(self.id, self.parent, self.version, Default::default());
         *self = Self { quota: self.quota.take(), ..empty };
+    }
+}
+
+impl UserCredentials {
+    pub fn needs_superuser(&self) -> bool {
+        let mut ids = self.groups.iter().flatten().chain([&self.uid, &self.gid]);
+        self.capabilities & !(1 << crate::Capability::OwnerOverride as u32) != 0
+            || ids.any(|id| *id == 0)
     }
 }
 

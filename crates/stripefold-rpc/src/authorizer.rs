@@ -48,7 +48,7 @@ pub struct Authorizer {
 pub(crate) fn check_scope(scope: Scope, access: &Access) -> Result<()> {
     match access {
         Access::Inode(_, permission) if !permission.is_change() => Ok(()),
-        Access::StripeRead(..) => Ok(()),
+        Access::StripeRead(..) | Access::TreeClone(_) => Ok(()),
         Access::Inode(..) | Access::Removal(..) | Access::StripeWrite(_) | Access::Change => {
             scope.check_writable()
         }
@@ -91,7 +91,11 @@ impl Authorizer {
             (Access::Removal(directory, name), Some(namespace)) => {
                 namespace.check_removal(peer.scope, directory, name).await
             }
-            (Access::StripeRead(..) | Access::StripeWrite(_), _) if has_capability => Ok(()),
+            (Access::StripeRead(..) | Access::StripeWrite(_) | Access::TreeClone(_), _)
+                if has_capability =>
+            {
+                Ok(())
+            }
             (access @ (Access::Superuser | Access::Change), _) => check_scope(peer.scope, &access),
             _ => Err(Errno::AccessDenied.into()),
         }

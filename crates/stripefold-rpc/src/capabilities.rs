@@ -53,7 +53,7 @@ impl CapabilityTable {
     pub fn insert_capability(&self, Capability { resource, tag }: Capability) {
         let is_reservation = match resource.domain {
             Domain::Files => resource.start != resource.last,
-            Domain::StripeBytes(_) => false,
+            Domain::StripeBytes(_) | Domain::Tree(_) => false,
             Domain::SessionStripes(_) => true,
         };
         let mut table = if is_reservation { &self.reservations } else { &self.contents }.lock();

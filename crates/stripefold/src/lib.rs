@@ -34,6 +34,7 @@ mod mount;
 mod mount_helper;
 mod mount_restart;
 mod node;
+mod refusals;
 mod submounts;
 mod usage;
 mod wait;

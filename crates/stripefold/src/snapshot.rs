@@ -2,21 +2,25 @@
 
 use std::ffi::{OsStr, OsString};
 use std::io::{ErrorKind, Write};
+use std::num::NonZeroUsize;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use stripefold_fuse::commands::{
-    CommandChannel, CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots,
-    SetSnapshotSchedule,
+    CloneSource, CommandChannel, CreateSnapshot, CreateSnapshotFrom, DeleteSnapshot, FindSnapshot,
+    ListScheduleFailures, ListSnapshots, SetSnapshotSchedule,
 };
-use stripefold_protocol::metadata::{self, ScheduleFailure, SchedulePolicy, format_snapshot_time};
+use stripefold_protocol::metadata::{
+    self, ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, format_snapshot_time,
+};
 use stripefold_protocol::{InodeId, Name};
 use stripefold_rpc::ClusterClient;
 
+use crate::refusals::add_refused_path;
 use crate::tree::create_progress_reporter;
 
 const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,7 +29,21 @@ const MAX_WARNING_COUNT: usize = 10;
 #[derive(clap::Subcommand)]
 pub enum SnapshotCommand {
     /// Make a read-only copy of a directory without copying its data, and print the copy's path
-    Create { path: PathBuf, name: OsString },
+    Create {
+        path: PathBuf,
+        name: OsString,
+        /// Take the content from this directory, such as a finished job's clone of PATH
+        #[arg(long, value_name = "DIRECTORY")]
+        from: Option<PathBuf>,
+        /// For a NAME of the form SERIES-VERSION, keep only this many of your snapshots in SERIES
+        #[arg(long, value_name = "COUNT")]
+        keep: Option<NonZeroUsize>,
+    },
+    /// Print the path of the newest snapshot of SOURCE that is named NAME or NAME-VERSION
+    Resolve {
+        #[arg(value_name = "SOURCE@NAME")]
+        reference: PathBuf,
+    },
     /// List the snapshots and schedules of a directory and its subdirectories, removed ones too
     List {
         #[arg(default_value = ".")]
@@ -57,12 +75,20 @@ pub enum SnapshotCommand {
 impl SnapshotCommand {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Create { path, name } => {
-                let path = create_snapshot(&path, &name)
+            Self::Create { path, name, from, keep } => {
+                let key = SnapshotKey { source: Vec::new(), name: parse_name(&name)? };
+                ensure!(
+                    keep.is_none() || key.find_series().is_some(),
+                    "--keep needs a name of the form SERIES-VERSION, but the name is {name:?}"
+                );
+                let snapshot = create_snapshot_from(&path, &name, from.as_deref())
                     .with_context(|| format!("cannot create snapshot {name:?} of {path:?}"))?;
-                Ok(std::io::stdout().write_all(&[path.as_os_str().as_bytes(), b"\n"].concat())?)
+                print_path(&get_snapshot_path(&path, &snapshot)?)?;
+                keep.map_or(Ok(()), |count| delete_older_snapshots(&path, &snapshot, count))
             }
-            Self::List { path, json } => list_snapshots(&path, json),
+            Self::Resolve { reference } => print_path(&resolve_snapshot_path(&reference)?),
+            Self::List { path, json } => list_snapshots(&path, json)
+                .with_context(|| format!("cannot list the snapshots of {path:?}")),
             Self::Delete { path, name } => delete_snapshot(&path, name.as_deref())
                 .with_context(|| format!("cannot delete the snapshot at {path:?}")),
             Self::Schedule { path, name, every, keep } => set_schedule(
@@ -73,6 +99,10 @@ impl SnapshotCommand {
             Self::Unschedule { path, name } => set_schedule(&path, &name, None),
         }
     }
+}
+
+fn print_path(path: &Path) -> Result<()> {
+    Ok(std::io::stdout().write_all(&[path.as_os_str().as_bytes(), b"\n"].concat())?)
 }
 
 fn parse_name(name: &OsStr) -> Result<Name> {
@@ -104,33 +134,138 @@ fn join_names(directory: &Path, names: &[Name]) -> PathBuf {
 }
 
 /// The local path of the file system's root. `names` lead from there to the canonical `directory`.
-fn find_root_path(directory: &Path, names: &[Name]) -> PathBuf {
+fn find_root_path(directory: &Path, names: &[Name]) -> Option<PathBuf> {
     let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
-    match directory.ancestors().nth(names.len()) {
-        Some(root)
-            if get_device(root) == get_device(directory)
-                && join_names(root, names) == directory =>
-        {
-            root.into()
-        }
-        _ => {
-            eprintln!(
-                "This is a mount of a subdirectory. Paths are relative to the file system's root."
-            );
-            PathBuf::new()
-        }
+    let root = directory.ancestors().nth(names.len())?;
+    (get_device(root) == get_device(directory) && join_names(root, names) == directory)
+        .then(|| root.into())
+}
+
+/// For the paths that a command prints.
+fn get_printed_root(directory: &Path, names: &[Name]) -> PathBuf {
+    find_root_path(directory, names).unwrap_or_else(|| {
+        eprintln!(
+            "This is a mount of a subdirectory. Paths are relative to the file system's root."
+        );
+        PathBuf::new()
+    })
+}
+
+/// What a path or `SOURCE@NAME` refers to.
+pub struct TreeReference {
+    pub path: PathBuf,
+    /// Present if the mount does not show the snapshot. `path` is then its source.
+    pub snapshot_name: Option<Name>,
+}
+
+impl From<&Path> for TreeReference {
+    fn from(path: &Path) -> Self {
+        Self { path: path.into(), snapshot_name: None }
     }
+}
+
+impl TreeReference {
+    /// Only the first component that does not exist can be `SOURCE@NAME`.
+    pub fn resolve_path(path: &Path) -> Result<Self> {
+        if !path.as_os_str().as_bytes().contains(&b'@') || path.symlink_metadata().is_ok() {
+            return Ok(path.into());
+        }
+        let (parent, names) = split_removed_names(path)?;
+        let component = names.first().map_or(&[][..], Name::as_bytes);
+        let Some(index) = component.iter().rposition(|byte| *byte == b'@') else {
+            return Ok(path.into());
+        };
+        let source = parent.join(OsStr::from_bytes(&component[..index]));
+        Self::find_snapshot(&source, OsStr::from_bytes(&component[index + 1..]), &names[1..])
+            .with_context(|| format!("cannot resolve {path:?}"))
+    }
+
+    /// `inner_names` lead to a path within the snapshot.
+    fn find_snapshot(source: &Path, name: &OsStr, inner_names: &[Name]) -> Result<Self> {
+        let (channel, name) = (CommandChannel::open_directory(source)?, parse_name(name)?);
+        let source = source.canonicalize()?;
+        if let Some(snapshot) = channel.run_command(&FindSnapshot(name.clone()), drop)?
+            && let Some(root) = find_root_path(&source, &snapshot.key.source)
+        {
+            let names = [&snapshot.get_path()?[..], inner_names].concat();
+            return Ok(join_names(&root, &names).as_path().into());
+        }
+        ensure!(inner_names.is_empty(), "a mount of a subdirectory can use only a whole snapshot");
+        Ok(Self { path: source, snapshot_name: Some(name) })
+    }
+
+    pub fn get_visible_path(&self) -> Result<&Path> {
+        ensure!(
+            self.snapshot_name.is_none(),
+            "{:?} is on a mount of a subdirectory, which can only clone its snapshots",
+            self.path
+        );
+        Ok(&self.path)
+    }
+
+    /// The source is valid while the channel is open.
+    pub fn open_source(&self) -> Result<(CloneSource, CommandChannel)> {
+        let (channel, snapshot_name) =
+            (CommandChannel::open_directory(&self.path)?, self.snapshot_name.clone());
+        Ok((CloneSource { directory: channel.get_token(), snapshot_name }, channel))
+    }
+}
+
+/// Replaces `SOURCE@NAME` with the snapshot's path. Any other path is returned as it is.
+pub fn resolve_snapshot_path(path: &Path) -> Result<PathBuf> {
+    TreeReference::resolve_path(path)?.get_visible_path().map(Into::into)
 }
 
 /// Returns the snapshot's path.
 pub fn create_snapshot(path: &Path, name: &OsStr) -> Result<PathBuf> {
-    let (channel, directory) = (CommandChannel::open_directory(path)?, path.canonicalize()?);
-    let command = CreateSnapshot(parse_name(name)?);
-    let snapshot = channel.run_command(&command, create_progress_reporter("files"))?;
-    Ok(join_names(&find_root_path(&directory, &snapshot.key.source), &snapshot.get_path()?))
+    get_snapshot_path(path, &create_snapshot_from(path, name, None)?)
+}
+
+fn get_snapshot_path(source: &Path, snapshot: &Snapshot) -> Result<PathBuf> {
+    let root = get_printed_root(&source.canonicalize()?, &snapshot.key.source);
+    Ok(join_names(&root, &snapshot.get_path()?))
+}
+
+fn create_snapshot_from(path: &Path, name: &OsStr, content: Option<&Path>) -> Result<Snapshot> {
+    let (channel, name) = (CommandChannel::open_directory(path)?, parse_name(name)?);
+    let report_progress = create_progress_reporter("files");
+    let result = match content.map(CommandChannel::open_directory).transpose()? {
+        Some(content) => {
+            channel.run_command(&CreateSnapshotFrom(name, content.get_token()), report_progress)
+        }
+        None => channel.run_command(&CreateSnapshot(name), report_progress),
+    };
+    result.map_err(|error| add_refused_path(error, content.unwrap_or(path)))
+}
+
+/// Deletes the predecessors of `newest` with its source, series and creator, beyond `keep_count` in all.
+fn delete_older_snapshots(
+    source: &Path,
+    newest: &Snapshot,
+    keep_count: NonZeroUsize,
+) -> Result<()> {
+    let command = ListSnapshots { removed_names: Vec::new() };
+    let mut snapshots =
+        CommandChannel::open_directory(source)?.run_command(&command, drop)?.snapshots;
+    snapshots.retain(|row| {
+        (&row.key.source, row.key.find_series()) == (&newest.key.source, newest.key.find_series())
+            && row.creator_uid == newest.creator_uid
+    });
+    for row in snapshots.iter().rev().skip_while(|row| *row != newest).skip(keep_count.get()) {
+        let name = OsStr::from_bytes(row.key.name.as_bytes());
+        match delete_snapshot(source, Some(name)) {
+            // A concurrent command has deleted it.
+            Err(error) if error.to_string() == "there is no such snapshot" => {}
+            result => {
+                result.with_context(|| format!("cannot delete snapshot {name:?} of {source:?}"))?
+            }
+        }
+    }
+    Ok(())
 }
 
 fn delete_snapshot(path: &Path, name: Option<&OsStr>) -> Result<()> {
+    let path = if name.is_none() { &resolve_snapshot_path(path)? } else { path };
     let (directory, removed_names) = split_removed_names(path)?;
     let command = DeleteSnapshot { removed_names, name: name.map(parse_name).transpose()? };
     CommandChannel::open_directory(&directory)?.run_command(&command, drop)
@@ -149,7 +284,7 @@ fn list_snapshots(path: &Path, is_json: bool) -> Result<()> {
     let listing = CommandChannel::open_directory(&directory)?.run_command(&command, drop)?;
     let failures = CommandChannel::open_directory(&directory)?
         .run_command_if_supported(&ListScheduleFailures)?;
-    let root = find_root_path(&directory, &listing.path[..listing.path.len() - removed_count]);
+    let root = get_printed_root(&directory, &listing.path[..listing.path.len() - removed_count]);
     let format_path = |names: &[Name]| join_names(&root, names).to_string_lossy().into_owned();
     let format_name = |name: &Name| String::from_utf8_lossy(name.as_bytes()).into_owned();
 

@@ -7,15 +7,29 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use stripefold_fuse::commands::{ChangeOwnership, CloneTree, CommandChannel, Progress, RemoveTree};
+use nix::unistd::{Group, User};
+use stripefold_fuse::commands::{
+    ChangeOwnership, CloneTree, CloneTreeWithOptions, CommandChannel, Progress, RemoveTree,
+};
+use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
 
+use crate::refusals::add_refused_path;
+use crate::snapshot::{TreeReference, resolve_snapshot_path};
 use crate::submounts::find_submount;
 
 #[derive(clap::Subcommand)]
 pub enum TreeCommand {
     /// Make an independent, writable copy of a snapshot or directory, without copying its data
-    Clone { source: PathBuf, target: PathBuf },
+    Clone {
+        /// A directory, or SOURCE@NAME for the newest snapshot of SOURCE named NAME or NAME-VERSION
+        source: PathBuf,
+        /// A path that does not exist, or an empty directory
+        target: PathBuf,
+        /// Give all files this owner, by default with its primary group (root only)
+        #[arg(long, value_name = "USER[:GROUP]", value_parser = parse_owner)]
+        owner: Option<(u32, u32)>,
+    },
     /// Declare a directory as this mount's workspace, where creates and renames do not wait
     Own { path: PathBuf },
     /// End this mount's ownership of a directory
@@ -38,23 +52,74 @@ pub enum TreeCommand {
 impl TreeCommand {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Clone { source, target } => clone_tree(&source, &target)
+            Self::Clone { source, target, owner } => run_clone(&source, &target, owner)
                 .with_context(|| format!("cannot clone {source:?} to {target:?}")),
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
-            Self::Import { source, target } => crate::import::import_tree(&source, &target),
+            Self::Import { source, target } => {
+                crate::import::import_tree(&resolve_snapshot_path(&source)?, &target)
+            }
             Self::Remove { path } => remove_tree(&path),
             Self::Usage(arguments) => arguments.run(),
         }
     }
 }
 
+fn parse_owner(text: &str) -> Result<(u32, u32)> {
+    let (user, group) = text.split_once(':').unwrap_or((text, ""));
+    let uid = User::from_name(user)?.map(|user| user.uid.as_raw()).or(user.parse().ok());
+    let uid = uid.with_context(|| format!("there is no user {user:?}"))?;
+    let gid = match group {
+        "" => (User::from_uid(uid.into())?.map(|user| user.gid.as_raw()))
+            .with_context(|| format!("uid {uid} has no account; pass USER:GROUP")),
+        _ => (Group::from_name(group)?.map(|group| group.gid.as_raw()).or(group.parse().ok()))
+            .with_context(|| format!("there is no group {group:?}")),
+    };
+    Ok((uid, gid?))
+}
+
+fn run_clone(source: &Path, target: &Path, owner: Option<(u32, u32)>) -> Result<()> {
+    let source = TreeReference::resolve_path(source)?;
+    if !target.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
+        return clone_reference(&source, target, owner);
+    }
+    let channel = CommandChannel::open_directory(target)?;
+    send_clone_command(&source, (&channel, None), owner)?;
+    if let Some((uid, gid)) = owner {
+        std::os::unix::fs::fchown(&channel, Some(uid), Some(gid))?;
+    }
+    Ok(())
+}
+
 pub fn clone_tree(source: &Path, target: &Path) -> Result<()> {
-    let source = CommandChannel::open_directory(source)?;
+    clone_reference(&source.into(), target, None)
+}
+
+/// `target` must not exist.
+pub fn clone_reference(
+    source: &TreeReference,
+    target: &Path,
+    owner: Option<(u32, u32)>,
+) -> Result<()> {
     let (parent, name) = CommandChannel::open_parent(target)?;
-    let command = CloneTree { source: source.get_token(), name };
-    parent.run_command(&command, create_progress_reporter("files"))
+    send_clone_command(source, (&parent, Some(name)), owner)
+}
+
+fn send_clone_command(
+    reference: &TreeReference,
+    (channel, name): (&CommandChannel, Option<Name>),
+    owner: Option<(u32, u32)>,
+) -> Result<()> {
+    let (source, _source_channel) = reference.open_source()?;
+    let report_progress = create_progress_reporter("files");
+    let result = match name {
+        Some(name) if owner.is_none() && source.snapshot_name.is_none() => {
+            channel.run_command(&CloneTree { source: source.directory, name }, report_progress)
+        }
+        name => channel.run_command(&CloneTreeWithOptions { source, name, owner }, report_progress),
+    };
+    result.map_err(|error| add_refused_path(error, &reference.path))
 }
 
 pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {
@@ -73,7 +138,8 @@ pub fn remove_tree(path: &Path) -> Result<()> {
     }
     let spinner = ProgressBar::new_spinner().with_message("checking permissions");
     let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());
-    result.with_context(|| format!("cannot remove {path:?}"))
+    (result.map_err(|error| add_refused_path(error, path)))
+        .with_context(|| format!("cannot remove {path:?}"))
 }
 
 /// Draws a count of bytes on a terminal. `length` is their total, if that is known.

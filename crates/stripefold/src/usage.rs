@@ -62,7 +62,8 @@ impl QuotaCommand {
 }
 
 impl UsageArguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.path = crate::snapshot::resolve_snapshot_path(&self.path)?;
         self.print_usage(false)
     }
 

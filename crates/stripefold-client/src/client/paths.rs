@@ -1,4 +1,4 @@
-//! Paths from the root of the file system.
+//! Paths from the root of the file system, or of the certificate's subtree.
 
 use stripefold_protocol::{Errno, InodeId, Name, Result};
 
@@ -12,7 +12,7 @@ impl Client {
     /// directory is removed, or is moved meanwhile.
     pub async fn find_directory_path(&self, mut directory: InodeId) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        while directory != InodeId::ROOT {
+        while directory != self.get_scope().root {
             if names.len() == MAX_DEPTH {
                 return Err(Errno::NameTooLong.into());
             }

@@ -3,10 +3,11 @@
 use stripefold_capture::{
     PreparedSnapshot, change_snapshots, prepare_snapshot, publish_snapshot, resolve_directory_path,
 };
+use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::metadata::{
-    ListScheduleFailures, ListSnapshotSchedules, ListSnapshots, ScheduleFailure, SchedulePolicy,
-    Snapshot, SnapshotChange, SnapshotKey, SnapshotSchedule, Versioned, check_name_not_reserved,
-    is_snapshot_directory,
+    FindSnapshot, FindSnapshotTree, ListScheduleFailures, ListSnapshotSchedules, ListSnapshots,
+    ScheduleFailure, SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotQuery,
+    SnapshotSchedule, Versioned, check_name_not_reserved, is_snapshot_directory,
 };
 use stripefold_protocol::{Errno, InodeId, Name, Request, Result, UserCredentials};
 
@@ -18,10 +19,11 @@ impl Client {
     pub async fn prepare_snapshot(
         &self,
         key: SnapshotKey,
+        content: Option<InodeId>,
         user: &UserCredentials,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<PreparedSnapshot<ImageWriter>> {
-        prepare_snapshot(self, key, user, report_progress).await
+        prepare_snapshot(self, key, content, user, report_progress).await
     }
 
     /// See [`publish_snapshot`].
@@ -62,6 +64,21 @@ impl Client {
             resolve_directory_path(self, &key.source, user).await?;
         }
         change_snapshots(self, SnapshotChange::SetSchedule(key, user.clone(), policy)).await
+    }
+
+    pub async fn find_snapshot(&self, query: SnapshotQuery) -> Result<Option<Snapshot>> {
+        Ok(self
+            .0
+            .metadata
+            .query_shard(InodeId::ROOT.get_shard(), &FindSnapshot(query))
+            .await?
+            .value)
+    }
+
+    /// See [`FindSnapshotTree`].
+    pub async fn find_snapshot_tree(&self, query: SnapshotQuery) -> Result<Option<ImageTree>> {
+        let request = FindSnapshotTree(query);
+        Ok(self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value)
     }
 
     /// Those of all users, oldest first.

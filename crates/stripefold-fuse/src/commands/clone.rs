@@ -1,16 +1,39 @@
-//! `tree clone`, which runs on the parent of its target.
+//! `tree clone`, which runs on the parent of a new target, or on an existing one.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_client::ImageWriter;
 use stripefold_protocol::image::{AttachOptions, ImageTree};
+use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{
-    Capability, EXECUTE_ACCESS, Error, InodeId, Name, SETGID_BIT, WRITE_ACCESS,
+    Capability, EXECUTE_ACCESS, Errno, Error, InodeId, Name, SETGID_BIT, UserCredentials,
+    WRITE_ACCESS,
 };
 
-use super::snapshots::describe_capture_error;
+use super::snapshots::{MISSING_SNAPSHOT_MESSAGE, build_snapshot_query, describe_capture_error};
 use super::{CommandContext, DirectoryToken, MountCommand};
 
+/// Holds a clone in an existing directory until its entries are moved up. Only one clone can have it.
+const STAGING_NAME: &str = ".stripefold-clone";
+const PAGE_ENTRY_COUNT: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub struct CloneSource {
+    pub directory: DirectoryToken,
+    /// Selects the directory's newest snapshot with this name or series.
+    pub snapshot_name: Option<Name>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CloneTreeWithOptions {
+    pub source: CloneSource,
+    /// Without it the clone fills the command's directory.
+    pub name: Option<Name>,
+    /// The uid and the gid of all inodes.
+    pub owner: Option<(u32, u32)>,
+}
+
+/// The form that release 0.2.0 has too.
 #[derive(Serialize, Deserialize)]
 pub struct CloneTree {
     pub source: DirectoryToken,
@@ -36,22 +59,102 @@ impl MountCommand for CloneTree {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        let (tree, options, _writer) = prepare_clone(context, self.source).await?;
-        context.client.attach_image(context.directory, &self.name, tree, options).await?;
-        Ok(())
+        let source = CloneSource { directory: self.source, snapshot_name: None };
+        CloneTreeWithOptions { source, name: Some(self.name), owner: None }.execute(context).await
     }
+}
+
+impl MountCommand for CloneTreeWithOptions {
+    type Reply = ();
+    const NAME: &'static str = "clone-tree-with-options";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        let (client, directory) = (&context.client, context.directory);
+        if let Some((uid, gid)) = self.owner {
+            ensure!(
+                context.credentials.has_capability(Capability::Chown),
+                "only root can choose the owner"
+            );
+            ensure!(uid.max(gid) < u32::MAX, "{} is not a valid uid or gid", u32::MAX);
+        }
+        if self.name.is_none() {
+            check_target_empty(context, 0).await?;
+        }
+        let (tree, mut options, _writer) = prepare_clone(context, self.source).await?;
+        if let Some((uid, gid)) = self.owner {
+            let owner = UserCredentials { uid, gid, groups: Some(Vec::new()), capabilities: 0 };
+            (options.new_owner, options.inherited_gid) = (Some(owner), None);
+        }
+        let name = self.name.clone().unwrap_or(Name::new(STAGING_NAME.as_bytes())?);
+        let root = client.attach_image(directory, &name, tree, options).await?;
+        if self.name.is_some() {
+            return Ok(());
+        }
+        if let Err(error) = check_target_empty(context, 1).await {
+            client.remove_tree(directory, &name, &context.credentials).await?;
+            return Err(error);
+        }
+        (move_entries_up(context, root.id, &name).await)
+            .with_context(|| format!("the clone is incomplete, and its rest is in {STAGING_NAME}"))
+    }
+}
+
+async fn list_first_names(context: &CommandContext, directory: InodeId) -> Result<Vec<Name>> {
+    let handle = context.client.open_directory(directory);
+    let entries = context.client.read_directory(handle, 0, PAGE_ENTRY_COUNT).await;
+    context.client.release_directory(handle);
+    Ok(entries?.into_iter().map(|entry| entry.name).collect())
+}
+
+async fn check_target_empty(context: &CommandContext, staged_count: usize) -> Result<()> {
+    let names = list_first_names(context, context.directory).await?;
+    ensure!(names.len() <= staged_count, "File exists, and is not an empty directory");
+    Ok(())
+}
+
+/// Replacing the target would lose its quota, and cut off the processes and bind mounts that use it.
+async fn move_entries_up(context: &CommandContext, root: InodeId, root_name: &Name) -> Result<()> {
+    let (client, directory) = (&context.client, context.directory);
+    loop {
+        let names = list_first_names(context, root).await?;
+        if names.is_empty() {
+            client.remove_directory(directory, root_name).await?;
+            return Ok(client.sync_directory(directory).await?);
+        }
+        for name in &names {
+            client.rename(root, name, directory, name, RenameMode::NoReplace).await?;
+        }
+    }
+}
+
+async fn find_snapshot_tree(
+    context: &CommandContext,
+    source: InodeId,
+    name: Name,
+) -> Result<ImageTree> {
+    let query = build_snapshot_query(context, source, name).await?;
+    let tree = match context.client.find_snapshot_tree(query).await {
+        Err(Error::Posix(Errno::NotFound)) => bail!(MISSING_SNAPSHOT_MESSAGE),
+        result => result?.filter(|tree| tree.is_readable_by(&context.credentials)),
+    };
+    describe_capture_error(context, tree.ok_or(Errno::AccessDenied.into()))
 }
 
 /// Checks that the caller may clone `source` into the directory of the command.
 pub(super) async fn prepare_clone(
     context: &CommandContext,
-    source: DirectoryToken,
+    source: CloneSource,
 ) -> Result<(ImageTree, AttachOptions, Option<ImageWriter>)> {
     let CommandContext { client, credentials, directory, .. } = context;
-    let source = context.resolve_token(source)?;
+    let (source, snapshot_name) = (context.resolve_token(source.directory)?, source.snapshot_name);
     let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
-    let tree = client.find_image_tree(source).await?;
-    let tree = tree.filter(|tree| tree.is_readable_by(credentials));
+    let tree = match snapshot_name {
+        Some(name) => Some(find_snapshot_tree(context, source, name).await?),
+        None => {
+            client.find_image_tree(source).await?.filter(|tree| tree.is_readable_by(credentials))
+        }
+    };
     let (tree, writer) = match tree {
         Some(tree) => (tree, None),
         None => {
@@ -67,7 +170,8 @@ pub(super) async fn prepare_clone(
     let options = AttachOptions {
         is_read_only: false,
         new_owner: Some(credentials.clone()),
-        inherited_gid: (parent.mode & SETGID_BIT != 0).then_some(parent.gid),
+        inherited_gid: (parent.mode & SETGID_BIT != 0)
+            .then(|| client.get_scope().map_id(parent.gid)),
     };
     Ok((tree, options, writer))
 }

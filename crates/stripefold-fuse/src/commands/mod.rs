@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::arguments::ListArguments;
 pub use self::channel::CommandChannel;
-pub use self::clone::CloneTree;
+pub use self::clone::{CloneSource, CloneTree, CloneTreeWithOptions};
 pub use self::context::CommandContext;
 pub use self::import::{ImportTree, RecordDecoder};
 pub use self::inspection::{InspectSnapshot, OverlaySupport};
@@ -31,8 +31,8 @@ pub use self::removal::RemoveTree;
 pub use self::restart::RestartMount;
 pub(crate) use self::server::{CommandServer, SavedChannel};
 pub use self::snapshots::{
-    CreateSnapshot, DeleteSnapshot, ListScheduleFailures, ListSnapshots, OpenSnapshot,
-    SetSnapshotSchedule,
+    CreateSnapshot, CreateSnapshotFrom, DeleteSnapshot, FindSnapshot, ListScheduleFailures,
+    ListSnapshots, OpenSnapshot, SetSnapshotSchedule,
 };
 pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
@@ -66,6 +66,9 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<RestartMount>();
     server.register_command::<ListArguments>();
     server.register_command::<CloneTree>();
+    server.register_command::<CloneTreeWithOptions>();
+    server.register_command::<CreateSnapshotFrom>();
+    server.register_command::<FindSnapshot>();
     server.register_command::<CreateTemporaryTree>();
     server.register_command::<RemoveTemporaryTree>();
     server.register_command::<InspectSnapshot>();

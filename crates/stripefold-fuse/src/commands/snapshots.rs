@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
-    ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, SnapshotSchedule,
+    ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery, SnapshotSchedule,
 };
-use stripefold_protocol::{Errno, Error, Name};
+use stripefold_protocol::{Errno, Error, InodeId, Name};
 
-use super::{CommandContext, MountCommand};
+use super::{CommandContext, DirectoryToken, MountCommand};
 
 /// The path from the root of the file system. `removed_names` follow the command's directory.
 async fn build_path(context: &CommandContext, removed_names: Vec<Name>) -> Result<Vec<Name>> {
@@ -25,16 +25,7 @@ impl MountCommand for CreateSnapshot {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<Snapshot> {
-        let key = SnapshotKey { source: build_path(context, Vec::new()).await?, name: self.0 };
-        let (client, report_progress) =
-            (&context.client, |count| context.report_progress(count, None));
-        let preparation = client.prepare_snapshot(key, &context.credentials, &report_progress);
-        let prepared =
-            describe_capture_error(context, context.run_until_cancelled(preparation).await?)?;
-        match client.publish_snapshot(prepared).await {
-            Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
-            result => Ok(result?),
-        }
+        create_snapshot(context, self.0, None).await
     }
 }
 
@@ -57,6 +48,88 @@ impl MountCommand for OpenSnapshot {
         client.pin_directory(*handle).await?;
         Ok(adapter.snapshots.open_view(*directory, credentials, self.should_assign_owner).await?)
     }
+}
+
+/// Creates a snapshot of the command's directory that has the content of another one.
+#[derive(Serialize, Deserialize)]
+pub struct CreateSnapshotFrom(pub Name, pub DirectoryToken);
+
+impl MountCommand for CreateSnapshotFrom {
+    type Reply = Snapshot;
+    const NAME: &'static str = "create-snapshot-from";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<Snapshot> {
+        create_snapshot(context, self.0, Some(context.resolve_token(self.1)?)).await
+    }
+}
+
+async fn create_snapshot(
+    context: &CommandContext,
+    name: Name,
+    content: Option<InodeId>,
+) -> Result<Snapshot> {
+    let (client, report_progress) = (&context.client, |count| context.report_progress(count, None));
+    ensure!(
+        !client.get_scope().is_restricted(),
+        "a restricted certificate cannot create snapshots"
+    );
+    let key = SnapshotKey { source: build_path(context, Vec::new()).await?, name };
+    let preparation = client.prepare_snapshot(key, content, &context.credentials, &report_progress);
+    let prepared = match context.run_until_cancelled(preparation).await? {
+        Err(Error::Posix(Errno::NotPermitted)) if content.is_some() => {
+            bail!("only root and the owner of the source can use --from")
+        }
+        result => describe_capture_error(context, result)?,
+    };
+    if let Some(content) = content {
+        // `tree remove` empties a tree after it has lost its path.
+        client.find_directory_path(content).await?;
+    }
+    match client.publish_snapshot(prepared).await {
+        Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
+        result => Ok(result?),
+    }
+}
+
+/// Resolves `SOURCE@NAME`, and runs on `SOURCE`. Returns `None` for a certificate with a subtree, which
+/// cannot reach the snapshot's path.
+#[derive(Serialize, Deserialize)]
+pub struct FindSnapshot(pub Name);
+
+pub(super) const MISSING_SNAPSHOT_MESSAGE: &str =
+    "the source has no snapshot of that name or series by root, by you or by its owner";
+
+impl MountCommand for FindSnapshot {
+    type Reply = Option<Snapshot>;
+    const NAME: &'static str = "find-snapshot";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<Option<Snapshot>> {
+        if context.client.get_scope().root != InodeId::ROOT {
+            return Ok(None);
+        }
+        let query = build_snapshot_query(context, context.directory, self.0).await?;
+        context.client.find_snapshot(query).await?.context(MISSING_SNAPSHOT_MESSAGE).map(Some)
+    }
+}
+
+pub(super) async fn build_snapshot_query(
+    context: &CommandContext,
+    source: InodeId,
+    name: Name,
+) -> Result<SnapshotQuery> {
+    let client = &context.client;
+    ensure!(
+        client.get_cluster().get_map().is_version_active(3),
+        "SOURCE@NAME needs protocol version 3; finish the upgrade of the nodes"
+    );
+    Ok(SnapshotQuery {
+        root: client.get_scope().root,
+        key: SnapshotKey { source: client.find_directory_path(source).await?, name },
+        owner_uid: client.get_attributes(source).await?.inode.uid,
+        user: context.credentials.clone(),
+    })
 }
 
 /// Those of a path and of the paths below it.

@@ -12,7 +12,7 @@ use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{NewInode, TemporaryTree, TreeContent};
 use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
 
-use super::clone::prepare_clone;
+use super::clone::{CloneSource, prepare_clone};
 use super::{CommandContext, DirectoryToken, MountCommand};
 use crate::adapter::Adapter;
 
@@ -25,7 +25,7 @@ pub type TemporaryTrees = Mutex<FxHashMap<DirectoryToken, (KernelId, TemporaryTr
 pub struct CreateTemporaryTree {
     pub name: Name,
     /// The directory to clone. Without it the tree is an empty directory with mode 700.
-    pub source: Option<DirectoryToken>,
+    pub source: Option<CloneSource>,
 }
 
 impl MountCommand for CreateTemporaryTree {

@@ -28,6 +28,7 @@ mod scope_reads;
 mod sessions;
 mod snapshot_charges;
 mod snapshot_schedules;
+mod snapshot_trees;
 mod split_conflicts;
 mod staging_credits;
 mod storage_isolation;

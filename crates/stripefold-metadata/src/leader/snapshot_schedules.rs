@@ -73,7 +73,7 @@ impl Leader {
         context: &NodeContext,
         SnapshotSchedule { key, creator, policy }: &SnapshotSchedule,
     ) -> Result<()> {
-        let mut prepared = prepare_snapshot(context, key.clone(), creator, &drop).await?;
+        let mut prepared = prepare_snapshot(context, key.clone(), None, creator, &drop).await?;
         prepared.snapshot.key = key.append_time(prepared.snapshot.time)?;
         prepared.snapshot.schedule = Some(key.name.clone());
         publish_snapshot(context, prepared).await?;

@@ -41,6 +41,7 @@ stripefold_golden::define_golden_tests!(
     unused_image: ImageResource,
     usage_change: ((InodeId, usage::ChangeKind), stripefold_protocol::usage::TreeUsage),
     snapshot_charge: (u64, usage::SnapshotCharge),
+    snapshot_path_ids: (u64, Vec<InodeId>),
     charged_image: (ImageId, usage::ChargedImage),
     charged_stripe: usage::ChargedStripe,
     usage_batch: (ShardId, UsageBatch),

@@ -33,6 +33,7 @@ pub enum Prefix {
     IncreaseMarkers = 110,
     Snapshots = 111,
     SnapshotSchedules = 112,
+    SnapshotPathIds = 244,
     StagedWindows = 70,
     Packers = 71,
     PackMembers = 72,

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{
-    SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotSchedule,
+    SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotQuery, SnapshotSchedule,
 };
 use stripefold_protocol::{
     Errno, Error, InodeId, Name, Result, ShardId, Timestamp, UserCredentials, encode,
@@ -16,10 +16,11 @@ use stripefold_protocol::{
 
 use super::attachments::NewAttachment;
 use super::directories::PartitionStatus;
-use super::images::ImageStep;
+use super::images::{ImageStep, build_encoded_key};
+use super::keys::Prefix;
 use super::transactions::{Execution, WorkflowResult};
 use super::workflows::Workflow;
-use super::{Applier, ShardState, Step};
+use super::{Applier, Reader, ShardState, Step};
 
 /// Of snapshots, and of schedules.
 const MAX_ROW_COUNT: usize = 16_384;
@@ -83,6 +84,32 @@ impl ShardState {
     }
 }
 
+impl Reader<'_> {
+    /// `None` for a snapshot from before version 3.
+    fn find_path_ids(&self, number: u64) -> Result<Option<Vec<InodeId>>> {
+        self.store.get_record(&build_encoded_key(Prefix::SnapshotPathIds, number))
+    }
+
+    pub fn find_snapshot(&self, query: &SnapshotQuery) -> Result<Option<Snapshot>> {
+        let SnapshotQuery { root, key: SnapshotKey { source, name }, owner_uid, user } = query;
+        for (&number, row) in self.state.snapshots.iter().rev() {
+            if (row.key.name == *name || row.key.find_series() == Some(name.as_bytes()))
+                && [0, user.uid, *owner_uid].contains(&row.creator_uid)
+                && let Some(root_path) = row.key.source.strip_suffix(&source[..])
+                && match root_path.len() {
+                    0 => *root == InodeId::ROOT,
+                    depth => self.find_path_ids(number)?.unwrap_or_default().get(depth) == Some(root),
+                }
+                // The row precedes the entry.
+                && self.read_name(row.directory, row.get_entry_name()?)?.record.entry.is_some()
+            {
+                return Ok(Some(row.clone()));
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// `uids` are those of the existing rows of a `kind`.
 fn check_room(
     kind: &str,
@@ -106,6 +133,15 @@ impl Applier<'_> {
     pub(super) fn change_snapshots(&mut self, change: SnapshotChange) -> Result<Option<Workflow>> {
         let workflow = match change {
             SnapshotChange::Create(snapshot, tree) => Some(self.create_snapshot(snapshot, *tree)?),
+            SnapshotChange::CreateWithPathIds(snapshot, tree, mut path_ids) => {
+                path_ids.truncate(snapshot.key.source.len() + 1);
+                let workflow = self.create_snapshot(snapshot, *tree)?;
+                self.store.put_new(
+                    build_encoded_key(Prefix::SnapshotPathIds, self.index),
+                    encode(&path_ids),
+                );
+                Some(workflow)
+            }
             SnapshotChange::Delete(key, user) => self.delete_snapshot(&key, &user)?,
             SnapshotChange::SetSchedule(key, user, policy) => {
                 self.set_schedule(key, user, policy).map(|()| None)?
@@ -196,6 +232,9 @@ impl Applier<'_> {
             result => result?.record.entry,
         };
         self.state.snapshots.remove(self.store, number);
+        if self.get_reader().find_path_ids(number)?.is_some() {
+            self.store.delete(build_encoded_key(Prefix::SnapshotPathIds, number));
+        }
         self.update_snapshot_charge(|other_number, _| other_number == number)?;
         Ok(entry.map(|entry| SnapshotWorkflow::Detach { directory, name, root: entry.inode }))
     }

@@ -56,6 +56,12 @@ impl SnapshotKey {
         Ok(Self { name, source: self.source.clone() })
     }
 
+    /// The name up to its last `-`, which the snapshots of a schedule or a branch have in common.
+    pub fn find_series(&self) -> Option<&[u8]> {
+        let name = self.name.as_bytes();
+        Some(&name[..name.iter().rposition(|byte| *byte == b'-')?])
+    }
+
     pub fn validate(&self) -> Result<()> {
         let name_length = self.name.as_bytes().len();
         let path_length: usize = self.source.iter().map(|name| name.as_bytes().len() + 1).sum();
@@ -125,7 +131,30 @@ pub enum SnapshotChange {
     Delete(SnapshotKey, UserCredentials),
     /// `None` removes the schedule and keeps its snapshots.
     SetSchedule(SnapshotKey, UserCredentials, Option<SchedulePolicy>),
+    /// Like `Create`, and records the ids of the root and of each directory of the source's path.
+    CreateWithPathIds(Snapshot, Box<ImageTree>, Vec<InodeId>),
 }
+
+/// Selects the newest snapshot of a source that has a given name or series.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotQuery {
+    /// The directory at which `key.source` started when the snapshot was created.
+    pub root: InodeId,
+    pub key: SnapshotKey,
+    /// Any reader can create a snapshot, so only those of root, of `user` and of this uid count.
+    pub owner_uid: u32,
+    pub user: UserCredentials,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSnapshot(pub SnapshotQuery);
+define_request!(1300, FindSnapshot => Versioned<Option<Snapshot>>, Role::ANY);
+
+/// Returns the captured source, for a client that cannot reach the snapshot directory. Fails with
+/// `NotFound` without such a snapshot, and returns `None` if the certificate cannot read all of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSnapshotTree(pub SnapshotQuery);
+define_request!(1301, FindSnapshotTree => Versioned<Option<ImageTree>>, Role::ANY);
 
 /// Returns the rows whose numbers follow `after`. An empty result is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

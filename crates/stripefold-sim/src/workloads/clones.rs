@@ -130,7 +130,8 @@ impl Clones {
         let source = vec![workload_name, self.get_location(tree.index).1];
         let key =
             SnapshotKey { source, name: Name::new(self.allocate_id().to_string().as_bytes())? };
-        let prepared = mount.client.prepare_snapshot(key, &UserCredentials::ROOT, &drop).await?;
+        let prepared =
+            mount.client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
         let model = tree.model.clone();
         self.release_tree(tree);
         let snapshot = mount.client.publish_snapshot(prepared).await?;

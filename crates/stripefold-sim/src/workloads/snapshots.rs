@@ -202,7 +202,7 @@ impl Snapshots {
         let (client, start) = (&mount.client, mount.world.now());
         let name = Name::new(self.name_count.fetch_add(1, Relaxed).to_string().as_bytes())?;
         let key = SnapshotKey { source: self.source.clone(), name };
-        let prepared = client.prepare_snapshot(key, &UserCredentials::ROOT, &drop).await?;
+        let prepared = client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
         let mut intervals = vec![(start, mount.world.now())];
         let snapshot = client.publish_snapshot(prepared).await?;
         let state = read_snapshot(mount, &snapshot).await?;

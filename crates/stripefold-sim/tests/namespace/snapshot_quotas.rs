@@ -26,7 +26,7 @@ fn build_limit(file_count: u64) -> Usage {
 }
 
 async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Result<Snapshot> {
-    let prepared = mount.client.prepare_snapshot(build_key(name), USER, &drop).await?;
+    let prepared = mount.client.prepare_snapshot(build_key(name), None, USER, &drop).await?;
     mount.client.publish_snapshot(prepared).await
 }
 

@@ -20,7 +20,7 @@ fn build_key(name: &str) -> SnapshotKey {
 }
 
 async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Snapshot {
-    let prepared = mount.client.prepare_snapshot(build_key(name), USER, &drop).await.unwrap();
+    let prepared = mount.client.prepare_snapshot(build_key(name), None, USER, &drop).await.unwrap();
     mount.client.publish_snapshot(prepared).await.unwrap()
 }
 

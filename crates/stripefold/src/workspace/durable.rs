@@ -9,7 +9,8 @@ use stripefold_protocol::metadata::OwnershipChange;
 
 use super::Workspace;
 use super::temporary_tree::TemporaryTree;
-use crate::tree::{change_ownership, clone_tree};
+use crate::snapshot::TreeReference;
+use crate::tree::{change_ownership, clone_reference};
 
 pub struct DurableWorkspace {
     path: PathBuf,
@@ -20,9 +21,9 @@ pub struct DurableWorkspace {
 }
 
 impl DurableWorkspace {
-    pub fn create(snapshot: &Path, path: &Path, is_kept: bool) -> Result<Self> {
+    pub fn create(snapshot: &TreeReference, path: &Path, is_kept: bool) -> Result<Self> {
         let temporary_tree = match is_kept {
-            true => clone_tree(snapshot, path).map(|()| None),
+            true => clone_reference(snapshot, path, None).map(|()| None),
             false => TemporaryTree::create(path, Some(snapshot)).map(Some),
         }?;
         // It only saves round trips, and is refused below a tree that another mount owns.

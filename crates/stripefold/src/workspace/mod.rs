@@ -25,6 +25,7 @@ use self::durable::DurableWorkspace;
 use self::local::LocalWorkspace;
 use self::processes::Supervisor;
 use self::publication::Publication;
+use crate::snapshot::TreeReference;
 
 #[derive(clap::Subcommand)]
 pub enum WorkspaceCommand {
@@ -34,7 +35,7 @@ pub enum WorkspaceCommand {
 
 #[derive(clap::Args)]
 pub struct RunArguments {
-    /// The path of a snapshot, or of a directory in one
+    /// The path of a snapshot or of a directory in one, or SOURCE@NAME for the newest of a series
     snapshot: PathBuf,
     /// A path that does not exist, on the same mount or with --local-writes on a local disk
     workspace: PathBuf,
@@ -76,8 +77,14 @@ impl WorkspaceCommand {
 impl RunArguments {
     /// Returns the exit status.
     fn run_in_workspace(&self, supervisor: &Supervisor) -> Result<i32> {
-        let (snapshot, path) = (resolve_path(&self.snapshot)?, resolve_parent(&self.workspace)?);
-        let mountpoint = self.at.clone().map_or_else(|| find_source_path(&snapshot), Ok)?;
+        let (mut snapshot, path) =
+            (TreeReference::resolve_path(&self.snapshot)?, resolve_parent(&self.workspace)?);
+        snapshot.path = resolve_path(&snapshot.path)?;
+        let mountpoint = match &self.at {
+            Some(path) => path.clone(),
+            None if snapshot.snapshot_name.is_some() => snapshot.path.clone(),
+            None => find_source_path(&snapshot.path)?,
+        };
         let mountpoint = resolve_path(&mountpoint)
             .context("the job's path must exist; create it, or pass another directory as --at")?;
         ensure!(
@@ -87,8 +94,10 @@ impl RunArguments {
         for publication in &self.publications {
             publication.check_target(&path)?;
         }
-        let workspace = (self.create_workspace(supervisor, &snapshot, &path))
-            .with_context(|| format!("cannot create workspace {path:?} from {snapshot:?}"))?;
+        let workspace =
+            (self.create_workspace(supervisor, &snapshot, &path)).with_context(|| {
+                format!("cannot create workspace {path:?} from {:?}", self.snapshot)
+            })?;
         let result = self.run_and_publish(supervisor, &*workspace, &mountpoint);
         match workspace.release_resources() {
             Err(error) if self.keep && matches!(result, Ok(0)) => return Err(error),
@@ -101,11 +110,16 @@ impl RunArguments {
     fn create_workspace(
         &self,
         supervisor: &Supervisor,
-        snapshot: &Path,
+        snapshot: &TreeReference,
         path: &Path,
     ) -> Result<Box<dyn Workspace>> {
         Ok(match self.local_writes {
-            true => Box::new(LocalWorkspace::create(supervisor, snapshot, path, self.keep)?),
+            true => Box::new(LocalWorkspace::create(
+                supervisor,
+                snapshot.get_visible_path()?,
+                path,
+                self.keep,
+            )?),
             false => Box::new(DurableWorkspace::create(snapshot, path, self.keep)?),
         })
     }

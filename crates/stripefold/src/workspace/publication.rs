@@ -101,10 +101,16 @@ impl Publication {
         let metadata = source.metadata()?;
         if metadata.is_dir() {
             let staging = self.create_staging_directory()?;
-            let (source, copy) = (get_descriptor_path(&source), staging.path.join(STAGED_NAME));
-            match metadata.dev() == staging.path.metadata()?.dev() {
-                true => clone_tree(&source, &copy),
-                false => import_tree(&source, &copy),
+            let (path, copy) = (get_descriptor_path(&source), staging.path.join(STAGED_NAME));
+            let result = match metadata.dev() == staging.path.metadata()?.dev() {
+                true => clone_tree(&path, &copy),
+                false => import_tree(&path, &copy),
+            };
+            match result {
+                Err(error) if error.root_cause().to_string().contains("restricted certificate") => {
+                    copy_directory(source, &copy)
+                }
+                result => result,
             }?;
             return Ok(StagedOutput::Directory(staging));
         }
@@ -156,6 +162,14 @@ impl Publication {
         }
         Ok(())
     }
+}
+
+/// For a mount that may not build images.
+fn copy_directory(source: File, target: &Path) -> Result<()> {
+    let mut command = std::process::Command::new("cp");
+    let status = command.args(["-aT", "/proc/self/fd/0/."]).arg(target).stdin(source).status()?;
+    ensure!(status.success(), "{command:?} ended with {status}");
+    Ok(File::open(target)?.sync_all()?)
 }
 
 /// Keeps what `cp -a` keeps: all that this user is permitted to set.

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use stripefold_fuse::commands::{CommandChannel, CreateTemporaryTree, RemoveTemporaryTree};
 
 use super::get_descriptor_path;
+use crate::snapshot::TreeReference;
 
 pub struct TemporaryTree {
     pub path: PathBuf,
@@ -15,11 +16,10 @@ pub struct TemporaryTree {
 
 impl TemporaryTree {
     /// A clone of `source`, or else an empty directory.
-    pub fn create(path: &Path, source: Option<&Path>) -> Result<Self> {
-        let source = source.map(CommandChannel::open_directory).transpose()?;
+    pub fn create(path: &Path, source: Option<&TreeReference>) -> Result<Self> {
+        let (source, _source_channel) = source.map(TreeReference::open_source).transpose()?.unzip();
         let (channel, name) = CommandChannel::open_parent(path)?;
-        let source_token = source.as_ref().map(CommandChannel::get_token);
-        channel.run_command(&CreateTemporaryTree { name, source: source_token }, drop)?;
+        channel.run_command(&CreateTemporaryTree { name, source }, drop)?;
         Ok(Self { path: path.into(), channel })
     }
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use stripefold::config::ClusterOptions;
 use stripefold_platform::Runtime;
 use stripefold_protocol::access::{Access, GetCapabilityKey, Resource};
+use stripefold_protocol::image::{AttachOptions, FindImageTree, ImageTree};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::storage::*;
 use stripefold_protocol::*;
@@ -16,6 +17,7 @@ use stripefold_rpc::{Capability, ClusterClient};
 
 use crate::harness::*;
 use crate::operations::HelperMount;
+use crate::posix::support::run_cli_script;
 
 const CACHE: CacheId = CacheId(7);
 const PACKED_LENGTH: usize = 5000;
@@ -514,4 +516,101 @@ fn a_mounted_subdirectory_is_coherent_and_survives_a_rename() {
     }
     fs::set_permissions(root.join("jobs"), Permissions::from_mode(0o701)).unwrap();
     assert_eq!(mount.mountpoint.metadata().unwrap().mode() & 0o777, 0o701);
+}
+
+#[test]
+fn workspaces_use_only_readable_snapshots_from_within_the_subtree_needs_root() {
+    crate::posix::support::require_root();
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    let secret_snapshot = run_cli_script(
+        &root,
+        "umask 022; chmod 777 tenant; mkdir -p tenant/{base,private,closed/inner} secret/base
+         mv tenant/{packed,striped} tenant/base; install -m 600 secret/packed tenant/private
+         chmod 700 tenant/closed; cp secret/packed secret/base
+         for source in tenant/{base,private,closed/inner} secret/base; do
+             stripefold snapshot create $source main-1
+         done | tail -1
+         chmod 755 tenant/closed; rm secret/base/packed tenant/base/striped; mv secret/base tenant/moved",
+    );
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant", "--squash-root"]);
+    let mount = caller.start_mount(&cluster);
+    let script = "stripefold tree clone base@main clone
+        stripefold workspace run base@main job --publish output/striped=file --publish output=directory \\
+            -- sh -c 'mkdir output; cp packed striped output; ln -s packed output/symlink'; ls -A";
+    assert_eq!(
+        run_cli_script(&mount.mountpoint, script),
+        "base\nclone\nclosed\ndirectory\nfile\nmoved\nprivate"
+    );
+    for path in ["file", "clone/striped", "directory/striped"] {
+        assert!(
+            fs::read(root.join("tenant").join(path)).unwrap() == generate_bytes(1, STRIPED_LENGTH)
+        );
+    }
+
+    let [tenant, secret, moved, clone] = ["tenant", "secret", "tenant/moved", "tenant/clone"]
+        .map(|path| get_inode_id(root.join(path)));
+    let find_tree = |caller: &Caller, root, path: &[&str]| {
+        let key = SnapshotKey {
+            source: path.iter().copied().map(create_name).collect(),
+            name: create_name("main"),
+        };
+        let query = SnapshotQuery { root, key, owner_uid: 0, user: UserCredentials::ROOT };
+        caller.call_shard(ShardId(0), FindSnapshotTree(query)).map(|reply| reply.value)
+    };
+    assert_denied(find_tree(&caller, InodeId::ROOT, &["secret", "base"]));
+    assert_denied(find_tree(&caller, moved, &[]));
+    for (root, errno) in [(secret, Errno::AccessDenied), (clone, Errno::NotFound)] {
+        let result = caller.call_shard(ShardId(0), RenewTemporaryTree { shard: ShardId(0), root });
+        assert_eq!(result.unwrap_err(), errno.into());
+    }
+    assert_eq!(find_tree(&caller, tenant, &["moved"]).unwrap_err(), Errno::NotFound.into());
+    assert!(find_tree(&caller, tenant, &["private"]).unwrap().is_none());
+    assert!(find_tree(&caller, tenant, &["closed", "inner"]).unwrap().is_none());
+    let unrestricted = Caller::connect(&cluster, "unrestricted", &[]);
+    let names = Path::new(&secret_snapshot).strip_prefix(&root).unwrap().iter();
+    let directory = names.fold(InodeId::ROOT, |parent, name| {
+        unrestricted.look_up_name(parent, name.to_str().unwrap()).unwrap().entry.inode
+    });
+    assert_denied(caller.call_shard(directory.get_shard(), FindImageTree { directory }));
+
+    let user = UserCredentials { uid: 1, gid: 1, groups: None, capabilities: 0 };
+    let options = AttachOptions { new_owner: Some(user.clone()), ..Default::default() };
+    let [own_tree, foreign_tree] = [
+        find_tree(&caller, tenant, &["base"]),
+        find_tree(&unrestricted, InodeId::ROOT, &["secret", "base"]),
+    ]
+    .map(|tree| tree.unwrap().unwrap());
+    let altered_tree = ImageTree { image: foreign_tree.image, ..own_tree.clone() };
+    for (directory, tree, options) in [
+        (tenant, &foreign_tree, options.clone()),
+        (tenant, &altered_tree, options.clone()),
+        (secret, &own_tree, options.clone()),
+        (tenant, &own_tree, AttachOptions::default()),
+        (tenant, &own_tree, AttachOptions { is_read_only: true, ..options.clone() }),
+        (tenant, &own_tree, AttachOptions { inherited_gid: Some(0), ..options.clone() }),
+        (tenant, &own_tree, AttachOptions { new_owner: Some(UserCredentials::ROOT), ..options }),
+    ] {
+        let (name, tree) = (create_name("new"), Box::new(tree.clone()));
+        let temporary_tree = TemporaryTree { directory, name: name.clone(), creator: user.clone() };
+        let content = TreeContent::Image(tree.clone(), options.clone());
+        for operation in [
+            Operation::CreateTemporaryTree(temporary_tree, content.into()),
+            Operation::AttachImage { directory, name, tree, options },
+        ] {
+            let error = caller.send_operation(directory, operation).unwrap_err();
+            assert!(
+                matches!(
+                    error,
+                    Error::Unauthorized(_)
+                        | Error::Posix(Errno::AccessDenied | Errno::NotPermitted)
+                ),
+                "{error}"
+            );
+        }
+    }
+    let (name, tree) = (create_name("new"), own_tree.into());
+    caller
+        .send_operation(tenant, Operation::AttachImage { directory: tenant, name, tree, options })
+        .unwrap();
 }

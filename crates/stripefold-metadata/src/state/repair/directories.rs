@@ -32,6 +32,8 @@ impl Repair {
             let (shard, key, snapshot) = row?;
             let location = (snapshot.directory, snapshot.get_entry_name()?);
             if !namespace.entries.contains_key(&location) {
+                self.get_shard(shard)?
+                    .delete_key([&[Prefix::SnapshotPathIds as u8], &key[1..]].concat());
                 self.get_shard(shard)?.delete_key(key);
                 namespace.findings.push(("lost", location, "the snapshot has no directory"));
             }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -12,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{
     DirectoryTrailer, GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget,
-    MAX_IMAGE_RECORD_LENGTH, decode_image_entries,
+    MAX_IMAGE_RECORD_LENGTH, MAX_TRAILER_RECORD_LENGTH, decode_image_entries,
 };
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Name, Result};
@@ -53,11 +54,12 @@ impl<K: Eq + std::hash::Hash, V: Clone> SharedLoads<K, V> {
         Self(Mutex::new(Cache::with(CACHE_BYTES, StoredWeight, FxBuildHasher, lifecycle)))
     }
 
-    async fn get_or_load(
+    /// The load is boxed, because copying its large future would dominate the cost of a hit.
+    async fn get_or_load<F: Future<Output = Result<V>> + Send>(
         &self,
         key: K,
         byte_count: u64,
-        load: impl Future<Output = Result<V>>,
+        load: impl FnOnce() -> F,
     ) -> Result<V> {
         let cell = {
             let mut cache = self.0.lock();
@@ -68,7 +70,7 @@ impl<K: Eq + std::hash::Hash, V: Clone> SharedLoads<K, V> {
                 cell
             })
         };
-        cell.get_or_try_init(|| load).await.cloned()
+        cell.get_or_try_init(|| load().boxed()).await.cloned()
     }
 }
 
@@ -99,7 +101,7 @@ impl ImageReader {
         image: ImageId,
         range: Range<u64>,
     ) -> Result<Arc<DirectoryIndex>> {
-        let build_index = async {
+        let build_index = || async {
             let (mut index, mut position) =
                 (DirectoryIndex::new(image, range.clone()), range.start);
             while position < range.end {
@@ -124,11 +126,12 @@ impl ImageReader {
         index: &DirectoryIndex,
     ) -> Result<Option<Arc<DirectoryTrailer>>> {
         let (image, entry_count) = (index.image, index.count_entries());
-        let load_trailer = async {
+        let load_trailer = || async {
             let length = self.read_extents(image).await?.last().map_or(0, Extent::get_end);
             let (mut trailer, mut position) = (DirectoryTrailer::default(), index.range.end);
             while trailer.keys.len() < entry_count {
-                match self.read_records(image, position..length, 1).await?.pop() {
+                let end = length.min(position.saturating_add(MAX_TRAILER_RECORD_LENGTH));
+                match self.read_records(image, position..end, 1).await?.pop() {
                     Some((range, record)) if trailer.add_record(&record)? => position = range.end,
                     _ => return Ok(None),
                 }
@@ -193,7 +196,7 @@ impl ImageReader {
             Ok(rows.into_iter().map(|(_, entry_index)| entry_index).collect())
         };
         let byte_count = (entry_count * size_of::<u32>()) as u64;
-        self.hash_orders.get_or_load(key, byte_count, self.run_sort(entry_count, sort)).await
+        self.hash_orders.get_or_load(key, byte_count, || self.run_sort(entry_count, sort)).await
     }
 
     async fn run_sort<T: Send + 'static>(
@@ -239,7 +242,7 @@ impl ImageReader {
             let end = range.end.min(start.saturating_add(CHUNK_LENGTH));
             let chunk = self
                 .chunks
-                .get_or_load((image, start), CHUNK_LENGTH, self.load_chunk(image, start))
+                .get_or_load((image, start), CHUNK_LENGTH, || self.load_chunk(image, start))
                 .await?;
             if (chunk.len() as u64) < end - start {
                 return Err(Error::Invalid(format!("image {image} ends before offset {end}")));
@@ -251,7 +254,7 @@ impl ImageReader {
     }
 
     async fn read_extents(&self, image: ImageId) -> Result<Arc<[Extent]>> {
-        let load_extents = async {
+        let load_extents = || async {
             let (cluster, request) = (&self.cluster, GetImageExtents { image });
             let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
             Ok(cluster.call_leader(image.shard, &request, deadline).await?.value.into())

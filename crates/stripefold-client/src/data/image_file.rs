@@ -21,6 +21,12 @@ impl Files {
 }
 
 impl ImageFile {
+    /// Call it before the start of the file is read. Files with the same `parent` are siblings.
+    pub async fn prefetch_siblings(&self, read_siblings: impl Future<Output = Result<Vec<Inode>>>) {
+        let inode = self.0.state.lock().inode.clone();
+        self.0.context.prefetch_image_siblings(&inode, read_siblings).await;
+    }
+
     pub async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         self.0.read_stripes(range, false).await
     }

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, SessionId, ShardId};
+use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, Result, SessionId, ShardId};
 use stripefold_stripes::Piece;
 
 use super::{Context, Files};
@@ -67,6 +67,8 @@ struct Directory {
     remaining_miss_count: usize,
     /// Those of the missed files. In a shared directory, a reader often needs one machine's outputs.
     writers: Vec<SessionId>,
+    /// For a directory that is read without the metadata cache.
+    image_files: Option<FxHashMap<InodeId, Arc<Inode>>>,
 }
 
 impl Directory {
@@ -131,7 +133,8 @@ impl Context {
             }
             let directory = directories.ensure_directory((id.get_shard(), id), now);
             if directory.seen_files.is_empty() {
-                directory.candidates = self.list_candidates(id.get_shard(), id, InodeId::default());
+                directory.candidates =
+                    self.list_candidates(directory, (id.get_shard(), id), InodeId::default());
                 let budget = MAX_WALK_BATCH_WEIGHT.min(self.get_max_unread_weight());
                 *credit -= self.select_files(directory, budget, &mut files);
             }
@@ -148,6 +151,31 @@ impl Context {
             // In a pack this file lies between its siblings, so it shares their request.
             self.prefetch_files(pieces, self.record_file_read(inode, is_absent));
         }
+    }
+
+    pub(super) async fn prefetch_image_siblings(
+        self: &Arc<Self>,
+        inode: &Inode,
+        read_siblings: impl Future<Output = Result<Vec<Inode>>>,
+    ) {
+        // Returns whether the files are still needed.
+        let update_files = |files| {
+            let (mut state, key) =
+                (self.sibling_files.0.lock(), (inode.id.get_shard(), inode.parent));
+            let directory = state.directories.ensure_directory(key, self.runtime.now());
+            directory.image_files = directory.image_files.take().or(files);
+            // The first read in a directory predicts no other.
+            directory.image_files.is_none() && !directory.seen_files.is_empty()
+        };
+        let is_remote = |file: &Inode| self.list_remote_pieces(file).is_some();
+        if is_remote(inode) && update_files(None) {
+            let files = read_siblings.await.unwrap_or_default().into_iter();
+            let files = files.filter(|file| file.parent == inode.parent && is_remote(file));
+            update_files(Some(
+                files.take(MAX_CANDIDATE_COUNT).map(|file| (file.id, Arc::new(file))).collect(),
+            ));
+        }
+        self.prefetch_siblings(inode);
     }
 
     /// Fetches `first_pieces` too, unless `files` is empty.
@@ -229,7 +257,8 @@ impl Context {
                     && directory.candidates.is_empty()
                     && directory.remaining_miss_count == 0
                 {
-                    directory.candidates = self.list_candidates(shard, inode.parent, inode.id);
+                    directory.candidates =
+                        self.list_candidates(directory, (shard, inode.parent), inode.id);
                     directory.remaining_miss_count =
                         directory.candidates.len() / CANDIDATES_PER_MISS;
                 }
@@ -244,9 +273,17 @@ impl Context {
     }
 
     /// In reverse order of creation, so that the last is the one after `start`.
-    fn list_candidates(&self, shard: ShardId, directory: InodeId, start: InodeId) -> Vec<InodeId> {
-        let mut ids = (self.metadata)
-            .access_cache(shard, |cache| cache.list_cached_files(directory, MAX_CANDIDATE_COUNT));
+    fn list_candidates(
+        &self,
+        directory: &Directory,
+        (shard, id): (ShardId, InodeId),
+        start: InodeId,
+    ) -> Vec<InodeId> {
+        let mut ids = match &directory.image_files {
+            Some(files) => files.keys().copied().collect(),
+            None => (self.metadata)
+                .access_cache(shard, |cache| cache.list_cached_files(id, MAX_CANDIDATE_COUNT)),
+        };
         ids.sort_unstable_by_key(|id| start.0.wrapping_sub(id.0));
         ids
     }
@@ -264,7 +301,10 @@ impl Context {
             && let Some(id) = directory.candidates.pop()
         {
             if !directory.seen_files.contains_key(&id)
-                && let Some(file) = self.metadata.find_inode(id)
+                && let Some(file) = match &directory.image_files {
+                    Some(files) => files.get(&id).cloned(),
+                    None => self.metadata.find_inode(id),
+                }
                 && (directory.writers.is_empty() || directory.find_other_writer(&file).is_none())
                 && let Some(pieces) = self.list_remote_pieces(&file)
                 && !self.are_on_disk(&pieces)

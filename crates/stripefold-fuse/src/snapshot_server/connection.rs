@@ -14,12 +14,11 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use stripefold_client::ImageFile;
-use stripefold_protocol::image::ImageTree;
 
 use super::ServerContext;
 use super::mountpoint::{Mountpoint, SavedMountpoint, take_descriptor};
-use super::views::{View, ViewKey, Views, get_user_node};
-use super::wire::{self, Request};
+use super::views::{View, ViewKey, ViewState, Views};
+use super::wire::{self, Invalidation, Request};
 use crate::admission::Gate;
 use crate::filesystem::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
 use crate::mount::raise_readahead;
@@ -40,6 +39,8 @@ pub struct Connection {
     device: OwnedFd,
     pub mountpoint: Mountpoint,
     pub views: Mutex<Views>,
+    /// Held while a view is added.
+    pub update_lock: tokio::sync::Mutex<()>,
     /// By node id, the files that take several requests to read.
     pub streamed_files: Cache<u64, ImageFile>,
     has_ended: AtomicBool,
@@ -88,7 +89,8 @@ impl Connection {
         context: ServerContext,
         saved: SavedConnection,
     ) -> io::Result<Arc<Self>> {
-        let SavedConnection { has_xattrs, device, mountpoint, views } = saved;
+        let SavedConnection { has_xattrs, device, mountpoint, mut views } = saved;
+        views.list.iter_mut().for_each(ViewState::rebuild_locations);
         let (device, mountpoint) =
             (take_descriptor(device)?, Mountpoint::restore_state(mountpoint)?);
         Self::new(context, has_xattrs, device, mountpoint, views).start_thread(())
@@ -109,6 +111,7 @@ impl Connection {
             mountpoint,
             views,
             streamed_files,
+            update_lock: ().into(),
             has_ended: false.into(),
         }
     }
@@ -170,26 +173,18 @@ impl Connection {
         self.has_ended.load(SeqCst)
     }
 
-    fn get_path(&self, view: &View) -> PathBuf {
-        self.mountpoint.path.join(format!("{}/{}", view.key.uid, view.number))
+    pub fn get_path(&self, view: &View) -> PathBuf {
+        self.mountpoint.path.join(format!("{}/{}", view.key.uid, view.root_node))
     }
 
     pub fn reuse_view(&self, key: &ViewKey) -> Option<PathBuf> {
         self.views.lock().reuse_view(key).map(|view| self.get_path(&view))
     }
 
-    /// Blocks while the kernel drops the names of the views that this evicts.
-    pub fn add_view(&self, key: ViewKey, tree: ImageTree) -> PathBuf {
-        let mut views = self.views.lock();
-        let view = views.reuse_view(&key).unwrap_or_else(|| views.insert_view(key, tree));
-        let evicted = views.evict_idle_views(&self.context.client);
-        drop(views);
-        for view in evicted {
-            let body =
-                wire::encode_invalidation(get_user_node(view.key.uid), &view.number.to_string());
-            self.send_message(0, wire::NOTIFY_INVAL_ENTRY, &body);
-        }
-        self.get_path(&view)
+    /// Blocks.
+    pub fn send_invalidation(&self, invalidation: &Invalidation) {
+        let (code, body) = invalidation.encode_notification();
+        self.send_message(0, code, &body);
     }
 
     pub fn set_descriptor_flags(&self, flags: FdFlags) -> io::Result<()> {

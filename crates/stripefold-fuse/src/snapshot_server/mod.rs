@@ -5,6 +5,7 @@ mod connection;
 mod mountpoint;
 mod nodes;
 mod requests;
+mod updates;
 mod views;
 mod wire;
 
@@ -15,12 +16,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::io::FdFlags;
 use stripefold_client::Client;
-use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::{InodeId, Result, UserCredentials};
 
 use self::connection::Connection;
 pub use self::connection::SavedConnection;
-use self::views::ViewKey;
+use self::views::{View, ViewKey};
 use crate::MountOptions;
 use crate::invalidation::Invalidator;
 
@@ -75,20 +75,26 @@ impl SnapshotServer {
         else {
             return Ok(None);
         };
-        let (server, has_xattrs) = (self.clone(), self.can_have_xattrs(&tree).await?);
-        let add_view =
-            move || io::Result::Ok(server.ensure_connection(has_xattrs)?.add_view(key, tree));
-        let result = client.get_runtime().run_blocking(add_view).await;
-        Ok(result
-            .inspect_err(|error| tracing::warn!(%error, "cannot mount a snapshot connection"))
-            .ok())
-    }
-
-    async fn can_have_xattrs(&self, tree: &ImageTree) -> Result<bool> {
-        let reader = self.context.client.get_image_reader();
+        let reader = client.get_image_reader();
         let index = reader.read_index(tree.image, tree.directory.range.clone()).await?;
         let trailer = reader.read_trailer(&index).await?;
-        Ok(tree.root.has_xattrs() || trailer.is_none_or(|trailer| trailer.has_xattrs))
+        let has_xattrs =
+            tree.root.has_xattrs() || trailer.as_ref().is_none_or(|trailer| trailer.has_xattrs);
+        let server = self.clone();
+        let connection = match client
+            .get_runtime()
+            .run_blocking(move || server.ensure_connection(has_xattrs))
+            .await
+        {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot mount a snapshot connection");
+                return Ok(None);
+            }
+        };
+        let first_inode_number = trailer.and_then(|trailer| trailer.keys.first().copied());
+        let root_node = connection.views.lock().allocate_directory_node();
+        Ok(Some(connection.add_view(View { key, root_node, tree, first_inode_number }).await))
     }
 
     fn list_connections(&self) -> Vec<Arc<Connection>> {

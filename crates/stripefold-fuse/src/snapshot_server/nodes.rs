@@ -1,35 +1,49 @@
 //! Reads the inodes and directories of views from their images.
 
+use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
 use stripefold_protocol::image::{AttachOptions, DirectoryTrailer, ImageInode, ImageTarget};
 use stripefold_protocol::metadata::NewInode;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result, Timestamp, encode};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, Result, Timestamp, encode};
 use stripefold_stripes::DirectoryIndex;
 
 use super::connection::Connection;
-use super::views::{Location, ROOT_NODE, View, find_node_uid};
+use super::views::{InodeHash, Location, ROOT_NODE, View, find_node_uid};
 
 /// overlayfs uses the highest bits for `xino`. No shard has them.
 const INODE_NUMBER_MASK: u64 = u64::MAX >> 3;
 
 pub struct Node {
-    /// With all its extents. Its id is the inode number.
+    /// With all its extents. Its id is the inode number, and its parent is a prefetch group.
     pub inode: Inode,
-    pub xattrs: Vec<(bytes::Bytes, bytes::Bytes)>,
-    target: ImageTarget,
+    pub xattrs: Vec<(Bytes, Bytes)>,
+    pub target: ImageTarget,
 }
 
 pub struct Directory {
     view: Arc<View>,
     node: u64,
-    pub parent_node: u64,
     pub index: Arc<DirectoryIndex>,
     trailer: Option<Arc<DirectoryTrailer>>,
 }
 
+impl Directory {
+    pub fn get_digest(&self) -> Option<u128> {
+        self.trailer.as_ref().map(|trailer| trailer.digest)
+    }
+}
+
 impl View {
-    fn build_node(&self, mut source: ImageInode, target: ImageTarget, number: InodeId) -> Node {
+    fn build_node(
+        &self,
+        mut source: ImageInode,
+        target: ImageTarget,
+        ids: (InodeId, InodeId),
+    ) -> Node {
         let link_count = match &target {
             ImageTarget::File => 1,
             ImageTarget::HardLink { link_count, .. } => *link_count,
@@ -37,10 +51,7 @@ impl View {
         };
         let options =
             AttachOptions { new_owner: self.key.new_owner.clone(), ..AttachOptions::SNAPSHOT };
-        let mut inode =
-            options.build_inode(&mut source, (number, InodeId::default()), link_count, 0);
-        // The page cache is shared, so the client need not keep a copy.
-        inode.is_from_image = false;
+        let mut inode = options.build_inode(&mut source, ids, link_count, 0);
         inode.allocated_bytes = source.extents.iter().map(|item| item.data.get_length()).sum();
         inode.extents = Some(source.extents);
         Node { inode, xattrs: source.xattrs, target }
@@ -55,21 +66,34 @@ fn find_outer_node(node: u64) -> Option<Node> {
     Some(Node { inode, xattrs: Vec::new(), target: ImageTarget::File })
 }
 
+/// A build reads most objects or headers of a directory, but few of its sources.
+fn compute_prefetch_group(parent_node: u64, name: &Name) -> InodeId {
+    let extension = name.as_bytes().split(|byte| *byte == b'.').skip(1).last();
+    InodeId(FxBuildHasher.hash_one((parent_node, extension)))
+}
+
 impl Connection {
-    fn find_location(&self, node: u64) -> Result<(Arc<View>, Option<Location>)> {
+    pub fn find_location(&self, node: u64) -> Result<(Arc<View>, Option<Location>)> {
         Ok(self.views.lock().find_node(node, &self.context.client).ok_or(Errno::Stale)?)
     }
 
-    async fn read_location(&self, view: &View, location: Option<&Location>) -> Result<Node> {
-        let Some(Location { records, inode_number, .. }) = location else {
-            let target = ImageTarget::Directory(view.tree.directory.clone());
-            return Ok(view.build_node(view.tree.root.clone(), target, InodeId::ROOT));
-        };
-        let reader = self.context.client.get_image_reader();
+    pub async fn read_entry(&self, directory: &Directory, entry_index: usize) -> Result<Node> {
+        let Directory { view, node, index, trailer } = directory;
+        let (reader, records) =
+            (self.context.client.get_image_reader(), index.get_record_range(entry_index));
         let entry =
-            reader.read_entries(view.tree.image, records.clone()).await?.pop().ok_or(Errno::Io)?;
+            reader.read_entries(index.image, records.clone()).await?.pop().ok_or(Errno::Io)?;
         entry.inode.validate()?;
-        Ok(view.build_node(entry.inode, entry.target, *inode_number))
+        let number = match (trailer, &entry.target) {
+            (Some(trailer), _) => trailer.keys[entry_index],
+            (None, ImageTarget::HardLink { id, .. }) => id << 2 | 3,
+            (None, _) => records.start << 2 | 2,
+        };
+        Ok(view.build_node(
+            entry.inode,
+            entry.target,
+            (InodeId(number & INODE_NUMBER_MASK), compute_prefetch_group(*node, &entry.name)),
+        ))
     }
 
     pub async fn read_node(&self, node: u64) -> Result<Node> {
@@ -77,21 +101,66 @@ impl Connection {
             return Ok(node);
         }
         let (view, location) = self.find_location(node)?;
-        self.read_location(&view, location.as_ref()).await
+        let Some(Location { parent_node, entry_index }) = location else {
+            let target = ImageTarget::Directory(view.tree.directory.clone());
+            return Ok(view.build_node(
+                view.tree.root.clone(),
+                target,
+                (InodeId::ROOT, InodeId(node)),
+            ));
+        };
+        self.read_entry(&self.open_directory(parent_node).await?, entry_index).await
     }
 
-    pub async fn open_directory(&self, node: u64) -> Result<Directory> {
-        let (view, location) = self.find_location(node)?;
-        let ImageTarget::Directory(directory) =
-            self.read_location(&view, location.as_ref()).await?.target
-        else {
-            return Err(Errno::NotDirectory.into());
-        };
+    pub async fn read_directory(
+        &self,
+        view: Arc<View>,
+        node: u64,
+        records: Range<u64>,
+    ) -> Result<Directory> {
         let reader = self.context.client.get_image_reader();
-        let index = reader.read_index(view.tree.image, directory.range).await?;
+        let index = reader.read_index(view.tree.image, records).await?;
         let trailer = reader.read_trailer(&index).await?;
-        let parent_node = location.map_or(node, |location| location.parent_node);
-        Ok(Directory { view, node, parent_node, index, trailer })
+        Ok(Directory { view, node, index, trailer })
+    }
+
+    /// Descends from the nearest ancestor whose range is cached, and marks the directory as reported.
+    pub async fn open_directory(&self, mut node: u64) -> Result<Directory> {
+        let mut path = Vec::new();
+        let (view, mut records) = loop {
+            let (view, location) = self.find_location(node)?;
+            let mut views = self.views.lock();
+            let reported = views.get_state(&view)?.directories.get(&node);
+            match (reported.and_then(|reported| reported.records.clone()), location) {
+                (Some(records), _) => break (view, records),
+                (None, None) => break (view.clone(), view.tree.directory.range.clone()),
+                (None, Some(Location { parent_node, entry_index })) => {
+                    path.push((std::mem::replace(&mut node, parent_node), entry_index))
+                }
+            }
+        };
+        loop {
+            let directory = self.read_directory(view.clone(), node, records.clone()).await?;
+            {
+                let mut views = self.views.lock();
+                let reported = views.get_state(&view)?.directories.entry(node).or_default();
+                (reported.records, reported.digest) = (Some(records), directory.get_digest());
+            }
+            let Some((child, entry_index)) = path.pop() else { return Ok(directory) };
+            match self.read_entry(&directory, entry_index).await?.target {
+                ImageTarget::Directory(subdirectory) => {
+                    (node, records) = (child, subdirectory.range)
+                }
+                _ => return Err(Errno::NotDirectory.into()),
+            }
+        }
+    }
+
+    /// Omits the atime, which reading the source changes.
+    pub fn compute_hash(&self, node: &Node) -> InodeHash {
+        let (atime, parent) = Default::default();
+        let bytes = encode(&(Inode { atime, parent, ..node.inode.clone() }, &node.xattrs));
+        self.views.lock().compute_hash(&bytes)
     }
 
     /// Returns the node id and the inode of an entry that the kernel is about to receive.
@@ -100,24 +169,16 @@ impl Connection {
         directory: &Directory,
         entry_index: usize,
     ) -> Result<(u64, Inode)> {
-        let Directory { view, index, trailer, .. } = directory;
-        let records = index.get_record_range(entry_index);
-        let mut location =
-            Location { records, inode_number: InodeId::default(), parent_node: directory.node };
-        let Node { mut inode, xattrs, target } = self.read_location(view, Some(&location)).await?;
-        let number = match (trailer, target) {
-            (Some(trailer), _) => trailer.keys[entry_index],
-            (None, ImageTarget::HardLink { id, .. }) => id << 2 | 3,
-            (None, _) => location.records.start << 2 | 2,
-        };
-        inode.id = InodeId(number & INODE_NUMBER_MASK);
-        location.inode_number = inode.id;
-        // Reading the source changes its atime, which must not cost the cached pages.
-        let atime = std::mem::take(&mut inode.atime);
-        // The kernel allows a directory only one name.
-        let owner =
-            (inode.kind == FileKind::Directory).then_some((view.number, location.records.start));
-        let identity = encode(&(&inode, xattrs, owner));
-        Ok((self.views.lock().insert_node(view, &identity, location), Inode { atime, ..inode }))
+        let child = self.read_entry(directory, entry_index).await?;
+        let (hash, is_directory) =
+            (self.compute_hash(&child), child.inode.kind == FileKind::Directory);
+        let entry = (
+            Location { parent_node: directory.node, entry_index },
+            directory.index.get_name(entry_index),
+        );
+        Ok((
+            self.views.lock().record_entry(&directory.view, entry, hash, is_directory)?,
+            child.inode,
+        ))
     }
 }

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use stripefold_client::{ImageFile, SeekTarget};
-use stripefold_protocol::{Errno, Error, Name, Result, SecurityXattr};
+use stripefold_protocol::{Errno, Error, Inode, Name, Result, SecurityXattr};
 
 use super::connection::Connection;
 use super::nodes::Node;
 use super::views::{ROOT_NODE, find_node_uid, get_user_node};
 use super::wire::{self, Request};
+
+/// The files of a longer directory are not prefetched.
+const MAX_SIBLING_RECORD_BYTES: u64 = 1 << 20;
 
 fn parse_number<T: std::str::FromStr + ToString>(name: &[u8]) -> Result<T> {
     let number = str::from_utf8(name).ok().and_then(|text| text.parse::<T>().ok());
@@ -41,15 +44,19 @@ impl Connection {
         })
     }
 
+    fn find_parent(&self, node: u64) -> Result<u64> {
+        Ok(self.find_location(node)?.1.map_or(node, |location| location.parent_node))
+    }
+
     async fn look_up_name(&self, parent: u64, name: &[u8]) -> Result<Bytes> {
         let node = match (name, find_node_uid(parent)) {
             (b".", _) => parent,
-            (b"..", _) => self.open_directory(parent).await?.parent_node,
+            (b"..", _) => self.find_parent(parent)?,
             _ if parent == ROOT_NODE => get_user_node(parse_number(name)?),
-            (_, Some(uid)) => {
-                let view = self.views.lock().find_view(uid, parse_number(name)?);
-                view.ok_or(Errno::NotFound)?.get_root_node()
-            }
+            (_, Some(uid)) => match parse_number(name)? {
+                node if self.views.lock().has_view(uid, node) => node,
+                _ => return Err(Errno::NotFound.into()),
+            },
             _ => {
                 let directory = self.open_directory(parent).await?;
                 let Some(entry_index) = directory.index.find_name(&Name::new(name)?) else {
@@ -69,7 +76,7 @@ impl Connection {
         }
         let (directory, mut bytes) = (self.open_directory(node).await?, Vec::new());
         let order = self.context.client.sort_image_directory(&directory.index).await?;
-        let dot_entries = [(".", node), ("..", directory.parent_node)];
+        let dot_entries = [(".", node), ("..", self.find_parent(node)?)];
         for rank in cookie as usize..dot_entries.len() + order.len() {
             let next_cookie = rank as u64 + 1;
             let entry = if let Some(&(name, node)) = dot_entries.get(rank) {
@@ -116,7 +123,22 @@ impl Connection {
 
     async fn read_file(&self, node: u64, offset: u64, length: u64) -> Result<Bytes> {
         let end = offset.saturating_add(length);
-        self.open_file(node, end).await?.read_range(offset..end).await
+        let file = self.open_file(node, end).await?;
+        if offset == 0 {
+            file.prefetch_siblings(self.read_siblings(node)).await;
+        }
+        file.read_range(offset..end).await
+    }
+
+    async fn read_siblings(&self, node: u64) -> Result<Vec<Inode>> {
+        let (directory, mut inodes) =
+            (self.open_directory(self.find_parent(node)?).await?, Vec::new());
+        if directory.index.range.end - directory.index.range.start <= MAX_SIBLING_RECORD_BYTES {
+            for entry_index in 0..directory.index.count_entries() {
+                inodes.push(self.read_entry(&directory, entry_index).await?.inode);
+            }
+        }
+        Ok(inodes)
     }
 
     async fn find_offset(&self, node: u64, start: u64, whence: i32) -> Result<Bytes> {

@@ -1,6 +1,6 @@
 //! A *view* is a directory of a snapshot as one uid sees it, at `UID/NUMBER` below the mountpoint.
 //!
-//! A view remembers each node that it has reported, even after FORGET, because overlayfs keeps file
+//! A view remembers each entry that it has reported, even after FORGET, because overlayfs keeps file
 //! handles. Equal files of all views have one node id, and so share their pages.
 
 use std::hash::{DefaultHasher, Hasher};
@@ -11,17 +11,16 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_client::Client;
 use stripefold_protocol::image::ImageTree;
-use stripefold_protocol::{InodeId, UserCredentials};
+use stripefold_protocol::{Errno, InodeId, Name, Result, UserCredentials};
 
 /// The views that stay cached without a job.
 const MAX_IDLE_VIEW_COUNT: usize = 16;
-const MAX_IDLE_NODE_COUNT: usize = 2_000_000;
+const MAX_IDLE_NODE_COUNT: usize = 1_000_000;
 
 pub const ROOT_NODE: u64 = 1;
 const FIRST_USER_NODE: u64 = 1 << 32;
-/// The node of a view's root adds the view's number.
-const FIRST_VIEW_NODE: u64 = 2 << 32;
-const HASHED_NODE_FLAG: u64 = 1 << 63;
+const FIRST_DIRECTORY_NODE: u64 = 2 << 32;
+const FILE_NODE_FLAG: u64 = 1 << 63;
 
 pub fn get_user_node(uid: u32) -> u64 {
     FIRST_USER_NODE + u64::from(uid)
@@ -31,7 +30,11 @@ pub fn find_node_uid(node: u64) -> Option<u32> {
     node.checked_sub(FIRST_USER_NODE)?.try_into().ok()
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+pub fn is_directory_node(node: u64) -> bool {
+    node & FILE_NODE_FLAG == 0
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ViewKey {
     pub directory: InodeId,
     pub uid: u32,
@@ -39,109 +42,177 @@ pub struct ViewKey {
     pub new_owner: Option<UserCredentials>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct View {
     pub key: ViewKey,
-    pub number: u64,
+    /// Also the view's number.
+    pub root_node: u64,
     pub tree: ImageTree,
+    /// The lowest inode number in the root. Snapshots of one source mostly have the same.
+    pub first_inode_number: Option<u64>,
 }
 
-impl View {
-    pub fn get_root_node(&self) -> u64 {
-        FIRST_VIEW_NODE + self.number
-    }
+pub type InodeHash = (u64, u64);
+
+/// An entry that the kernel can have cached: its node id, its entry index and its inode's hash.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReportedEntry(pub u64, pub usize, pub InodeHash);
+
+/// A directory in which the kernel has looked up or listed names.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ReportedDirectory {
+    /// That of its trailer.
+    pub digest: Option<u128>,
+    /// Caches the range of its records in the view's image.
+    #[serde(skip)]
+    pub records: Option<Range<u64>>,
+    pub entries: FxHashMap<Name, ReportedEntry>,
 }
 
-/// An inode below the root of a view. The short names keep the state of a restart small.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Location {
-    /// Those of its entry in the view's image.
-    #[serde(rename = "r")]
-    pub records: Range<u64>,
-    #[serde(rename = "i")]
-    pub inode_number: InodeId,
-    #[serde(rename = "p")]
     pub parent_node: u64,
+    pub entry_index: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct ViewNodes {
-    view: Arc<View>,
-    /// With a second hash, which detects a collision of node ids.
-    nodes: FxHashMap<u64, (u64, Location)>,
+pub struct ViewState {
+    pub view: Arc<View>,
+    pub directories: FxHashMap<u64, ReportedDirectory>,
+    /// One entry of each node, with the half of its hash that is not its id.
+    #[serde(skip)]
+    locations: FxHashMap<u64, (u64, Location)>,
+}
+
+impl ViewState {
+    pub fn new(view: View) -> Self {
+        let (directories, locations) = Default::default();
+        Self { view: view.into(), directories, locations }
+    }
+
+    /// Also drops the directories that no entry leads to, and the cached ranges.
+    pub fn rebuild_locations(&mut self) {
+        let (mut directories, mut stack) =
+            (std::mem::take(&mut self.directories), vec![self.view.root_node]);
+        self.locations.clear();
+        while let Some(parent_node) = stack.pop() {
+            let Some(directory) = directories.remove(&parent_node) else { continue };
+            for &ReportedEntry(node, entry_index, hash) in directory.entries.values() {
+                self.locations.insert(node, (hash.1, Location { parent_node, entry_index }));
+                stack.extend(is_directory_node(node).then_some(node));
+            }
+            self.directories.insert(parent_node, ReportedDirectory { records: None, ..directory });
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Views {
-    /// Secret, so that no user can construct a file with the hashes of another.
+    /// Secret, so that no user can construct a file with the hash of another.
     hash_key: [u8; 16],
-    last_number: u64,
+    last_directory_node: u64,
     /// The most recently opened first.
-    list: Vec<ViewNodes>,
+    pub list: Vec<ViewState>,
 }
 
 impl Views {
     pub fn new() -> Self {
-        Self { hash_key: rand::random(), last_number: 0, list: Vec::new() }
+        Self {
+            hash_key: rand::random(),
+            last_directory_node: FIRST_DIRECTORY_NODE,
+            list: Vec::new(),
+        }
+    }
+
+    pub fn allocate_directory_node(&mut self) -> u64 {
+        self.last_directory_node += 1;
+        self.last_directory_node
+    }
+
+    pub fn compute_hash(&self, bytes: &[u8]) -> InodeHash {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&self.hash_key);
+        hasher.write(bytes);
+        let first_half = hasher.finish();
+        hasher.write_u8(0);
+        (first_half, hasher.finish())
     }
 
     pub fn reuse_view(&mut self, key: &ViewKey) -> Option<Arc<View>> {
-        let index = self.list.iter().position(|item| item.view.key == *key)?;
+        let index = self.list.iter().position(|state| state.view.key == *key)?;
         self.list[..=index].rotate_right(1);
         Some(self.list[0].view.clone())
     }
 
-    pub fn insert_view(&mut self, key: ViewKey, tree: ImageTree) -> Arc<View> {
-        self.last_number += 1;
-        let view = Arc::new(View { key, number: self.last_number, tree });
-        self.list.insert(0, ViewNodes { view: view.clone(), nodes: FxHashMap::default() });
-        view
+    /// Removes a view that resembles `view`, and that no job or request uses.
+    pub fn take_predecessor(&mut self, view: &View, client: &Client) -> Option<ViewState> {
+        let is_predecessor = |ViewState { view: other, .. }: &ViewState| {
+            other.first_inode_number.is_some_and(|number| Some(number) == view.first_inode_number)
+                && (other.key.uid, &other.key.new_owner) == (view.key.uid, &view.key.new_owner)
+                && !client.is_pinned(other.key.directory)
+                && Arc::strong_count(other) == 1
+        };
+        Some(self.list.remove(self.list.iter().position(is_predecessor)?))
     }
 
-    pub fn evict_idle_views(&mut self, client: &Client) -> Vec<Arc<View>> {
+    pub fn evict_idle_views(&mut self, client: &Client) -> Vec<ViewState> {
         let (mut view_count, mut node_count) = (0, 0);
-        let is_surplus = |item: &mut ViewNodes| {
-            if client.is_pinned(item.view.key.directory) {
+        let is_surplus = |state: &mut ViewState| {
+            if client.is_pinned(state.view.key.directory) {
                 return false;
             }
-            (view_count, node_count) = (view_count + 1, node_count + item.nodes.len());
+            (view_count, node_count) = (view_count + 1, node_count + state.locations.len());
             view_count > MAX_IDLE_VIEW_COUNT || view_count > 1 && node_count > MAX_IDLE_NODE_COUNT
         };
-        self.list.extract_if(.., is_surplus).map(|item| item.view).collect()
+        self.list.extract_if(.., is_surplus).collect()
     }
 
-    pub fn find_view(&self, uid: u32, number: u64) -> Option<Arc<View>> {
-        let mut views = self.list.iter().map(|item| &item.view);
-        views.find(|view| (view.key.uid, view.number) == (uid, number)).cloned()
+    pub fn has_view(&self, uid: u32, root_node: u64) -> bool {
+        self.list.iter().any(|state| (state.view.key.uid, state.view.root_node) == (uid, root_node))
     }
 
     /// Prefers a view whose image is pinned. A view's root has no location.
     pub fn find_node(&self, node: u64, client: &Client) -> Option<(Arc<View>, Option<Location>)> {
-        let mut matches = self.list.iter().filter_map(|ViewNodes { view, nodes }| {
-            let location = nodes.get(&node).map(|(_, location)| location);
-            (location.is_some() || node == view.get_root_node()).then_some((view, location))
+        let mut matches = self.list.iter().filter_map(|ViewState { view, locations, .. }| {
+            let location = locations.get(&node).map(|(_, location)| *location);
+            (location.is_some() || node == view.root_node).then_some((view, location))
         });
         let pinned = matches.clone().find(|(view, _)| client.is_pinned(view.key.directory));
-        pinned.or_else(|| matches.next()).map(|(view, location)| (view.clone(), location.cloned()))
+        pinned.or_else(|| matches.next()).map(|(view, location)| (view.clone(), location))
     }
 
-    /// Returns the same node id for the same `identity`.
-    pub fn insert_node(&mut self, view: &View, identity: &[u8], location: Location) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(&self.hash_key);
-        hasher.write(identity);
-        let second_hash = hasher.finish();
-        let node = loop {
-            hasher.write_u8(0);
-            let node = hasher.finish() | HASHED_NODE_FLAG;
-            let mut others = self.list.iter().filter_map(|item| item.nodes.get(&node));
-            if others.next().is_none_or(|(hash, _)| *hash == second_hash) {
-                break node;
-            }
-        };
-        if let Some(item) = self.list.iter_mut().find(|item| item.view.number == view.number) {
-            item.nodes.insert(node, (second_hash, location));
+    pub fn get_state(&mut self, view: &Arc<View>) -> Result<&mut ViewState> {
+        Ok(self.list.iter_mut().find(|state| Arc::ptr_eq(&state.view, view)).ok_or(Errno::Stale)?)
+    }
+
+    fn choose_file_node(&self, hash: InodeHash) -> u64 {
+        let mut node = hash.0 | FILE_NODE_FLAG;
+        let find_other = |node| self.list.iter().find_map(|state| state.locations.get(&node));
+        while find_other(node).is_some_and(|other| other.0 != hash.1) {
+            node = node.wrapping_add(1) | FILE_NODE_FLAG;
         }
         node
+    }
+
+    /// Returns the node id of the entry.
+    pub fn record_entry(
+        &mut self,
+        view: &Arc<View>,
+        (location, name): (Location, Name),
+        hash: InodeHash,
+        is_directory: bool,
+    ) -> Result<u64> {
+        let parent = self.get_state(view)?.directories.get(&location.parent_node);
+        if let Some(entry) = parent.and_then(|parent| parent.entries.get(&name)) {
+            return Ok(entry.0);
+        }
+        // The kernel allows a directory only one name.
+        let node =
+            if is_directory { self.allocate_directory_node() } else { self.choose_file_node(hash) };
+        let state = self.get_state(view)?;
+        let entry = ReportedEntry(node, location.entry_index, hash);
+        state.directories.entry(location.parent_node).or_default().entries.insert(name, entry);
+        state.locations.insert(node, (hash.1, location));
+        Ok(node)
     }
 }

@@ -16,13 +16,14 @@ pub const LISTXATTR: u32 = 23;
 const BATCH_FORGET: u32 = 42;
 pub const READDIRPLUS: u32 = 44;
 pub const LSEEK: u32 = 46;
-pub const NOTIFY_INVAL_ENTRY: i32 = 3;
+const NOTIFY_INVAL_INODE: i32 = 2;
+const NOTIFY_INVAL_ENTRY: i32 = 3;
 
 const IN_HEADER_LENGTH: usize = 40;
 const OUT_HEADER_LENGTH: usize = 16;
 const ATTRIBUTES_LENGTH: usize = 88;
 /// 68 years.
-pub const MAX_TIMEOUT_SECONDS: u64 = i32::MAX as u64;
+const MAX_TIMEOUT_SECONDS: u64 = i32::MAX as u64;
 
 /// `fuse_in_header` and the arguments.
 pub struct Request(Vec<u8>);
@@ -160,7 +161,22 @@ pub fn encode_statistics() -> Vec<u8> {
     encode_fields(&[0; 5], &[4096, MAX_NAME_LENGTH as u32, 4096, 0, 0, 0, 0, 0, 0, 0])
 }
 
-/// `fuse_notify_inval_entry_out`.
-pub fn encode_invalidation(parent: u64, name: &str) -> Vec<u8> {
-    [&encode_fields(&[parent], &[name.len() as u32, 0]), name.as_bytes(), &[0]].concat()
+pub enum Invalidation {
+    /// The attributes, ACLs and listing of a node.
+    Inode(u64),
+    /// A name in a directory.
+    Name(u64, Vec<u8>),
+}
+
+impl Invalidation {
+    /// Returns the code and the body.
+    pub fn encode_notification(&self) -> (i32, Vec<u8>) {
+        match self {
+            Self::Inode(node) => (NOTIFY_INVAL_INODE, encode_fields(&[*node, 0, 0], &[])),
+            Self::Name(parent, name) => {
+                let fields = encode_fields(&[*parent], &[name.len() as u32, 0]);
+                (NOTIFY_INVAL_ENTRY, [&fields[..], name, &[0]].concat())
+            }
+        }
+    }
 }

@@ -30,7 +30,6 @@ struct OrderedDirectory {
     last_index: u32,
     /// The first and last index of the directories that name a file of the subtree.
     link_indexes: (u32, u32),
-    has_xattrs: bool,
 }
 
 pub struct ImageEncoder<N> {
@@ -42,9 +41,9 @@ pub struct ImageEncoder<N> {
     /// The rest of the last directory of `order`, and its summary so far.
     remaining_entries: std::vec::IntoIter<(u64, Name)>,
     directory: ImageDirectory,
-    entry_keys: Vec<u64>,
+    trailer: DirectoryTrailer,
     /// Of the finished directories that have no record yet.
-    summaries: FxHashMap<u64, ImageDirectory>,
+    summaries: FxHashMap<u64, (ImageDirectory, DirectoryTrailer)>,
     taken_length: u64,
     content: Vec<u8>,
     stripes: BTreeMap<StripeId, Stripe>,
@@ -69,13 +68,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             }
             let index = order.len() as u32;
             let link_indexes = (index, index);
-            order.push(OrderedDirectory {
-                key,
-                parent_index,
-                last_index: index,
-                link_indexes,
-                has_xattrs: false,
-            });
+            order.push(OrderedDirectory { key, parent_index, last_index: index, link_indexes });
             for (key, _) in names.borrow().iterate_entries(key) {
                 if is_directory(key)? { &mut stack } else { &mut file_names }.push((key, index));
             }
@@ -98,7 +91,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             links,
             remaining_entries,
             directory,
-            entry_keys: Vec::new(),
+            trailer: DirectoryTrailer::default(),
             summaries,
             taken_length,
             content,
@@ -116,31 +109,34 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
     }
 
     /// `inode` is that of the next key of [`Self::list_keys`].
-    pub fn append_inode(&mut self, inode: ImageInode) -> Result<()> {
+    pub fn append_inode(&mut self, mut inode: ImageInode) -> Result<()> {
         self.finish_complete_directories();
         let (key, name) = self.remaining_entries.next().expect("each inode has a listed key");
-        let ordered = self.order.last_mut().expect("an entry has a directory");
-        ordered.has_xattrs |= inode.has_xattrs();
-        let target = match self.links.get(&key) {
-            None if inode.kind == FileKind::Directory => {
-                ImageTarget::Directory(self.summaries.remove(&key).unwrap_or_default())
-            }
+        let (summary, descendants) = self.summaries.remove(&key).unwrap_or_default();
+        let links = self.links.get(&key);
+        self.trailer.add_entry(
+            (key, &name),
+            &mut inode,
+            links.map_or(1, |links| links.0),
+            &descendants,
+        );
+        let target = match links {
+            None if inode.kind == FileKind::Directory => ImageTarget::Directory(summary),
             None => ImageTarget::File,
             Some(&(link_count, indexes)) => {
+                let ordered = self.order.last_mut().expect("an entry has a directory");
                 ordered.link_indexes = merge_bounds(ordered.link_indexes, indexes);
                 ImageTarget::HardLink { id: key, link_count }
             }
         };
-        let (entry, has_xattrs) = (ImageEntry { name, inode, target }, ordered.has_xattrs);
+        let entry = ImageEntry { name, inode, target };
         self.directory.add_entry(&entry);
         self.append_entry(entry)?;
         self.directory.range.end = self.get_position();
-        self.entry_keys.push(key);
-        if self.remaining_entries.len() > 0 {
-            return Ok(());
+        match self.remaining_entries.len() {
+            0 => self.trailer.append_to(&mut self.content),
+            _ => Ok(()),
         }
-        DirectoryTrailer { keys: take(&mut self.entry_keys), has_xattrs }
-            .append_to(&mut self.content)
     }
 
     /// Returns the content since the previous call, and the stripes that it refers to.
@@ -152,7 +148,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
     /// Call it after the last inode. Returns the summary of the root.
     pub fn finish_tree(&mut self) -> ImageDirectory {
         self.finish_complete_directories();
-        take(&mut self.summaries).into_values().next().expect("the root is finished")
+        take(&mut self.summaries).into_values().next().expect("the root is finished").0
     }
 
     fn get_position(&self) -> u64 {
@@ -176,9 +172,8 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             let mut directory = take(&mut self.directory);
             directory.has_external_links =
                 first_link_index < self.order.len() as u32 || last_link_index > ordered.last_index;
-            self.summaries.insert(ordered.key, directory);
+            self.summaries.insert(ordered.key, (directory, take(&mut self.trailer)));
             if let Some(parent) = self.order.get_mut(ordered.parent_index as usize) {
-                parent.has_xattrs |= ordered.has_xattrs;
                 parent.last_index = parent.last_index.max(ordered.last_index);
                 parent.link_indexes = merge_bounds(parent.link_indexes, ordered.link_indexes);
             }

@@ -80,7 +80,10 @@ fn trailer_has_the_keys_of_entries_and_the_xattr_flag_of_descendants() {
             let record = ImageRecord::take_from(&mut &image.content[position as usize..]);
             trailer.add_record(&record.unwrap().unwrap()).unwrap()
         });
-        assert_eq!((are_added, trailer), ([false, true], DirectoryTrailer { keys, has_xattrs }));
+        assert_eq!(
+            (are_added, trailer.keys, trailer.has_xattrs),
+            ([false, true], keys, has_xattrs)
+        );
     }
 }
 

@@ -2,42 +2,62 @@
 //!
 //! It consists of `Extents` records, with which no directory begins and which 0.2.0 can scan.
 
-use super::ImageRecord;
-use crate::{Extent, ExtentData, Result, decode, encode};
+use xxhash_rust::xxh3::xxh3_128;
 
-/// The offset of a trailer's extent has these flags.
-const HAS_XATTRS_FLAG: u64 = 1;
-const MAX_RECORD_KEY_COUNT: usize = 4096;
+use super::{ImageInode, ImageRecord};
+use crate::{Extent, ExtentData, Name, Result, decode, encode};
 
-#[derive(Debug, Default, PartialEq, Eq)]
+const MAX_RECORD_KEY_COUNT: usize = 256;
+pub const MAX_TRAILER_RECORD_LENGTH: u64 = 4096;
+
+#[derive(Debug, Default)]
 pub struct DirectoryTrailer {
     /// For each entry, the inode number that it had in the captured tree. They are ascending.
     pub keys: Vec<u64>,
     /// A descendant has an ACL or another extended attribute.
     pub has_xattrs: bool,
+    /// Covers the names, keys, attributes and extents of all descendants, except their atimes.
+    pub digest: u128,
 }
 
 impl DirectoryTrailer {
+    /// `descendants` is the entry's own trailer, and empty unless it is a directory.
+    pub(super) fn add_entry(
+        &mut self,
+        (key, name): (u64, &Name),
+        inode: &mut ImageInode,
+        link_count: u32,
+        descendants: &Self,
+    ) {
+        self.keys.push(key);
+        self.has_xattrs |= inode.has_xattrs() || descendants.has_xattrs;
+        let atime = std::mem::take(&mut inode.atime);
+        self.digest =
+            xxh3_128(&encode(&(self.digest, key, name, &*inode, link_count, descendants.digest)));
+        inode.atime = atime;
+    }
+
     pub(super) fn append_to(&self, content: &mut Vec<u8>) -> Result<()> {
         let mut previous = 0;
         for keys in self.keys.chunks(MAX_RECORD_KEY_COUNT) {
             let deltas = keys.iter().map(|key| key - std::mem::replace(&mut previous, *key));
-            let data = ExtentData::Inline(encode(&Vec::from_iter(deltas)).into());
-            let offset = if self.has_xattrs { HAS_XATTRS_FLAG } else { 0 };
-            ImageRecord::Extents(vec![Extent { offset, data }]).append_to(content)?;
+            let bytes = encode(&(Vec::from_iter(deltas), self.has_xattrs, self.digest));
+            let extent = Extent { offset: 0, data: ExtentData::Inline(bytes.into()) };
+            ImageRecord::Extents(vec![extent]).append_to(content)?;
         }
         Ok(())
     }
 
     /// Returns false if `record` is not part of a trailer.
     pub fn add_record(&mut self, record: &ImageRecord) -> Result<bool> {
-        let (ImageRecord::Extents(_), [Extent { offset, data: ExtentData::Inline(bytes) }]) =
+        let (ImageRecord::Extents(_), [Extent { data: ExtentData::Inline(bytes), .. }]) =
             (record, record.get_extents())
         else {
             return Ok(false);
         };
-        self.has_xattrs |= offset & HAS_XATTRS_FLAG != 0;
-        for delta in decode::<Vec<u64>>(bytes)? {
+        let deltas: Vec<u64>;
+        (deltas, self.has_xattrs, self.digest) = decode(bytes)?;
+        for delta in deltas {
             self.keys.push(delta.wrapping_add(self.keys.last().copied().unwrap_or(0)));
         }
         Ok(true)

@@ -83,6 +83,42 @@ fn view_equals_its_source_and_outlives_deletion_and_restart() {
 }
 
 #[test]
+fn idle_view_is_updated_to_each_next_snapshot() {
+    let cluster = TestCluster::start();
+    let [a, _] = cluster.get_mounts();
+    let script = "mkdir -p tree/{same,a,b,empty}; cd tree; mkdir {same,a,b}/inner
+        echo text | tee {same,a,b}/inner/{x,y}; ln a/inner/x b/link; ln -s a symlink";
+    run_script(&a, script);
+    let (source, mut previous_view) = (a.join("tree"), None::<PathBuf>);
+    for change in [
+        "true",
+        "echo same | dd of=a/inner/y conv=notrunc status=none; touch -r same/inner/y a/inner/y",
+        "touch absent a/inner/absent empty/absent; rm b/inner/x; ln -sfn b symlink",
+        "stripefold restart-mount .; mv a renamed; chmod 700 b/inner .",
+        "rm -r absent empty/absent b/inner; mkdir absent; echo text > b/inner",
+        "mv b a; mv renamed b; echo more >> a/link",
+    ] {
+        run_cli_script(&source, change);
+        let (_channel, view) = create_view(&a, "tree next");
+        assert_eq!(&view, previous_view.get_or_insert(view.clone()), "{change}");
+        let script = format!(
+            "{LIST_IDENTITIES}; find . -type f -exec dd if={{}} iflag=nocache count=0 status=none ';'
+            stat -c '%n %F %a' {{.,a,b,empty}}/{{.,inner}}/{{.,absent,x}} 2>&1 || true"
+        );
+        assert_eq!(run_script(&view, &script), run_script(&source, &script), "{change}");
+        assert_eq!(describe_tree(&view), describe_tree(&source), "{change}");
+        run_cli_script(&a, "stripefold snapshot delete tree next");
+    }
+    // Another test can drop the kernel's caches.
+    wait_until("an unchanged directory sends no request", || {
+        run_script(&source, "echo more >> a/link");
+        let (_channel, view) = create_view(&a, "tree $EPOCHREALTIME");
+        assert!(view.join("same").exists());
+        count_requests(&cluster, &view.join("same"), "ls -R; cat inner/x; ! test -e absent") == 0.0
+    });
+}
+
+#[test]
 fn view_enforces_modes_and_acls_for_one_uid_needs_root() {
     require_root();
     let cluster = TestCluster::start();

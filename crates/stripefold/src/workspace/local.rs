@@ -64,7 +64,7 @@ impl LocalWorkspace {
         command.arg("-aT").args([&lower_directory.path, &self.get_files_path()]);
         let status = supervisor.run_child(|| Ok(execute_command(&mut command)))?;
         ensure!(status == 0, "{command:?} ended with status {status}");
-        Ok(())
+        lower_directory.check_not_deleted()
     }
 
     /// The copy, or the upper directory.
@@ -84,7 +84,7 @@ impl Workspace for LocalWorkspace {
 
     fn check_not_removed(&self) -> Result<()> {
         ensure!(self.get_files_path().try_exists()?, "workspace {:?} was removed", self.path);
-        Ok(())
+        self.lower_directory.iter().try_for_each(LowerDirectory::check_not_deleted)
     }
 
     fn release_resources(self: Box<Self>) -> Result<()> {

@@ -41,6 +41,12 @@ impl LowerDirectory {
         }
     }
 
+    /// The files at a snapshot's ordinary path disappear after its deletion.
+    pub fn check_not_deleted(&self) -> Result<()> {
+        let result = self.path.metadata().map(drop);
+        result.with_context(|| format!("snapshot {:?} was deleted or is unreachable", self.path))
+    }
+
     /// Creates the directories `upper` and `work`.
     pub fn mount_overlay(&self, upper: &Path, work: &Path, mountpoint: &Path) -> Result<()> {
         let create_directory = |path| fs::create_dir(path).and_then(|()| File::open(path));

@@ -2,14 +2,17 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, FileTimes};
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit};
+use stripefold_client::MIN_SHARED_LENGTH;
 use stripefold_fuse::commands::CommandChannel;
 
 use super::job::JobView;
@@ -32,7 +35,7 @@ pub struct Publication {
 }
 
 enum StagedOutput {
-    UnnamedFile(File),
+    UnnamedFile(OwnedFd),
     Directory(TemporaryTree),
 }
 
@@ -120,11 +123,22 @@ impl Publication {
             rustix::fs::open(self.target.with_file_name("."), flags, Mode::RUSR | Mode::WUSR);
         let mut copy = File::from(copy?);
         // A program that is still open for writing could not be executed.
-        let reader = File::open(get_descriptor_path(&copy))?;
-        std::io::copy(&mut source, &mut copy)?;
+        let handle = rustix::fs::open(
+            get_descriptor_path(&copy),
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?;
+        if metadata.len() < MIN_SHARED_LENGTH {
+            // `io::copy` would `stat` the copy, which costs a request for a file without a name.
+            let mut bytes = Vec::new();
+            source.read_to_end(&mut bytes)?;
+            copy.write_all(&bytes)?;
+        } else {
+            std::io::copy(&mut source, &mut copy)?;
+        }
         copy_attributes(&source, &copy)?;
         copy.sync_all()?;
-        Ok(StagedOutput::UnnamedFile(reader))
+        Ok(StagedOutput::UnnamedFile(handle))
     }
 
     fn name_output(&self, output: StagedOutput) -> Result<()> {
@@ -174,9 +188,10 @@ fn copy_directory(source: File, target: &Path) -> Result<()> {
 
 /// Keeps what `cp -a` keeps: all that this user is permitted to set.
 pub fn copy_attributes(source: &File, target: &File) -> Result<()> {
-    let (metadata, initial) = (source.metadata()?, target.metadata()?);
+    let (metadata, flags) = (source.metadata()?, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+    let initial = rustix::fs::statx(target, "", flags, StatxFlags::UID | StatxFlags::GID)?;
     let (uid, gid, mut mode) = (metadata.uid(), metadata.gid(), Mode::from(metadata.mode()));
-    let has_same_owners = (uid, gid) == (initial.uid(), initial.gid())
+    let has_same_owners = (uid, gid) == (initial.stx_uid, initial.stx_gid)
         || rustix::process::geteuid().is_root() && fchown(target, Some(uid), Some(gid)).is_ok();
     if !has_same_owners && metadata.is_file() {
         mode -= Mode::SUID | Mode::SGID;

@@ -22,6 +22,8 @@ pub struct InspectSnapshot {
     pub is_privileged: bool,
     /// The overlay keeps the names of a hard link together.
     pub has_index: bool,
+    /// The lower directory is from [`super::OpenSnapshot`] with `should_assign_owner`.
+    pub is_owner_assigned: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +52,11 @@ impl MountCommand for InspectSnapshot {
 impl InspectSnapshot {
     fn find_conflict(&self, context: &CommandContext, inode: &ImageInode) -> Option<&'static str> {
         let user = &context.credentials;
-        if !self.is_privileged && (inode.uid, inode.gid) != (user.uid, user.gid) {
+        let owners = match self.is_owner_assigned {
+            true => user.choose_owners(inode.uid, inode.gid, None),
+            false => (inode.uid, inode.gid),
+        };
+        if !self.is_privileged && owners != (user.uid, user.gid) {
             return Some("belongs to another user or group");
         }
         (inode.kind == FileKind::CharacterDevice && inode.device == 0).then_some("is a whiteout")

@@ -176,7 +176,7 @@ impl ImageDirectory {
 
 impl UserCredentials {
     /// The uid and gid of this user's copy of an inode.
-    fn choose_owners(&self, uid: u32, gid: u32, inherited_gid: Option<u32>) -> (u32, u32) {
+    pub fn choose_owners(&self, uid: u32, gid: u32, inherited_gid: Option<u32>) -> (u32, u32) {
         (
             if self.has_capability(Capability::Chown) { uid } else { self.uid },
             if self.can_assign_group(gid) { gid } else { inherited_gid.unwrap_or(self.gid) },

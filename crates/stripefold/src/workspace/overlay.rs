@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use rustix::mount::MountFlags;
-use stripefold_fuse::commands::{CommandChannel, InspectSnapshot, OverlaySupport};
+use stripefold_fuse::commands::{CommandChannel, InspectSnapshot, OpenSnapshot, OverlaySupport};
 
 use super::get_descriptor_path;
 use super::job::can_mount;
@@ -28,8 +28,14 @@ fn inspect_snapshot(snapshot: &CommandChannel, command: InspectSnapshot) -> Resu
 impl LowerDirectory {
     pub fn open(snapshot: &Path) -> Result<Self> {
         let (channel, is_privileged) = (CommandChannel::open_directory(snapshot)?, can_mount()?);
-        let path = snapshot.into();
-        let command = InspectSnapshot { is_privileged, has_index: is_privileged };
+        let view =
+            channel.run_command(&OpenSnapshot { should_assign_owner: !is_privileged }, drop)?;
+        // A container can lack the mount of the read-only connection.
+        let view = view.filter(|path| path.exists());
+        let is_owner_assigned = !is_privileged && view.is_some();
+        let command =
+            InspectSnapshot { is_privileged, has_index: is_privileged, is_owner_assigned };
+        let path = view.unwrap_or(snapshot.into());
         Ok(Self { path, support: inspect_snapshot(&channel, command)?, channel, is_privileged })
     }
 
@@ -69,7 +75,8 @@ impl LowerDirectory {
             .context("the kernel has refused an overlay on this local file system")?;
         // The kernel silently mounts without an index if a layer has no file handles.
         if self.is_privileged && !work.join("index").try_exists()? {
-            let command = InspectSnapshot { is_privileged: true, has_index: false };
+            let command =
+                InspectSnapshot { is_privileged: true, has_index: false, is_owner_assigned: false };
             return copy_up_hard_links(mountpoint, &inspect_snapshot(&self.channel, command)?);
         }
         copy_up_hard_links(mountpoint, &self.support)

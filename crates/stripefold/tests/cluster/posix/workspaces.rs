@@ -37,7 +37,8 @@ fn build_tools_see_only_the_change_of_their_job() {
 
 #[test]
 fn faults_leave_whole_targets_and_no_workspace() {
-    let builder = TestCluster::configure().with_setting("lease_term=1s");
+    let builder =
+        TestCluster::configure().with_setting("lease_term=1s").with_setting("garbage_retention=4s");
     run_fixture(&builder.with_setting("session_timeout=2s").with_mounts(3).start(), "faults", "");
 }
 

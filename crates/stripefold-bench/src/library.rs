@@ -30,6 +30,7 @@ pub async fn connect_clients(
     futures::stream::iter(0..count)
         .map(|_| Client::connect(runtime.clone(), network.clone(), config.clone()))
         .buffered(CONCURRENT_CONNECT_COUNT)
+        .inspect_ok(Client::keep_sessions_open)
         .map_ok(|client| LibraryClient { client })
         .try_collect()
         .await

@@ -204,6 +204,7 @@ fn is_background_method(method: &str) -> bool {
             method,
             "GetClusterMap"
                 | "KeepAlive"
+                | "RenewSessions"
                 | "ReportLatencies"
                 | "PeekInode"
                 | "ListBlockers"

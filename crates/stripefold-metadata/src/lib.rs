@@ -9,6 +9,7 @@ mod guard;
 mod leader;
 mod node;
 pub mod recovery;
+mod renewal_routes;
 mod requests;
 mod routes;
 mod scope_routes;

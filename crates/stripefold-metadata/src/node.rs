@@ -50,7 +50,7 @@ pub struct Shards {
     /// Signals that this node has become the leader of a shard.
     pub leader_started: Notify,
     /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
-    leadership_changed: Notify,
+    pub leadership_changed: Notify,
     pub disks: Arc<DiskSpaces>,
     pub cold_read_permits: Arc<Semaphore>,
     pub pack_store: Arc<PackStore>,

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::{join_all, select_all};
 use stripefold_protocol::clients::DirectoryLoad;
-use stripefold_protocol::history::FindLeader;
 use stripefold_protocol::image::{
     FindAttachedTree, FindImageTree, FindLazyDirectory, GetImageExtents, ScanReferences,
     is_image_id,
@@ -68,6 +66,7 @@ impl Routes<'_> {
 pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     let mut routes = Routes { shards, router };
     add_session_routes(&mut routes);
+    crate::renewal_routes::add_renewal_routes(&mut routes);
     crate::client_routes::add_client_routes(&mut routes);
     add_query_routes(&mut routes);
     add_snapshot_routes(&mut routes);
@@ -263,92 +262,6 @@ fn add_session_routes(routes: &mut Routes<'_>) {
             }
         },
     );
-    let shards = routes.shards.clone();
-    routes.router.route(move |_, request| find_leader(shards.clone(), request));
-    let shards = routes.shards.clone();
-    routes.router.route(move |_, request| poll_leadership(shards.clone(), request));
-    let shards = routes.shards.clone();
-    routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
-    let shards = routes.shards.clone();
-    routes.router.route(move |peer, request| poll_revocations(shards.clone(), peer, request));
-}
-
-async fn renew_sessions(
-    shards: Arc<Shards>,
-    peer: Peer,
-    request: KeepAlive,
-) -> Result<Vec<Result<Renewal>>> {
-    check_length("sessions", request.sessions.len(), MAX_BATCH_LENGTH)?;
-    let renew_session = async |(session, pin_request): (SessionHandle, u64)| {
-        let leader = shards.get_leader(session.shard)?;
-        leader.renew_session(session.id, peer.certificate_id, pin_request, request.traffic).await
-    };
-    let mut renewals = Vec::new();
-    for session in request.sessions {
-        renewals.push(renew_session(session));
-    }
-    Ok(join_all(renewals).await)
-}
-
-async fn find_leader(shards: Arc<Shards>, request: FindLeader) -> Result<Versioned<()>> {
-    shards.member.get_shard(request.shard)?.record_client_index(request.seen_index);
-    shards.wait_for_election(request.shard).await?.query(|_| Ok(())).await
-}
-
-async fn poll_leadership(shards: Arc<Shards>, request: PollLeadership) -> Result<Vec<ShardId>> {
-    check_length("shards", request.shards.len(), MAX_BATCH_LENGTH)?;
-    let runtime = shards.member.get_cluster().get_runtime();
-    let deadline = runtime.now() + LONG_POLL_DURATION;
-    loop {
-        let leader_started = shards.leader_started.notified();
-        // A leader that is cut off from its followers must not attract sessions.
-        let confirmations =
-            shards.find_leaders(&request.shards).into_iter().map(|(shard, leader)| async move {
-                leader.confirm_leadership().await.ok().map(|()| shard)
-            });
-        let led_shards: Vec<_> = join_all(confirmations).await.into_iter().flatten().collect();
-        if !led_shards.is_empty() || runtime.run_until(deadline, leader_started).await.is_err() {
-            return Ok(led_shards);
-        }
-    }
-}
-
-async fn poll_revocations(
-    shards: Arc<Shards>,
-    peer: Peer,
-    request: PollRevocations,
-) -> Result<Vec<Result<Vec<Revocation>>>> {
-    check_length("cursors", request.cursors.len(), MAX_BATCH_LENGTH)?;
-    let runtime = shards.member.get_cluster().get_runtime();
-    let deadline = runtime.now() + LONG_POLL_DURATION;
-    let mut leaders = Vec::new();
-    for (session, _) in &request.cursors {
-        let authorize = async {
-            let leader = shards.get_leader(session.shard)?;
-            leader.authorize(session.id, peer.certificate_id).await.map(|()| leader)
-        };
-        leaders.push(authorize.await);
-    }
-    loop {
-        let (mut results, mut changes, mut has_news) = (Vec::new(), Vec::new(), false);
-        for (leader, (session, cursor)) in leaders.iter().zip(&request.cursors) {
-            let result = leader.as_ref().map_err(Error::clone).and_then(|leader| {
-                let (revocations, changed) = leader.watch_revocations(session.id)?;
-                changes.push(Box::pin(leader.run_while_leading(changed)));
-                Ok(revocations)
-            });
-            has_news |= !result.as_ref().is_ok_and(|revocations| {
-                revocations.iter().all(|revocation| revocation.index <= *cursor)
-            });
-            results.push(result);
-        }
-        if has_news
-            || changes.is_empty()
-            || runtime.run_until(deadline, select_all(changes)).await.is_err()
-        {
-            return Ok(results);
-        }
-    }
 }
 
 async fn look_up_name(
@@ -634,9 +547,11 @@ fn add_snapshot_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &RenewNodeSession| request.session.shard,
         |leader, peer, RenewNodeSession { session, pin_request }| async move {
-            leader
-                .renew_session(session.id, peer.certificate_id, pin_request, Default::default())
-                .await
+            let request = RenewalRequest { session, pin_request, needs_term: true };
+            Ok(leader
+                .renew_session(request, peer.certificate_id, Default::default())
+                .await?
+                .renewal)
         },
     );
 }
@@ -682,7 +597,7 @@ fn add_lock_routes(routes: &mut Routes<'_>) {
     );
 }
 
-fn check_length(field: &str, length: usize, max_length: usize) -> Result<()> {
+pub fn check_length(field: &str, length: usize, max_length: usize) -> Result<()> {
     if length > max_length {
         return Err(Error::Invalid(format!(
             "{field} has {length} items, but the limit is {max_length}"

@@ -125,10 +125,10 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // These name no file.
         GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
-        ReportFence => vec![],
+        ReportFence | PollLeaders => vec![],
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
-        | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit
+        | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | RenewSessions
         | PollLockRecalls | AcknowledgeLockRecall | ListAccessTimes => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],

@@ -5,6 +5,8 @@ use std::cell::RefCell;
 use std::panic::Location;
 use std::time::Duration;
 
+use crate::{ClusterMap, Membership, NodeKind};
+
 /// The ratio by which the monotonic clocks of two machines can differ in rate.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
 /// The kernel rounds a timeout up, and checks it, in ticks of at most 10 ms.
@@ -26,6 +28,16 @@ fn compute_lease_margin(lease_term: Duration) -> Duration {
 /// How long after sending a renewal a client may answer from its cache.
 pub fn compute_usable_term(lease_term: Duration) -> Duration {
     lease_term.saturating_sub(compute_lease_margin(lease_term))
+}
+
+/// How often a client renews its sessions without a term at one node. With the default `lease_term`
+/// that makes 1.5 requests per second at any number of nodes. Leaders add it to `session_timeout`.
+pub fn compute_idle_renewal_interval(map: &ClusterMap, lease_term: Duration) -> Duration {
+    /// A lease holder has to fetch new access times within 12 terms.
+    const MAX_COUNTED_NODE_COUNT: usize = 64;
+    let nodes = (map.nodes.values())
+        .filter(|node| node.kind == NodeKind::Metadata && node.membership != Membership::Removed);
+    lease_term * 2 / 15 * nodes.take(MAX_COUNTED_NODE_COUNT).count() as u32
 }
 
 /// Two checks for lapsed leases take 4/5 of the margin.

@@ -231,13 +231,19 @@ impl ClusterState {
         self.map_change.notify_waiters();
     }
 
-    /// A redirection from a node that has just been excluded would be as slow as its answers.
+    /// A node that has just been excluded or marked down would redirect slowly or never.
     fn leave_slow_leaders(&self, previous_map: &ClusterMap) {
+        let is_usable = |map: &ClusterMap, id: &NodeId| {
+            !map.policy.slow_nodes.contains(id) && map.nodes.get(id).is_some_and(|node| node.is_up)
+        };
         let map = self.map.borrow().clone();
-        for slow_node in map.policy.slow_nodes.difference(&previous_map.policy.slow_nodes) {
+        for node in
+            map.nodes.keys().filter(|id| is_usable(previous_map, id) && !is_usable(&map, id))
+        {
             let routes = self.routes.read().clone();
-            for (group, route) in routes.iter().filter(|(_, route)| route.has_leader(*slow_node)) {
-                map.get_replicas(*group).first().inspect(|node| route.set_leader(**node));
+            for (group, route) in routes.iter().filter(|(_, route)| route.has_leader(*node)) {
+                let replica = map.get_replicas(*group).iter().find(|id| is_usable(&map, id));
+                replica.inspect(|id| route.set_leader(**id));
             }
         }
     }

@@ -197,6 +197,7 @@ impl MountArguments {
                 }
                 mount
             };
+            client.keep_sessions_open();
             let restarts = invocation.serve_restarts(mount.get_handover(), identity);
             let result = tokio::select! {
                 never = restarts => match never {},

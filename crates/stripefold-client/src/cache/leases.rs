@@ -34,6 +34,7 @@ impl ShardCache {
         }
         self.ensure_scope(key).is_requested = true;
         self.keys_to_acquire.push(key);
+        self.require_term();
         self.start_sending_leases();
     }
 
@@ -114,7 +115,8 @@ impl ShardCache {
 
     /// Ends the request for `key` that was sent in `generation`.
     pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
-        let is_current = generation == Some(self.generation);
+        let is_current = generation == Some(self.generation)
+            && !grant.is_some_and(|grant| self.is_grant_in_doubt(key, grant));
         let scope = self.ensure_scope(key);
         scope.is_requested = false;
         match grant {
@@ -125,6 +127,7 @@ impl ShardCache {
                 scope.abandoned_grant_index = None;
                 let is_new = scope.grant.replace(grant).is_none();
                 self.grant_count += usize::from(is_new);
+                self.require_term();
                 self.consider_listing_fetch(key);
             }
             Some(grant) => scope.abandoned_grant_index = Some(grant.index),
@@ -141,17 +144,6 @@ impl ShardCache {
         self.unacknowledged.clear();
         self.session = session;
         self.term_end = term_end;
-    }
-
-    /// Call it after the revocations of the same reply are applied.
-    pub fn extend_term(&mut self, session: SessionId, term_end: Instant) {
-        if self.session == Some(session) {
-            // The shard does not report a revocation that has timed out during the lapse.
-            if self.now >= self.term_end {
-                self.abandon_all_leases();
-            }
-            self.term_end = self.term_end.max(term_end);
-        }
     }
 
     /// Returns the revocations that are not being acknowledged yet.

@@ -16,6 +16,7 @@ mod overlay;
 mod ownership;
 mod refusals;
 mod sweep;
+mod term;
 #[cfg(test)]
 mod tests;
 mod write_back;
@@ -42,6 +43,7 @@ use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
 pub(crate) use self::sweep::EvictionCandidate;
+pub(crate) use self::term::TermDemand;
 use self::write_leases::WriteLeases;
 use crate::KernelCache;
 use crate::kernel::KernelLease;
@@ -84,6 +86,8 @@ pub(crate) enum CacheRequest {
     /// Call [`ShardCache::end_batch`] at the reply. With preconditions it is a replay.
     SendLog(Box<ApplyLog>, Option<Vec<Preconditions>>),
     ReserveInodeNumbers,
+    /// [`ShardCache::update_term_demand`] no longer returns `None`.
+    RenewTerm,
 }
 
 pub(crate) struct ShardCache {
@@ -95,6 +99,10 @@ pub(crate) struct ShardCache {
     term_end: Instant,
     /// The file leases that were requested up to this time have ended.
     file_lease_cutoff: Instant,
+    /// The last call that needed the term. `None` while the term is not being renewed.
+    term_use_time: Option<Instant>,
+    /// A write lease with a smaller index can have ended unreported between two terms.
+    min_write_grant_index: u64,
     /// Raised when all leases are dropped, which voids the grants in flight.
     generation: u64,
     scopes: FxHashMap<LeaseKey, LeaseScope>,
@@ -179,6 +187,8 @@ impl ShardCache {
             session: None,
             term_end: Instant::default(),
             file_lease_cutoff: Instant::default(),
+            term_use_time: None,
+            min_write_grant_index: 0,
             generation: 0,
             scopes: FxHashMap::default(),
             inodes: FxHashMap::default(),
@@ -235,8 +245,12 @@ impl ShardCache {
 
     /// The scope of `key` and the smallest valid item index, if its lease is valid.
     fn find_leased_scope(&mut self, key: LeaseKey) -> Option<(&mut LeaseScope, u64)> {
-        let scope = self.scopes.get_mut(&key).filter(|_| self.now < self.term_end)?;
+        let scope = self.scopes.get_mut(&key)?;
         let unchanged_since = scope.grant?.unchanged_since;
+        if self.term_use_time.replace(self.now).is_none() {
+            self.requests.push(CacheRequest::RenewTerm);
+        }
+        (self.now < self.term_end).then_some(())?;
         scope.last_used = self.now;
         self.next_sweep = Instant::default();
         Some((scope, unchanged_since))

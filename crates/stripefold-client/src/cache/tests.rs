@@ -166,7 +166,7 @@ fn renewal_revives_no_lease_after_a_lapse() {
             cache.insert_name(DIRECTORY, name, None, 10);
             cache.now = at_second(reply_second);
             assert_eq!(cache.find_name(PARTITION, name).is_some(), is_valid);
-            cache.extend_term(SESSION, at_second(9));
+            cache.extend_term(SESSION, at_second(9), None);
             cache.now = at_second(8);
             assert_eq!(cache.find_name(PARTITION, name).is_some(), is_valid);
         });

@@ -26,8 +26,8 @@ const MIN_INODE_NUMBER_COUNT: u64 = 1024;
 #[derive(Default)]
 pub(super) struct WriteLeases {
     /// The directories whose write lease is requested or has to be released.
-    directories: BTreeSet<InodeId>,
-    is_maintained: bool,
+    pub directories: BTreeSet<InodeId>,
+    pub is_maintained: bool,
     /// The last own change of any kind, and the last removal or attribute change.
     change_time: Instant,
     removal_time: Option<Instant>,

@@ -144,6 +144,12 @@ impl Client {
         (identity.host, identity.process_id, identity.mountpoint) = (host, process_id, mountpoint);
     }
 
+    /// Opens sessions in all shards in the background. It suits a process that stays connected, and
+    /// must follow [`Self::set_identity`] and the restoration of a previous process's state.
+    pub fn keep_sessions_open(&self) {
+        self.0.metadata.spawn_background(self.0.metadata.clone().keep_sessions_open());
+    }
+
     pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {
         Some(self.0.metadata.find_shard_session(shard)?.get_handle())
     }

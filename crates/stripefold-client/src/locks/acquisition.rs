@@ -207,6 +207,8 @@ impl InodeLocks {
             locks.metadata.drain_inode_log(inode.get_shard(), &[inode]).await?;
             let new_session = locks.metadata.get_session(inode.get_shard()).await?;
             let session = this.update(|state| state.join_session(new_session));
+            // The shard grants no lock to a session without a term.
+            this.verify_session(&session).await?;
             locks.start_polling(session.get_handle());
             metrics::counter!("stripefold_client_lock_requests_total").increment(1);
             let mut request =

@@ -86,6 +86,7 @@ impl InodeLocks {
     pub(super) async fn return_idle_grants(self: Arc<Self>) {
         loop {
             let last_request_id = self.state.lock().last_request_id;
+            self.locks.metadata.require_term(self.id.get_shard());
             self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL.get_value()).await;
             let is_idle = self.update(|state| {
                 let is_idle = state.last_request_id == last_request_id;

@@ -108,21 +108,23 @@ impl Metadata {
         }
     }
 
-    async fn fetch_access_times(self: &Arc<Self>, session: Arc<Session>) {
+    /// Returns false if the cache can still lack an access time.
+    pub(super) async fn fetch_access_times(self: &Arc<Self>, session: Arc<Session>) -> bool {
         let handle = session.get_handle();
         // A session's id is the log index at which it was opened.
         let after_index = session.fetched_access_index.load(Relaxed).max(handle.id.0);
         let request = ListAccessTimes { session: handle, after_index };
-        if session.access_index.load(Relaxed) > after_index
-            && let Ok(reply) = self.query_shard(handle.shard, &request).await
-        {
-            // Short batches keep the cache available to other threads.
-            for batch in reply.value.chunks(64) {
-                self.access_cache(handle.shard, |cache| {
-                    batch.iter().for_each(|time| cache.apply_access_time(time))
-                });
-            }
-            session.fetched_access_index.store(reply.index, Relaxed);
+        if session.access_index.load(Relaxed) <= after_index {
+            return true;
         }
+        let Ok(reply) = self.query_shard(handle.shard, &request).await else { return false };
+        // Short batches keep the cache available to other threads.
+        for batch in reply.value.chunks(64) {
+            self.access_cache(handle.shard, |cache| {
+                batch.iter().for_each(|time| cache.apply_access_time(time))
+            });
+        }
+        session.fetched_access_index.fetch_max(reply.index, Relaxed);
+        true
     }
 }

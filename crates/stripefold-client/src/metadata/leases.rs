@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
@@ -60,14 +61,17 @@ impl Metadata {
         urgent_keys: Vec<LeaseKey>,
     ) -> Result<(Vec<Option<Grant>>, Option<u64>)> {
         let (session, deadline) = (self.get_session(shard).await?, self.create_deadline());
-        self.verify_session(&session, deadline).await?;
+        self.verify_liveness(&session, deadline).await?;
+        let term = self.verify_session(&session, deadline);
         let session = session.get_handle();
         // A new cache id is stored before the generation is raised, so it is read afterwards.
         let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
         let cache = self.get_cache_id();
         let request = AcquireLeases { session, cache, keys: keys.to_vec(), urgent_keys };
         let seen_index = self.get_seen_index(shard);
-        let result = self.cluster.call_leader(shard, &request, deadline).await;
+        let (result, _) = join(self.cluster.call_leader(shard, &request, deadline), term).await;
+        let last_grant = result.iter().flatten().flatten().last();
+        self.observe_index(shard, last_grant.map_or(0, |grant| grant.index));
         if result == Err(Error::SessionExpired) {
             self.record_session_expiry(session);
         }

@@ -12,6 +12,7 @@ mod log;
 mod maintenance;
 mod mutation;
 mod ownership;
+mod polls;
 mod reads;
 mod renewal;
 mod session;
@@ -225,14 +226,16 @@ impl Metadata {
     ) -> T {
         let previous_bytes = self.get_cache_bytes();
         let Shard { cache, has_logged_operations, session, .. } = self.get_shard(shard);
-        let mut is_first_grant = false;
+        let mut needs_polls = false;
         let (result, requests) = cache.lock().access(|cache| {
             let result = action(cache);
             has_logged_operations.store(cache.has_logged_operations(), Ordering::Release);
-            is_first_grant = cache.has_grants() && !session.is_polled.swap(true, Ordering::SeqCst);
+            needs_polls = cache.has_grants()
+                && cache.is_term_required()
+                && !session.is_polled.swap(true, Ordering::SeqCst);
             result
         });
-        if is_first_grant {
+        if needs_polls {
             self.start_polling(shard);
         }
         for request in requests {
@@ -250,6 +253,7 @@ impl Metadata {
                     CacheRequest::SendLog(request, preconditions) => {
                         metadata.send_batch(*request, preconditions).await
                     }
+                    CacheRequest::RenewTerm => metadata.reschedule_renewal(shard),
                     CacheRequest::ReserveInodeNumbers => {
                         metadata.reserve_inode_numbers(shard).await
                     }

@@ -136,7 +136,7 @@ impl Metadata {
         let (runtime, mut backoff) = (self.get_runtime(), Backoff::FOREGROUND);
         let reclamation_deadline = compute_reclamation_deadline(&self.cluster);
         loop {
-            self.verify_session(session, deadline).await?;
+            self.verify_liveness(session, deadline).await?;
             let start = runtime.now();
             match self.send_mutation(session, operation, deadline).await {
                 Err(Error::Posix(Errno::NoSpace))
@@ -167,7 +167,14 @@ impl Metadata {
         // A full window is retried like a conflict.
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
         // A new cache id is stored before the generation is raised, so it is read afterwards.
-        let generation = self.access_cache(handle.shard, |cache| cache.get_generation(handle.id));
+        let generation = self.access_cache(handle.shard, |cache| {
+            // A mkdir returns leases, and renewals notice a silent leader before the next call does.
+            if matches!(operation, Operation::MakeDirectory { .. }) || session.is_renewed_eagerly()
+            {
+                cache.require_term();
+            }
+            cache.get_generation(handle.id)
+        });
         let build_request = |ticket| Mutate {
             session: handle,
             cache: self.get_cache_id(),

@@ -1,49 +1,51 @@
-//! One `KeepAlive` and one `PollRevocations` per metadata node, for all shards that it leads, and
-//! one `PollLeadership` for the shards that it follows.
+//! One `RenewSessions` per metadata node, for all shards that it leads.
 //!
-//! A new leader hears from all clients at once, so a change of leader sends as little as possible:
-//! renewals keep their schedule, and only sessions with leases poll (journal/tail-latency.md).
+//! Only a session whose leases are in use has a term. The others are renewed at a total rate that
+//! does not depend on the number of nodes (journal/idle-sessions.md). A new leader hears from all
+//! clients at once, so renewals keep their schedule when it changes (journal/tail-latency.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
-    KeepAlive, LONG_POLL_DURATION, PollLeadership, PollRevocations, Renewal, SessionHandle,
+    KeepAlive, RenewSessions, Renewal, RenewalReply, RenewalRequest, SessionHandle,
+    is_pin_request_urgent,
 };
-use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, NodeId, Request, Result, ShardId};
+use stripefold_protocol::timing::{Tunable, compute_idle_renewal_interval};
+use stripefold_protocol::{Error, NodeId, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Metadata, Session};
+use crate::cache::{ShardCache, TermDemand};
 
+/// How long an unused term is renewed. Longer than the default term, in which the kernel hides uses.
+const TERM_IDLE_TIMEOUT: Tunable = Tunable::from_secs(6);
+/// A call that waits this long for the renewal of its node searches the leader itself.
+const TERM_WAIT_TIMEOUT: Tunable = Tunable::from_millis(250);
 /// How often a renewal that is unanswered checks whether its node is silent.
 const SUSPICION_CHECK_INTERVAL: Tunable = Tunable::from_millis(50);
-/// A session searches its leader after this fraction of a renewal interval, by when `PollLeadership`
+/// A session searches its leader after this fraction of a renewal interval, by when `PollLeaders`
 /// has usually found it.
 const REASSIGNMENT_DELAY_DIVISOR: u32 = 3;
-/// Combines the changes of a burst of new sessions into one `PollLeadership`.
-const LEADERSHIP_POLL_DELAY: Tunable = Tunable::from_millis(100);
-/// Limits the connection attempts of all idle clients to a follower that is down.
-const LEADERSHIP_RETRY_DELAY: Tunable = Tunable::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Renewals(Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
+pub(super) struct Renewals(pub Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
 
 /// The sessions whose shards one node replicates.
 #[derive(Default)]
-struct NodeSessions {
+pub(super) struct NodeSessions {
     /// The revocation cursor of each session whose shard has this node as last known leader.
-    cursors: Mutex<BTreeMap<SessionHandle, u64>>,
+    pub cursors: Mutex<BTreeMap<SessionHandle, u64>>,
     schedule_changed: Notify,
-    poll_outdated: Notify,
-    /// The other sessions.
-    followed: Mutex<BTreeSet<SessionHandle>>,
-    followed_grown: Notify,
+    pub poll_outdated: Notify,
+    /// The last known leader of each session for which this node reports a new one.
+    pub followed: Mutex<BTreeMap<SessionHandle, NodeId>>,
+    pub followed_changed: Notify,
 }
 
 impl Metadata {
@@ -54,7 +56,7 @@ impl Metadata {
         }
     }
 
-    fn get_node_sessions(self: &Arc<Self>, node: NodeId) -> Arc<NodeSessions> {
+    pub(super) fn get_node_sessions(self: &Arc<Self>, node: NodeId) -> Arc<NodeSessions> {
         let start_tasks = || {
             let (metadata, sessions) = (self.clone(), Arc::<NodeSessions>::default());
             let result = sessions.clone();
@@ -62,7 +64,7 @@ impl Metadata {
                 join3(
                     metadata.renew_sessions(node, &sessions),
                     metadata.poll_revocations(node, &sessions),
-                    metadata.poll_leadership(node, &sessions),
+                    metadata.poll_leaders(node, &sessions),
                 )
                 .await;
             });
@@ -71,82 +73,43 @@ impl Metadata {
         self.renewals.0.lock().entry(node).or_insert_with(start_tasks).clone()
     }
 
-    fn assign_session(self: &Arc<Self>, node: NodeId, session: SessionHandle) {
-        let map = self.cluster.get_map();
-        let replicas = map.get_replicas(session.shard.into()).iter();
-        for follower in replicas.filter(|replica| **replica != node) {
-            let sessions = self.get_node_sessions(*follower);
-            sessions.cursors.lock().remove(&session);
-            if sessions.followed.lock().insert(session) && self.is_polled(session) {
-                sessions.followed_grown.notify_one();
-            }
-        }
+    pub(super) fn assign_session(self: &Arc<Self>, node: NodeId, session: SessionHandle) {
         let sessions = self.get_node_sessions(node);
-        sessions.followed.lock().remove(&session);
-        sessions.cursors.lock().insert(session, 0);
+        for (other_node, other_sessions) in self.renewals.0.lock().iter() {
+            let mut cursors = other_sessions.cursors.lock();
+            _ = if *other_node == node {
+                cursors.insert(session, 0)
+            } else {
+                cursors.remove(&session)
+            };
+        }
         sessions.schedule_changed.notify_one();
         if self.is_polled(session) {
-            sessions.poll_outdated.notify_one();
+            self.start_polling(session.shard);
         }
     }
 
-    fn is_polled(&self, session: SessionHandle) -> bool {
-        self.get_shard(session.shard).session.is_polled.load(Ordering::SeqCst)
-    }
-
-    fn is_assigned(&self, session: SessionHandle) -> bool {
+    pub(super) fn find_assigned_node(&self, session: SessionHandle) -> Option<NodeId> {
         let nodes = self.renewals.0.lock();
-        nodes.values().any(|sessions| sessions.cursors.lock().contains_key(&session))
+        let row = nodes.iter().find(|(_, sessions)| sessions.cursors.lock().contains_key(&session));
+        row.map(|(node, _)| *node)
     }
 
-    /// Adds the session of `shard`, which has just received its first lease, to the running polls.
-    pub(super) fn start_polling(&self, shard: ShardId) {
+    /// Makes the session of `shard` get a term, and keep it for some seconds.
+    pub fn require_term(self: &Arc<Self>, shard: ShardId) {
+        self.access_cache(shard, ShardCache::require_term);
+    }
+
+    pub(super) fn reschedule_renewal(self: &Arc<Self>, shard: ShardId) {
         let Some(session) = self.find_shard_session(shard) else { return };
-        let nodes = self.renewals.0.lock().clone();
-        for sessions in nodes.values() {
-            if sessions.cursors.lock().contains_key(&session.get_handle()) {
-                sessions.schedule_changed.notify_one();
-                sessions.poll_outdated.notify_one();
+        let node = self.find_assigned_node(session.get_handle());
+        // Another call can have found a new leader since the last renewal.
+        match (node, self.cluster.get_leader_hint(shard.into())) {
+            (_, Some(leader)) if Some(leader) != node => {
+                self.assign_session(leader, session.get_handle())
             }
-            if sessions.followed.lock().contains(&session.get_handle()) {
-                sessions.followed_grown.notify_one();
-            }
-        }
-    }
-
-    /// Moves sessions to `node` as soon as it is elected.
-    async fn poll_leadership(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
-        let runtime = self.get_runtime();
-        loop {
-            runtime.sleep(LEADERSHIP_POLL_DELAY.get_value()).await;
-            let map = self.cluster.get_map();
-            let mut handles = Vec::new();
-            sessions.followed.lock().retain(|handle| {
-                let is_followed = self.find_session(*handle).is_some()
-                    && map.get_replicas(handle.shard.into()).contains(&node);
-                handles.extend((is_followed && self.is_polled(*handle)).then_some(*handle));
-                is_followed
-            });
-            if handles.is_empty() {
-                sessions.followed_grown.notified().await;
-                continue;
-            }
-            let request =
-                PollLeadership { shards: handles.iter().map(|handle| handle.shard).collect() };
-            let poll = self.cluster.call_node(node, &request, 2 * LONG_POLL_DURATION);
-            let result = tokio::select! {
-                biased;
-                result = poll => result,
-                () = sessions.followed_grown.notified() => continue,
-            };
-            let Ok(led_shards) = result else {
-                runtime.sleep(runtime.add_jitter(LEADERSHIP_RETRY_DELAY.get_value())).await;
-                continue;
-            };
-            for handle in handles.into_iter().filter(|handle| led_shards.contains(&handle.shard)) {
-                self.cluster.note_leader(handle.shard.into(), node);
-                self.assign_session(node, handle);
-            }
+            (Some(node), _) => self.get_node_sessions(node).schedule_changed.notify_one(),
+            _ => {}
         }
     }
 
@@ -158,7 +121,7 @@ impl Metadata {
             let get_interval = |session: Arc<Session>| session.get_renewal_interval();
             while let Some(interval) = metadata.find_session(session).map(get_interval) {
                 runtime.sleep(runtime.add_jitter(interval / REASSIGNMENT_DELAY_DIVISOR)).await;
-                if metadata.is_assigned(session) {
+                if metadata.find_assigned_node(session).is_some() {
                     return;
                 }
                 match metadata.find_leader(session, metadata.create_deadline()).await {
@@ -196,137 +159,191 @@ impl Metadata {
         }
     }
 
-    /// Renews `session` if its term has lapsed. `SessionExpired` in reply to a mutation leaves the
-    /// outcome unknown, so a session that may have expired is tested before it is used.
+    pub(super) fn get_idle_interval(&self, session: &Session) -> Duration {
+        let term = self.cluster.get_settings().get_effective_lease_term();
+        compute_idle_renewal_interval(
+            &self.cluster.get_map(),
+            term.min(session.get_terms().lease_term),
+        )
+    }
+
+    /// `SessionExpired` in reply to a mutation leaves the outcome unknown, so a session that may have
+    /// expired is tested before it is used.
+    pub(super) async fn verify_liveness(
+        self: &Arc<Self>,
+        session: &Session,
+        deadline: Instant,
+    ) -> Result<()> {
+        if self.is_session_live(session) {
+            return Ok(());
+        }
+        Box::pin(self.verify_session(session, deadline)).await
+    }
+
+    fn is_session_live(&self, session: &Session) -> bool {
+        let now = self.get_runtime().now();
+        !session.is_expired()
+            && (now < session.get_term_end()
+                || now < session.get_liveness_end(self.get_idle_interval(session)))
+    }
+
+    /// Returns once `session` has a term.
     pub async fn verify_session(
         self: &Arc<Self>,
         session: &Session,
         deadline: Instant,
     ) -> Result<()> {
-        let time = self.get_runtime().now();
-        let (handle, mut backoff) = (session.get_handle(), Backoff::FOREGROUND);
+        let (runtime, handle) = (self.get_runtime(), session.get_handle());
+        let (time, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
+        let term_extended = session.term_extended.notified();
+        self.require_term(handle.shard);
+        if session.get_term_end() <= time && self.is_session_live(session) {
+            drop(runtime.run_with_timeout(TERM_WAIT_TIMEOUT.get_value(), term_extended).await);
+        }
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
-            let (request, request_time) = (
-                self.create_keep_alive(vec![session.describe_renewal()]),
-                self.get_runtime().now(),
-            );
-            let mut results = self.cluster.call_leader(handle.shard, &request, deadline).await?;
-            match results.pop().unwrap_or(Err(Error::Busy)) {
-                Ok(renewal) => {
-                    self.apply_renewal(handle, &renewal, request_time);
-                    break;
+            // A concurrent call can clear the leader hint, so all replicas are candidates.
+            let nodes = match self.cluster.get_leader_hint(handle.shard.into()) {
+                Some(leader) => vec![leader],
+                None => self.cluster.get_map().get_replicas(handle.shard.into()).to_vec(),
+            };
+            for node in nodes {
+                let requests = vec![session.describe_renewal(true)];
+                let mut errors = self.send_renewals(node, requests, deadline - runtime.now()).await;
+                match errors.pop().map(|(_, error)| error) {
+                    None => return Ok(()),
+                    Some(Error::SessionExpired) => self.record_session_expiry(handle),
+                    Some(error) if error.is_transient() => backoff.wait(runtime).await,
+                    Some(error) => return Err(error),
                 }
-                Err(Error::SessionExpired) => self.record_session_expiry(handle),
-                Err(error) if error.is_transient() => backoff.wait(self.get_runtime()).await,
-                Err(error) => return Err(error),
             }
         }
         if session.is_expired() { Err(Error::SessionExpired) } else { Ok(()) }
     }
 
-    fn create_keep_alive(&self, sessions: Vec<(SessionHandle, u64)>) -> KeepAlive {
-        let statistics = self.cluster.get_rpc().get_statistics();
-        KeepAlive { sessions, traffic: statistics.measure_traffic(self.get_runtime().now()) }
-    }
-
-    fn apply_renewal(
-        self: &Arc<Self>,
-        handle: SessionHandle,
-        renewal: &Renewal,
-        request_time: Instant,
-    ) {
-        self.apply_revocations(handle, &renewal.revocations);
-        if let Some(session) = self.find_session(handle) {
-            session.access_index.fetch_max(renewal.access_index, Ordering::Relaxed);
-            self.record_pin_request(&session, renewal.pin_request);
-            let term_end = session.record_renewal(request_time);
-            self.access_cache(handle.shard, |cache| {
-                cache.extend_term(handle.id, self.limit_term(term_end, request_time))
-            });
-        }
-    }
-
     async fn renew_sessions(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         loop {
-            let mut schedule = None;
-            let mut renewals = Vec::new();
-            sessions.cursors.lock().retain(|handle, _| {
-                let Some(session) = self.find_session(*handle) else { return false };
-                let due_time = session.get_next_renewal_time(self.is_polled(*handle));
+            let handles = Vec::from_iter(sessions.cursors.lock().keys().copied());
+            let (mut schedule, mut requests) = (None, Vec::new());
+            for handle in handles {
+                let Some(session) = self.find_session(handle) else {
+                    sessions.cursors.lock().remove(&handle);
+                    continue;
+                };
+                let demand = match self.cluster.get_map().is_version_active(3) {
+                    true => self.access_cache(handle.shard, |cache| {
+                        cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
+                    }),
+                    false => TermDemand::Writes,
+                };
+                let due_time =
+                    session.get_next_renewal_time(demand, self.get_idle_interval(&session));
                 let next = (due_time, session.get_renewal_interval());
                 schedule = Some(next.min(schedule.unwrap_or(next)));
-                renewals.push(session.describe_renewal());
-                true
-            });
-            let Some((due_time, interval)) = schedule else {
-                sessions.schedule_changed.notified().await;
-                continue;
-            };
-            let request_time = self.get_runtime().now();
-            if request_time < due_time {
-                let changed = sessions.schedule_changed.notified();
-                drop(self.get_runtime().run_until(due_time, changed).await);
-                continue;
+                requests.push(session.describe_renewal(demand != TermDemand::None));
             }
-            let request = self.create_keep_alive(renewals);
-            let session_count = request.sessions.len();
-            let results = tokio::select! {
-                biased;
-                results = self.call_node(node, &request, session_count, interval) => results,
-                leader = self.wait_for_other_leader(node, request.sessions[0].0) => {
-                    vec![Err(Error::NotLeader { leader: Some(leader) }); session_count]
+            let changed = sessions.schedule_changed.notified();
+            match schedule {
+                None => changed.await,
+                Some((due_time, _)) if self.get_runtime().now() < due_time => {
+                    drop(self.get_runtime().run_until(due_time, changed).await);
                 }
-            };
-            for ((handle, _), result) in request.sessions.into_iter().zip(results) {
-                match result {
-                    Ok(renewal) => self.apply_renewal(handle, &renewal, request_time),
-                    Err(error) => self.handle_session_error(sessions, handle, &error),
-                }
-            }
-        }
-    }
-
-    async fn poll_revocations(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
-        loop {
-            let mut cursors = Vec::from_iter(sessions.cursors.lock().clone());
-            cursors.retain(|(handle, _)| self.is_polled(*handle));
-            let request = PollRevocations { cursors };
-            let poll =
-                self.call_node(node, &request, request.cursors.len(), 2 * LONG_POLL_DURATION);
-            let results = tokio::select! {
-                biased;
-                () = sessions.poll_outdated.notified() => continue,
-                results = poll, if !request.cursors.is_empty() => results,
-            };
-            for ((handle, _), result) in request.cursors.iter().zip(results) {
-                match result {
-                    Ok(revocations) => {
-                        self.apply_revocations(*handle, &revocations);
-                        if let Some(cursor) = sessions.cursors.lock().get_mut(handle) {
-                            let indexes = revocations.iter().map(|revocation| revocation.index);
-                            *cursor = indexes.fold(*cursor, u64::max);
-                        }
+                Some((_, timeout)) => {
+                    for (handle, error) in self.send_renewals(node, requests, timeout).await {
+                        self.handle_session_error(sessions, handle, &error);
                     }
-                    Err(error) => self.handle_session_error(sessions, *handle, &error),
                 }
             }
         }
     }
 
-    /// Returns one result per session.
-    async fn call_node<T: Clone, R: Request<Response = Vec<Result<T>>>>(
+    /// Applies the replies, and returns the sessions that are not renewed.
+    async fn send_renewals(
+        self: &Arc<Self>,
+        node: NodeId,
+        sessions: Vec<RenewalRequest>,
+        timeout: Duration,
+    ) -> Vec<(SessionHandle, Error)> {
+        let request_time = self.get_runtime().now();
+        let traffic = self.cluster.get_rpc().get_statistics().measure_traffic(request_time);
+        let request = RenewSessions { sessions, traffic };
+        let result = tokio::select! {
+            biased;
+            result = self.call_renewal(node, &request, timeout) => result,
+            leader = self.wait_for_other_leader(node, request.sessions[0].session) => {
+                Err(Error::NotLeader { leader: Some(leader) })
+            }
+        };
+        let results = result.unwrap_or_else(|error| vec![Err(error); request.sessions.len()]);
+        let (mut renewals, mut errors) = (Vec::new(), Vec::new());
+        for (request, result) in request.sessions.into_iter().zip(results) {
+            match result {
+                Ok(reply) => renewals.push(self.apply_renewal(request, reply, request_time)),
+                Err(error) => errors.push((request.session, error)),
+            }
+        }
+        join_all(renewals).await;
+        errors
+    }
+
+    async fn call_renewal(
         &self,
         node: NodeId,
-        request: &R,
-        session_count: usize,
+        request: &RenewSessions,
         timeout: Duration,
-    ) -> Vec<Result<T>> {
-        let result = self.cluster.call_node(node, request, timeout).await;
-        result.unwrap_or_else(|error| vec![Err(error); session_count])
+    ) -> Result<Vec<Result<RenewalReply>>> {
+        if self.cluster.get_map().is_version_active(3) {
+            return self.cluster.call_node(node, request, timeout).await;
+        }
+        let sessions = request.sessions.iter().map(|item| (item.session, item.pin_request));
+        let request = KeepAlive { sessions: sessions.collect(), traffic: request.traffic };
+        let results = self.cluster.call_node(node, &request, timeout).await?;
+        let create_reply =
+            |renewal| RenewalReply { renewal, index: 0, is_lapsed: false, has_locks: false };
+        Ok(results.into_iter().map(|result| result.map(create_reply)).collect())
     }
 
-    fn handle_session_error(
+    async fn apply_renewal(
+        self: &Arc<Self>,
+        RenewalRequest { session: handle, needs_term, .. }: RenewalRequest,
+        reply: RenewalReply,
+        request_time: Instant,
+    ) {
+        let Renewal { revocations, pin_request, access_index } = reply.renewal;
+        self.apply_revocations(handle, &revocations);
+        let Some(session) = self.find_session(handle) else { return };
+        session.access_index.fetch_max(access_index, Ordering::Relaxed);
+        self.record_pin_request(&session, pin_request);
+        let is_awaited =
+            pin_request > 0 && is_pin_request_urgent(&self.cluster.get_map(), pin_request);
+        let is_resumed = self.access_cache(handle.shard, |cache| {
+            if reply.has_locks || is_awaited {
+                cache.require_term();
+            }
+            if reply.is_lapsed && !cache.is_term_required() {
+                self.get_shard(handle.shard).session.is_polled.store(false, Ordering::SeqCst);
+            }
+            needs_term && !cache.has_term() && cache.has_grants()
+        });
+        let mut index = Some(reply.index).filter(|index| *index > 0);
+        if is_resumed {
+            let (timeout, fetch) =
+                (session.get_renewal_interval(), self.fetch_access_times(session.clone()));
+            let result = self.get_runtime().run_with_timeout(timeout, Box::pin(fetch)).await;
+            index = index.filter(|_| result == Ok(true));
+        }
+        self.access_cache(handle.shard, |cache| {
+            let term_end = session.record_renewal(request_time, needs_term);
+            if needs_term {
+                cache.extend_term(handle.id, self.limit_term(term_end, request_time), index);
+            }
+        });
+        if needs_term {
+            session.term_extended.notify_waiters();
+        }
+    }
+
+    pub(super) fn handle_session_error(
         self: &Arc<Self>,
         sessions: &NodeSessions,
         handle: SessionHandle,

@@ -12,19 +12,24 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
-    CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, SessionHandle, SessionTerms,
+    CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, RenewalRequest, SessionHandle, SessionTerms,
 };
 use stripefold_protocol::timing::{Tunable, compute_usable_term};
-use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId};
+use stripefold_protocol::{Error, InodeId, Result, SessionTimeouts, ShardId, StripeId};
+use tokio::sync::Notify;
 
 pub(crate) use self::handover::SavedMetadata;
 use super::Metadata;
+use crate::cache::TermDemand;
 use crate::space::{Grant, StagingCredit};
 
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
-/// Later sessions of a shard skip every other renewal until their first lease.
+/// Later sessions of a shard skip every other renewal of a term that only reads use, and keep no
+/// term for their mutations.
 const MAX_EAGER_RENEWAL_RANK: u64 = 64;
+/// Limits the rate of log entries when a whole farm mounts at once.
+const SESSION_OPENING_INTERVAL: Duration = Duration::from_millis(50);
 /// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
 const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 
@@ -32,7 +37,7 @@ const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 pub(super) struct SessionSlot {
     current: Mutex<Option<Arc<Session>>>,
     opening: tokio::sync::Mutex<()>,
-    /// Set at the session's first lease. Until then it has no revocations to poll for.
+    /// Set while a change by another client can wait for the session's leases.
     pub is_polled: AtomicBool,
 }
 
@@ -53,6 +58,7 @@ pub(crate) struct Session {
     /// Each inode that is or may be pinned, and whether that is certain.
     pub pinned_inodes: Mutex<BTreeMap<InodeId, bool>>,
     is_expired: AtomicBool,
+    pub(super) term_extended: Notify,
     state: Mutex<SessionState>,
 }
 
@@ -71,7 +77,11 @@ struct SessionState {
     mutations: Sequences,
     stripes: Sequences,
     term_end: Instant,
-    next_renewal_time: Instant,
+    /// When the last successful renewal of any kind was sent.
+    contact_time: Instant,
+    term_start: Instant,
+    /// Shortens the first interval. Clients that start together would otherwise always renew together.
+    skipped_fraction: f64,
     last_mutation_time: Instant,
     /// The next process of the mount may use the following mutation numbers.
     is_paused: bool,
@@ -135,6 +145,7 @@ impl Session {
             fetched_access_index: 0.into(),
             pinned_inodes: Mutex::default(),
             is_expired: false.into(),
+            term_extended: Notify::new(),
             state: Mutex::new(state),
         })
     }
@@ -143,9 +154,9 @@ impl Session {
         self.terms.session
     }
 
-    /// The session's entry in a `KeepAlive`.
-    pub(super) fn describe_renewal(&self) -> (SessionHandle, u64) {
-        (self.get_handle(), self.pin_requests.lock().fulfilled_request)
+    pub(super) fn describe_renewal(&self, needs_term: bool) -> RenewalRequest {
+        let pin_request = self.pin_requests.lock().fulfilled_request;
+        RenewalRequest { session: self.get_handle(), pin_request, needs_term }
     }
 
     pub fn get_terms(&self) -> &SessionTerms {
@@ -172,17 +183,40 @@ impl Session {
         self.terms.lease_term / RENEWALS_PER_TERM
     }
 
-    pub(super) fn get_next_renewal_time(&self, has_leases: bool) -> Instant {
-        let skipped_count = u32::from(!has_leases && self.terms.rank > MAX_EAGER_RENEWAL_RANK);
-        self.state.lock().next_renewal_time + self.get_renewal_interval() * skipped_count
+    pub(super) fn is_renewed_eagerly(&self) -> bool {
+        self.terms.rank <= MAX_EAGER_RENEWAL_RANK
+    }
+
+    pub(super) fn get_next_renewal_time(
+        &self,
+        demand: TermDemand,
+        idle_interval: Duration,
+    ) -> Instant {
+        let (state, interval) = (self.state.lock(), self.get_renewal_interval());
+        let (start, interval) = match demand {
+            TermDemand::None => (state.contact_time, idle_interval),
+            TermDemand::Reads if !self.is_renewed_eagerly() => (state.term_start, 2 * interval),
+            _ => (state.term_start, interval),
+        };
+        start + interval.mul_f64(1.0 - state.skipped_fraction)
+    }
+
+    /// Until this time no renewal is overdue, so the session is far from its expiry.
+    pub(super) fn get_liveness_end(&self, idle_interval: Duration) -> Instant {
+        self.state.lock().contact_time
+            + idle_interval
+            + compute_usable_term(self.terms.lease_term) / 2
     }
 
     /// Records a successful request that was sent at `request_time`. Returns the term that it gives.
-    pub(super) fn record_renewal(&self, request_time: Instant) -> Instant {
-        let term_end = request_time + compute_usable_term(self.terms.lease_term);
+    pub(super) fn record_renewal(&self, request_time: Instant, has_term: bool) -> Instant {
+        let term_start = if has_term { request_time } else { Instant::default() };
+        let term_end = term_start + compute_usable_term(self.terms.lease_term) * has_term.into();
         let mut state = self.state.lock();
         state.term_end = state.term_end.max(term_end);
-        state.next_renewal_time = request_time + self.get_renewal_interval();
+        state.term_start = state.term_start.max(term_start);
+        state.contact_time = state.contact_time.max(request_time);
+        state.skipped_fraction = 0.0;
         term_end
     }
 
@@ -250,7 +284,7 @@ impl Drop for StripeReservation {
 }
 
 impl Metadata {
-    /// The live session of `shard`, opened on demand. It is not closed as idle while it is held.
+    /// The live session of `shard`, opened on demand. It is not closed while it is held.
     pub async fn get_session(self: &Arc<Self>, shard: ShardId) -> Result<Arc<Session>> {
         let slot = &self.get_shard(shard).session;
         if let Some(session) = slot.get_session() {
@@ -282,10 +316,9 @@ impl Metadata {
         let state =
             SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
         let session = Session::new(terms, state);
-        let term_end = session.record_renewal(request_time);
-        // Clients that start together would otherwise always renew together.
-        session.state.lock().next_renewal_time =
-            request_time + self.get_runtime().add_jitter(session.get_renewal_interval());
+        let term_end = session.record_renewal(request_time, true);
+        session.state.lock().skipped_fraction =
+            self.get_runtime().generate_index(512) as f64 / 1024.0;
         self.access_cache(shard, |cache| {
             slot.is_polled.store(false, Ordering::SeqCst);
             cache.set_session(Some(terms.session.id), self.limit_term(term_end, request_time));
@@ -293,6 +326,23 @@ impl Metadata {
         });
         self.start_renewing(terms.session);
         Ok(session)
+    }
+
+    /// Opens a session in each shard ahead of its use, so that no call waits for that or for a
+    /// handshake. Never returns.
+    pub async fn keep_sessions_open(self: Arc<Self>) {
+        let runtime = self.get_runtime();
+        loop {
+            let map = self.cluster.wait_for_map(|map| map.is_version_active(3)).await;
+            for shard in (0..map.count_writable_shards()).map(ShardId) {
+                if self.find_shard_session(shard).is_none() {
+                    runtime.sleep(runtime.add_jitter(SESSION_OPENING_INTERVAL)).await;
+                    // The next round repeats it after a failure.
+                    drop(self.get_session(shard).await);
+                }
+            }
+            runtime.sleep(self.cluster.get_settings().session_timeout).await;
+        }
     }
 
     /// The shards' setting overrides the client's.
@@ -341,14 +391,19 @@ impl Metadata {
         }
     }
 
-    /// Closes the session of `shard` if nothing holds it and it has been unused for its timeout.
+    /// Closes the session of `shard` if nothing holds it, it has been unused for its timeout, and it
+    /// has outdated settings or, before version 3, needs a term.
     pub(super) fn close_idle_session(self: &Arc<Self>, shard: ShardId) {
         let now = self.get_runtime().now();
+        let kept_timeouts = (self.cluster.get_map().is_version_active(3))
+            .then(|| self.cluster.get_settings().get_shared().session);
         let is_idle = |session: &Arc<Session>, has_leases: bool| {
-            let idle_time = now - session.state.lock().last_mutation_time;
-            !has_leases
+            let SessionTerms { lease_term, session_timeout, garbage_retention, .. } = session.terms;
+            kept_timeouts
+                != Some(SessionTimeouts { lease_term, session_timeout, garbage_retention })
+                && !has_leases
                 && Arc::strong_count(session) == 1
-                && idle_time > session.terms.session_timeout
+                && now - session.state.lock().last_mutation_time > session_timeout
         };
         if let Some(session) = self.end_session(shard, is_idle) {
             self.start_closing_session(session);

@@ -11,9 +11,10 @@ use futures::future::join_all;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::{ClientIdentity, SessionState, SessionStatus, Traffic};
 use stripefold_protocol::metadata::{
-    AcquireLeases, Grant, LeaseKey, Renewal, Revocation, SessionHandle, SessionTerms, Versioned,
+    AcquireLeases, Grant, LeaseKey, Renewal, RenewalReply, RenewalRequest, Revocation,
+    SessionHandle, SessionTerms, Versioned,
 };
-use stripefold_protocol::timing::{Tunable, add_drift_margin};
+use stripefold_protocol::timing::{Tunable, add_drift_margin, compute_idle_renewal_interval};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
@@ -31,7 +32,11 @@ struct SessionTimer {
     /// The session's own values, with the margin for clock drift.
     lease_term: Duration,
     session_timeout: Duration,
+    /// The last renewal with a term, and the last one of any kind.
     renewed_at: Instant,
+    contact_time: Instant,
+    /// See [`RenewalReply::has_locks`].
+    has_locks: bool,
     /// False if an earlier leader marked the session as lapsed and it has not renewed since.
     can_have_term: bool,
     /// Set from the proposal that marks the session as lapsed until its reversal is applied.
@@ -62,6 +67,7 @@ pub struct SessionTimers {
     /// The revocations of a key before this index and session are complete. Without it, each
     /// request would examine every dead holder until that session expires (journal/scale.md).
     cursors: BTreeMap<LeaseKey, (u64, SessionId)>,
+    idle_renewal_interval: Duration,
 }
 
 impl SessionTimers {
@@ -78,6 +84,8 @@ impl SessionTimers {
             lease_term: add_drift_margin(timeouts.lease_term),
             session_timeout: add_drift_margin(timeouts.session_timeout),
             renewed_at: now,
+            contact_time: now,
+            has_locks: false,
             can_have_term: !is_lapsed,
             is_lapsed,
             lapse_count: 0,
@@ -95,16 +103,18 @@ impl SessionTimers {
         id: SessionId,
         now: Instant,
     ) -> Option<SessionStatus> {
+        let max_idle_silence = self.idle_renewal_interval * 3 / 2;
         let (session, timer) = (state.sessions.get(&id)?, self.get_timer(state, id, now).ok()?);
+        let renewal_age = now - timer.contact_time;
         Some(SessionStatus {
             client: state.session_clients.get(&id).cloned().unwrap_or_default(),
             certificate_id: session.owner,
-            state: match (session.is_evicted, session.is_lapsed) {
+            state: match (session.is_evicted, session.is_lapsed && renewal_age > max_idle_silence) {
                 (true, _) => SessionState::Evicted,
                 (false, true) => SessionState::Lapsed,
                 (false, false) => SessionState::Active,
             },
-            renewal_age: now - timer.renewed_at,
+            renewal_age,
             traffic: timer.traffic,
         })
     }
@@ -210,26 +220,31 @@ impl Leader {
 
     pub async fn renew_session(
         self: &Arc<Self>,
-        id: SessionId,
+        request: RenewalRequest,
         certificate_id: u64,
-        fulfilled_pin_request: u64,
         traffic: Traffic,
-    ) -> Result<Renewal> {
+    ) -> Result<RenewalReply> {
+        let RenewalRequest { session: SessionHandle { id, .. }, needs_term, .. } = request;
         self.confirm_leadership().await?;
         self.authorize(id, certificate_id).await?;
         // Read first, so that the reply has the revocations of all unlinks that the request covers.
-        let pin_request = self.record_pins(id, fulfilled_pin_request);
-        let (revocations, access_index, lapse) = self.update_timer(id, |timer, state| {
-            state.authorize_session(id, certificate_id)?;
-            if timer.is_expired {
-                return Err(Error::Busy);
-            }
-            let revocations = self.list_unacknowledged(timer, state, id);
-            timer.renewed_at = self.runtime.now();
-            timer.can_have_term = true;
-            timer.traffic = traffic;
-            Ok((revocations, timer.access_index, timer.is_lapsed.then_some(timer.lapse_count)))
-        })?;
+        let pin_request = self.record_pins(id, request.pin_request);
+        let (revocations, access_index, lapse, is_lapsed, has_locks) =
+            self.update_timer(id, |timer, state| {
+                let session = state.authorize_session(id, certificate_id)?;
+                if timer.is_expired {
+                    return Err(Error::Busy);
+                }
+                let revocations = self.list_unacknowledged(timer, state, id);
+                (timer.contact_time, timer.traffic) = (self.runtime.now(), traffic);
+                if needs_term {
+                    (timer.renewed_at, timer.can_have_term) = (timer.contact_time, true);
+                }
+                let lapse = (needs_term && timer.is_lapsed).then_some(timer.lapse_count);
+                let is_lapsed = session.is_lapsed && !needs_term;
+                Ok((revocations, timer.access_index, lapse, is_lapsed, timer.has_locks))
+            })?;
+        let index = self.read(|reader| reader.index);
         if let Some(lapse_count) = lapse {
             // The next leader would not wait for a session that is marked as lapsed.
             self.propose(Command::SetLapsed { session: id, is_lapsed: false }).await?;
@@ -241,7 +256,8 @@ impl Leader {
                 Ok(())
             })?;
         }
-        Ok(Renewal { revocations, pin_request, access_index })
+        let renewal = Renewal { revocations, pin_request, access_index };
+        Ok(RenewalReply { renewal, index, is_lapsed, has_locks })
     }
 
     /// Returns the unacknowledged revocations, and a future that completes when they can have changed.
@@ -433,6 +449,13 @@ impl Leader {
         let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));
         timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
+        let idle_interval = compute_idle_renewal_interval(
+            &self.cluster.get_map(),
+            self.cluster.get_settings().get_effective_lease_term(),
+        );
+        timers.idle_renewal_interval = idle_interval;
+        let mut lock_counts = state.count_locked_files();
+        lock_counts.extend(state.owned_trees.values().map(|owner| (owner.session, 1)));
         for (&session, record) in state.sessions.iter() {
             let Ok(timer) = timers.get_timer(state, session, now) else { continue };
             timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));
@@ -442,9 +465,16 @@ impl Leader {
             if !timer.is_lapsed {
                 timer.renewed_at = (timer.renewed_at + stall).min(now);
             }
+            timer.contact_time = (timer.contact_time + stall).min(now);
+            timer.has_locks = lock_counts.get(&session) > Some(&0);
             let silence = now - timer.renewed_at;
-            let timeout = if record.is_evicted { timer.lease_term } else { timer.session_timeout };
-            if timer.is_expired || silence > timeout {
+            let expiry_time = match (record.is_evicted, timer.has_locks) {
+                (true, _) => timer.renewed_at + timer.lease_term,
+                (false, true) => timer.contact_time + timer.session_timeout,
+                // The client can have opened a file just before its next renewal was due.
+                (false, false) => timer.contact_time + timer.session_timeout + idle_interval,
+            };
+            if timer.is_expired || now > expiry_time {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
                 commands.push(match self.cluster.get_map().is_version_active(3) {

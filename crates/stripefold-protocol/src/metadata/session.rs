@@ -1,10 +1,9 @@
 //! Sessions and leases.
 //!
-//! A client may answer from its cache only under a granted lease, and only until `lease_term`
-//! after it *sent* the last successful [`KeepAlive`] or [`OpenSession`] for that shard. If that
-//! time passes before the next reply arrives, it drops all leases of the shard, because the shard
-//! stops reporting revocations that have timed out. It applies a reply's revocations before it
-//! extends the term.
+//! A client may answer from its cache only under a granted lease, and only during the session's
+//! *term*: until `lease_term` after it *sent* the last successful request for a term. It applies a
+//! reply's revocations before it extends the term. A session and its read leases outlast the term,
+//! because the shard reports their revocations until they are acknowledged.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -13,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clients::{ClientIdentity, Traffic};
 use crate::{
-    CacheId, ClusterMap, FileKind, Inode, InodeId, Result, Role, SessionId, ShardId, Timestamp,
-    define_request,
+    CacheId, ClusterMap, FileKind, Inode, InodeId, NodeId, Result, Role, SessionId, ShardId,
+    Timestamp, define_request,
 };
 
 /// Grants beyond this count are refused until the session releases leases.
@@ -65,6 +64,35 @@ define_request!(101, CloseSession => (), Role::ANY);
 /// Renews sessions in the shards that one node leads. Each result is a renewal, or `NotLeader`,
 /// `SessionExpired` or another error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewSessions {
+    pub sessions: Vec<RenewalRequest>,
+    pub traffic: Traffic,
+}
+define_request!(1220, RenewSessions => Vec<Result<RenewalReply>>, Role::ANY);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RenewalRequest {
+    pub session: SessionHandle,
+    /// The last [`Renewal::pin_request`] that the client has fulfilled.
+    pub pin_request: u64,
+    /// Without a term the session only stays open, and no change waits for its leases.
+    pub needs_term: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewalReply {
+    pub renewal: Renewal,
+    /// The log index at the renewal. A write lease that was granted up to it can have ended
+    /// unreported while the session had no term.
+    pub index: u64,
+    /// The shard has logged that the session has no term, so no later leader waits for it either.
+    pub is_lapsed: bool,
+    /// The session has a lock grant or owns a tree. Without a term its client would count as silent.
+    pub has_locks: bool,
+}
+
+/// The [`RenewSessions`] of version 2, where each session needs a term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     /// Each session is paired with the last `pin_request` that its client has fulfilled.
     pub sessions: Vec<(SessionHandle, u64)>,
@@ -102,8 +130,15 @@ pub struct PollRevocations {
 }
 define_request!(103, PollRevocations => Vec<Result<Vec<Revocation>>>, Role::ANY);
 
-/// Long poll to a follower. Returns those of `shards` that the node leads, once there is one, so
-/// that an idle lease holder finds a new leader without first detecting that the old one is silent.
+/// Long poll to a follower. Returns the shards that have another leader than in `leaders`, so that a
+/// lease holder finds a new leader without first detecting that the old one is silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollLeaders {
+    pub leaders: Vec<(ShardId, NodeId)>,
+}
+define_request!(1221, PollLeaders => Vec<(ShardId, NodeId)>, Role::ANY);
+
+/// The [`PollLeaders`] of version 2. Returns those of `shards` that the node leads itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollLeadership {
     pub shards: Vec<ShardId>,

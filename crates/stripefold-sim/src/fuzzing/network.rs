@@ -102,6 +102,7 @@ pub fn decode_response(mut input: &[u8]) -> bool {
     }
     decode_as!(GetClusterMap, GetClusterStatus, OpenSession, KeepAlive, PollRevocations);
     decode_as!(LookupAndLease, GetInodesAndLease);
+    decode_as!(RenewSessions, PollLeaders);
     decode_as!(AcquireLeases, Lookup, GetInodes, GetExtents, ReadDirectory, GetXattrs, Mutate);
     decode_as!(RequestLock, ReturnLocks, ClaimMappedRange, PollLockRecalls, AcknowledgeLockRecall);
     decode_as!(GetStripeStates, ScanInodes, GetShardStatistics);

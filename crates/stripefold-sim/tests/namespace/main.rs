@@ -9,6 +9,7 @@ mod evictions;
 mod exclusive;
 mod failover;
 mod file_leases;
+mod idle_mounts;
 mod images;
 mod kernel;
 mod lapsed_terms;

@@ -159,6 +159,7 @@ impl Metadata {
                 slot.is_polled.store(true, Ordering::SeqCst);
                 cache.set_session(handle.map(|handle| handle.id), Instant::default());
                 cache.restore_state(saved_cache);
+                cache.require_term();
                 *slot.current.lock() = session;
             });
             handle.into_iter().for_each(|handle| self.start_renewing(handle));

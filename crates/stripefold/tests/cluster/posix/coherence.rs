@@ -422,7 +422,7 @@ fn warm_tree_is_served_without_server_requests() {
         let count = |filter: &str| {
             cluster.read_metric("mount-1", &format!("stripefold_rpc_client_requests_total{filter}"))
         };
-        let periodic_methods = ["KeepAlive", "Poll", "Ping", "GetClusterMap"];
+        let periodic_methods = ["RenewSessions", "Poll", "Ping", "GetClusterMap"];
         count("") - periodic_methods.iter().map(|m| count(&format!("{{method=\"{m}"))).sum::<f64>()
     };
     // A directory gets a lease only after it has been unchanged for a while.

@@ -1,0 +1,134 @@
+//! What mounts cost while they are idle, and how fast many of them start to work.
+
+use stripefold_protocol::NodeKind;
+use stripefold_sim::counters::CounterTotals;
+
+use crate::*;
+
+/// By then an unused term has lapsed, and its polls have ended.
+const IDLE_DELAY: Duration = Duration::from_secs(35);
+
+struct Farm {
+    cluster: SimulatedCluster,
+    mounts: Vec<SimulatedMount>,
+    counters: CounterTotals,
+}
+
+fn run_farm(node_count: usize, mount_count: u32, test: impl AsyncFnOnce(&Farm)) {
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
+    let mut options = ClusterOptions {
+        metadata_node_count: node_count,
+        storage_node_count: 6,
+        ..Default::default()
+    };
+    options.settings.shard_count = Some(2 * node_count as u16);
+    Simulation::new(0).run(async |world| {
+        let cluster = SimulatedCluster::start(&world, options).await;
+        world.get_network().set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
+        let add_mount = async |index| cluster.add_mount(&format!("mount-{index}")).await;
+        let mounts = join_all((0..mount_count).map(add_mount)).await;
+        mounts.iter().for_each(|mount| mount.client.keep_sessions_open());
+        test(&Farm { cluster, mounts, counters: counters.clone() }).await;
+    });
+}
+
+impl Farm {
+    async fn sleep(&self, duration: Duration) {
+        self.cluster.get_world().sleep(duration).await;
+    }
+
+    fn count_session_requests(&self) -> u64 {
+        let methods =
+            "OpenSession CloseSession RenewSessions PollRevocations PollLeaders FindLeader";
+        let get_count = |method| {
+            self.counters.get_total(&format!("stripefold_rpc_client_requests_total {method}"))
+        };
+        methods.split(' ').map(get_count).sum()
+    }
+
+    /// An open loop in 4 directories. Returns the longest create of each second.
+    async fn measure_creates(&self, creates_per_second: u32, second_count: u32) -> Vec<Duration> {
+        let world = self.cluster.get_world();
+        let create_file = async |index: u32| {
+            self.sleep(Duration::from_secs(1) * index / creates_per_second).await;
+            let (mount, start) = (&self.mounts[index as usize % self.mounts.len()], world.now());
+            let mut directory = ROOT;
+            for name in ["job".to_owned(), (index / 7 % 4).to_string()] {
+                directory = mount.lookup(&create_location(directory, name)).await.unwrap().unwrap();
+            }
+            mount
+                .write_file(&create_location(directory, index.to_string()), b"output")
+                .await
+                .unwrap();
+            world.now() - start
+        };
+        let latencies = join_all((0..creates_per_second * second_count).map(create_file)).await;
+        latencies
+            .chunks(creates_per_second as usize)
+            .map(|chunk| *chunk.iter().max().unwrap())
+            .collect()
+    }
+
+    async fn make_output_directories(&self) {
+        let job = self.mounts[0].make_directory(ROOT, "job").await.unwrap();
+        for index in 0..4 {
+            self.mounts[0].make_directory(job, index.to_string()).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn idle_mount_with_leases_in_all_shards_sends_under_2_requests_per_second() {
+    for node_count in [3, 12] {
+        run_farm(node_count, 1, async |farm| {
+            let mount = &farm.mounts[0];
+            for index in 0..8 * node_count {
+                let directory = mount.make_directory(ROOT, index.to_string()).await.unwrap();
+                mount.lookup(&create_location(directory, "absent")).await.unwrap();
+            }
+            farm.sleep(IDLE_DELAY).await;
+            let initial_count = farm.count_session_requests();
+            farm.sleep(Duration::from_secs(40)).await;
+            let request_count = farm.count_session_requests() - initial_count;
+            assert!((1..=64).contains(&request_count), "{request_count} with {node_count} nodes");
+        });
+    }
+}
+
+#[test]
+fn idle_holder_delays_no_change_and_keeps_its_other_leases() {
+    run_default_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        let directory = b.make_directory(ROOT, "directory").await.unwrap();
+        let [changed, unchanged] = [ROOT, directory].map(|id| create_location(id, "file"));
+        for location in [&changed, &unchanged] {
+            scenario.warm_name(&a.client, location).await;
+        }
+        scenario.sleep(IDLE_DELAY).await;
+        a.machine.pause();
+        cluster.find_leader(ROOT.get_shard()).unwrap().machine.kill();
+        let (inode, delay) = scenario.measure_duration(b.write_file(&changed, b"")).await;
+        assert!(delay < LEASE_TERM / 4, "{delay:?}");
+        a.machine.resume();
+
+        // The first lookups only start the terms.
+        assert_eq!([&changed, &unchanged].map(|name| lookup_locally(&a.client, name)), [None; 2]);
+        scenario.sleep(LEASE_TERM / 4).await;
+        assert_eq!(lookup_locally(&a.client, &unchanged), Some(None));
+        assert_eq!(a.lookup(&changed).await.unwrap(), Some(inode.unwrap()));
+    });
+}
+
+#[test]
+fn idle_mounts_start_5000_creates_per_second_within_500_ms() {
+    run_farm(8, 200, async |farm| {
+        farm.make_output_directories().await;
+        farm.sleep(2 * LEASE_TERM).await;
+        for node in farm.cluster.get_nodes(NodeKind::Metadata) {
+            farm.cluster.get_world().get_network().set_packet_rate(&node.machine, 36_000);
+        }
+        let latencies = farm.measure_creates(5000, 1).await;
+        assert!(latencies[0] <= Duration::from_millis(500), "{latencies:?}");
+    });
+}

@@ -28,11 +28,13 @@ fn check_access_times<const N: usize>(
             for location in &locations {
                 inodes.push(scenario.warm_name(&b.client, location).await.unwrap());
             }
+            keep_term_in_use(b, inodes[0]);
             for index in 0..READER_COUNT {
                 let reader = cluster.add_mount(&format!("reader-{index}")).await;
                 for location in &locations {
                     scenario.warm_name(&reader.client, location).await;
                 }
+                keep_term_in_use(&reader, inodes[0]);
                 readers.push(reader);
             }
             let totals = counter_names.map(|name| counters.get_total(name));

@@ -156,6 +156,7 @@ fn reading_a_clone_logs_only_its_tree_lease() {
         let (Scenario { b, cluster, .. }, root) = (scenario, attach_listed_clone(scenario).await);
         let shard = root.get_shard();
         b.get_attributes(root).await.unwrap();
+        keep_term_in_use(b, root);
         let request = GetInodes { shard, inodes: Vec::new(), cache: Default::default() };
         let read_index = async || {
             scenario.sleep(3 * LEASE_TERM).await;

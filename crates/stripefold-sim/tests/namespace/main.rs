@@ -116,6 +116,17 @@ fn lookup_locally(client: &Client, (directory, name): &Location) -> Option<Optio
     })
 }
 
+/// Uses the lease of `inode` every second, so that the term in its shard never lapses.
+fn keep_term_in_use(mount: &SimulatedMount, inode: InodeId) {
+    let client = mount.client.clone();
+    mount.client.get_runtime().spawn(async move {
+        loop {
+            drop(client.get_attributes(inode).await);
+            client.get_runtime().sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
 /// Creates `PREFIX-0`, `PREFIX-1` and so on.
 async fn create_files(
     mount: &SimulatedMount,

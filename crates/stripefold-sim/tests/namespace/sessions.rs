@@ -96,7 +96,7 @@ fn shutdown_commits_files_and_leaves_no_lease() {
 }
 
 #[test]
-fn session_without_leases_is_closed_when_idle() {
+fn idle_session_is_closed_only_for_new_settings() {
     run_default_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let location = create_location(ROOT, "file");
@@ -104,7 +104,12 @@ fn session_without_leases_is_closed_when_idle() {
         a.client.shut_down().await.unwrap();
         b.unlink(&location).await.unwrap();
         assert_eq!(count_sessions(scenario).await, 1);
-        scenario.sleep(cluster.get_settings().session_timeout + LEASE_TERM).await;
+        let session = b.client.find_session(ROOT.get_shard());
+        scenario.sleep(3 * cluster.get_settings().session_timeout).await;
+        assert_eq!(b.client.find_session(ROOT.get_shard()), session);
+        assert_eq!(count_sessions(scenario).await, 1);
+        crate::settings::restart_with_short_timeouts(scenario).await;
+        scenario.sleep(LEASE_TERM).await;
         assert_eq!(count_sessions(scenario).await, 0);
         b.write_file(&location, b"").await.unwrap();
     });

@@ -6,7 +6,7 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn restart_with_short_timeouts(scenario: &Scenario) {
+pub async fn restart_with_short_timeouts(scenario: &Scenario) {
     let cluster = &scenario.cluster;
     let settings = Settings {
         lease_term: SECOND / 2,

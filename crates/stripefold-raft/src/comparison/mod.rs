@@ -33,6 +33,8 @@ pub(crate) const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
 /// The cores that all groups of a node use while a replica is unverified, and otherwise.
 const URGENT_CORE_COUNT: f64 = 2.0;
 const BACKGROUND_CORE_COUNT: f64 = 0.05;
+/// A restart under overload must not take half of a small machine (I12).
+const CONGESTED_URGENT_CORE_COUNT: f64 = 0.25;
 const MAX_RANGE_DELAY: Duration = Duration::from_secs(10);
 
 /// A log entry of the comparison.
@@ -139,7 +141,11 @@ pub(crate) async fn run_comparisons(node: Arc<Node>, group: Arc<GroupCore>) -> R
 
 /// Proportional to the time that the range took, so that a loaded node is compared more slowly.
 fn get_range_delay(node: &Node, range_duration: Duration, is_urgent: bool) -> Duration {
-    let core_count = if is_urgent { URGENT_CORE_COUNT } else { BACKGROUND_CORE_COUNT };
+    let core_count = match is_urgent {
+        true if node.is_congested() => CONGESTED_URGENT_CORE_COUNT,
+        true => URGENT_CORE_COUNT,
+        false => BACKGROUND_CORE_COUNT,
+    };
     let factor = node.groups.read().len() as f64 / core_count - 1.0;
     range_duration.mul_f64(factor.max(0.0)).min(MAX_RANGE_DELAY)
 }

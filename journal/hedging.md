@@ -1,5 +1,7 @@
 # Hedging requests to storage nodes
 
+[Overload from many clients](storage-overload.md) later changed the budget and the stall rule.
+
 ## Problem
 
 A killed node resets its connections, but a paused one or a stalled disk just stays silent. A request

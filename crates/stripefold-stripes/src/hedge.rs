@@ -152,7 +152,8 @@ impl HedgePolicy {
     }
 
     /// True if a request is far overdue although requests that started no earlier were answered,
-    /// which points to one node's disk and not to overload. `delay` is the time since its arrival.
+    /// which points to one node's disk and not to overload. Its node has answered a request that
+    /// started `delay` later.
     pub fn is_stalled(
         &self,
         class: RequestClass,

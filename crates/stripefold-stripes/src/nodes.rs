@@ -481,9 +481,15 @@ impl StorageNodes {
     /// Bytes have arrived from `node` during a probe.
     fn end_silence(&self, node: &Node) {
         let (now, domain) = (self.runtime.now(), &node.failure_domain);
+        let Some(Silence { start, bulk_class, suspicion_time }) =
+            self.update_node(node.id, |state| state.silence)
+        else {
+            return;
+        };
+        // The queue can consist of the responses to abandoned requests, which nothing else reports.
+        self.report_traffic(node.id, now - start);
         let State { nodes, policy } = &mut *self.state.lock();
         let node = nodes.entry(node.id).or_default();
-        let Some(Silence { start, bulk_class, suspicion_time }) = node.silence else { return };
         policy.record_silence(domain, now - start, now);
         if suspicion_time.is_some() {
             policy.record_false_alarm(now - start, now);

@@ -1,19 +1,23 @@
 //! Many cold clients that saturate the links of the storage nodes (I12).
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use stripefold_client::{Client, OpenOptions};
-use stripefold_protocol::InodeId;
+use stripefold_protocol::{InodeId, NodeKind};
 
 use crate::fixture::*;
 
 const NODE_COUNT: usize = 24;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 const READ_LENGTH: usize = 128 * KIB;
 
 type StoredFile = (InodeId, Vec<u8>);
 
-fn run_on_large_cluster(test: impl AsyncFn(&Fixture)) {
+fn run_on_large_cluster(request_timeout: Duration, test: impl AsyncFn(&Fixture)) {
     let configure = |options: &mut stripefold_sim::ClusterOptions| {
         options.storage_node_count = NODE_COUNT;
+        options.settings.request_timeout = request_timeout;
         options.settings.erasure_code = "8+3".parse().ok();
     };
     run_test_on_cluster(1, configure, test);
@@ -33,14 +37,14 @@ async fn stream_file(client: &Client, (inode, data): &StoredFile) {
     client.release(handle).await.unwrap();
 }
 
-/// Returns the duration of `reads`, which need `length` bytes, as a multiple of the time in which
-/// all nodes together can send them.
+/// `reads` need `length` bytes. Returns the sent bytes as a multiple of that, and the duration as a
+/// multiple of the time in which all nodes together can send it. No node may be down or excluded.
 async fn measure_overload(
     fixture: &Fixture,
     link_rate: u64,
     length: usize,
     reads: impl Future,
-) -> f64 {
+) -> (f64, f64) {
     let network = fixture.world.get_network();
     let machines = || fixture.storage_nodes.iter().map(|node| &node.machine);
     machines().for_each(|machine| network.set_link_rate(machine, link_rate));
@@ -58,31 +62,60 @@ async fn measure_overload(
     let time_ratio =
         duration.as_secs_f64() * (link_rate as f64 * NODE_COUNT as f64) / length as f64;
     println!("{byte_ratio:.3} times the bytes in {duration:?}, {time_ratio:.2} times the minimum");
-    assert!(byte_ratio <= 1.1);
-    time_ratio
+    (byte_ratio, time_ratio)
+}
+
+async fn measure_byte_ratio(fixture: &Fixture, link_rate: u64) -> f64 {
+    let files = join_all((0..8).map(|_| fixture.write_file(4 * MIB))).await;
+    let clients = add_clients(fixture, 32).await;
+    let pairs = clients.iter().zip(files.iter().cycle());
+    let reads = join_all(pairs.map(|(client, file)| stream_file(client, file)));
+    measure_overload(fixture, link_rate, clients.len() * 4 * MIB, reads).await.0
 }
 
 #[test]
-fn saturating_reads_of_distinct_files_are_not_amplified() {
-    run_on_large_cluster(async |fixture| {
-        let files = join_all((0..8).map(|_| fixture.write_file(4 * MIB))).await;
-        let clients = add_clients(fixture, 32).await;
-        let pairs = clients.iter().zip(files.iter().cycle());
-        let reads = join_all(pairs.map(|(client, file)| stream_file(client, file)));
-        measure_overload(fixture, 4_000_000, clients.len() * 4 * MIB, reads).await;
+fn saturating_reads_are_not_amplified() {
+    // The longest responses take over 2 s.
+    for request_timeout in [DEFAULT_TIMEOUT, Duration::from_secs(2)] {
+        run_on_large_cluster(request_timeout, async |fixture| {
+            assert!(measure_byte_ratio(fixture, 4_000_000).await <= 1.1);
+        });
+    }
+}
+
+#[test]
+fn saturated_node_stays_up_without_heartbeats_while_it_serves_clients() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        let file = fixture.write_file(4 * MIB).await;
+        let holder = &fixture.get_holders(&fixture.get_stripes(file.0).await[0])[0];
+        let clients = add_clients(fixture, 12).await;
+        for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+            fixture.world.get_network().block_link(&holder.machine, &node.machine);
+        }
+        let read = async |client| assert!(read_file(client, file.0).await.unwrap() == file.1);
+        // This takes 8 s.
+        measure_overload(
+            fixture,
+            800_000,
+            clients.len() * 4 * MIB,
+            join_all(clients.iter().map(read)),
+        )
+        .await;
+        fixture.sleep_milliseconds(10_000).await;
+        assert!(fixture.cluster.get_admin().get_map().nodes.values().any(|node| !node.is_up));
     });
 }
 
 #[test]
 fn all_nodes_share_the_reads_of_a_hot_file() {
-    run_on_large_cluster(async |fixture| {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
         let file = fixture.write_file(MIB).await;
         let clients = add_clients(fixture, 256).await;
         let reads = join_all(clients.iter().map(|client| stream_file(client, &file)));
+        let (byte_ratio, time_ratio) =
+            measure_overload(fixture, 10_000_000, clients.len() * MIB, reads).await;
         // The 8 holders alone would need 3 times the minimum.
-        assert!(
-            measure_overload(fixture, 10_000_000, clients.len() * file.1.len(), reads).await < 2.5
-        );
+        assert!(byte_ratio <= 1.1 && time_ratio < 2.5);
     });
 }
 

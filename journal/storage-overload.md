@@ -1,0 +1,51 @@
+# Saturated storage nodes and hot fragments
+
+## Problem
+
+[Hedging](hedging.md) was tuned with one client. Each client started with 32 saved hedges, and a decode of 8 MiB cost
+as much of that budget as a 4 KiB read. When many cold clients saturated the nodes, every read was late and was decoded.
+The controller then excluded healthy nodes, or marked them as down.
+
+## Results
+
+The simulated rows are `crates/stripefold-sim/tests/data_path/overload.rs`, with 24 nodes. In the real rows, 24 mounts
+read the same 1,000 files of 9.5 MB from 24 nodes on one machine, with the nodes' responses limited by `tc`. One run each.
+
+| Bytes sent per byte needed | Before | After |
+|---|---|---|
+| Simulated: 32 clients, 8 files of 4 MiB, 4 MB/s per node | 4.80, in 8.4 s | 1.01, in 3.2 s; no redirect occurs |
+| Simulated: 256 clients, one file of 1 MiB, 10 MB/s | Reads time out | 1.07, in 2.1 s; its 8 holders alone need 3.4 s |
+| Simulated: 250 clients, one file of 4 MiB, 42 MB/s | | 1.07, in 2.0 s |
+| Real: 8 MB/s | | 1.10, in 12 s |
+| Real: 1 MB/s | Unfinished after 180 s | **1.53**, in 76 s |
+| Simulated: the first row at 0.4 and 0.2 MB/s | | **1.01 to 1.33** |
+
+The miss is a queue of over a second in front of a single node. A client cannot tell that from a pause, and decodes.
+
+## Evidence instead of delays
+
+- The budget counts bytes plus 16 KiB per request, and starts nearly empty. Cost: the saved hedges also bypassed a
+  paused node in a mount's first long read, which can now wait 1 s.
+- A stall is measured by how much later an answered request started. A connection keeps its order, so a network queue
+  cannot look like a stalled disk. That replaced a special case for long requests.
+- Silences that ended in four failure domains show overload. Wrong guess: that this suffices. A stream starts with only
+  two or three fragments, and the hot file still moved 2.09 times its bytes. A late redirect now counts too.
+- Not built: nodes refuse hedges while congested. The idle parity holders would serve their part of a decode that fails.
+- Not built: a frame that cancels a request. Few requests are abandoned now, and a response in a socket buffer stays there.
+- Not built: a limit of concurrent handshakes. Silent peers would hold its slots.
+
+## Hot fragments
+
+With a random choice among sqrt(C) cache nodes, the holder needs to know C, and the fetches add 10% at 100 readers.
+Batches of 16 copies, each on the next node, add 6% at any C. A client remembers a redirect, because it reads many small
+files from one fragment of a pack. The other data holders of the stripe are spared where enough nodes remain.
+
+Waiting clients first probed both nodes at each check: 8 probes per read. Probes are now spaced by the queueing delay.
+
+## Prefetch
+
+A farm job reads 1.4 MB in 150 random files. With 32 local mounts it fetched 8.5 MB. An initial credit of 1 MiB instead
+of 4, with half the earnings, gives 4.0 MB and the same number of requests. Spending each hit's credit at once took 30
+requests for 200 packed files instead of 18, so a batch waits until the credit matches the unread files.
+
+The prefetch of neighboring directories had [shortened no job](previews.md), and is removed.

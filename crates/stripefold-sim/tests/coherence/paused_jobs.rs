@@ -29,15 +29,19 @@ fn run_paused_job(visibility: Visibility, has_conflict: bool) -> Result<()> {
         let [thread, other_thread] =
             [&mount, &other_mount].map(|mount| Thread::new(mount.get_kernel()));
         let jobs = KernelJobs::default();
+        // Otherwise the changes can be saved before the pause.
+        let isolate_mount = || world.get_network().isolate_machine(&mount.machine);
         let pause = async {
             mount.machine.pause();
             jobs.check_jobs(&other_thread).await.unwrap();
             if has_conflict {
                 change_all_modes(&other_thread).await.unwrap();
             }
+            world.get_network().reconnect_machine(&mount.machine);
             mount.machine.resume();
         };
-        let result = jobs.run_job(&thread, pause).await;
+        let result = jobs.run_job(&thread, isolate_mount, pause).await;
+        assert!(mount.client.count_replays() > 0);
         jobs.check_jobs(&other_thread).await.unwrap();
         result
     })

@@ -47,8 +47,13 @@ impl KernelJobs {
     /// The path of the workload's root.
     pub const PATH: &str = "KernelJobs";
 
-    /// `delay` runs between the changes and the publication.
-    pub async fn run_job(&self, thread: &Thread, delay: impl Future<Output = ()>) -> Result<()> {
+    /// `prepare` runs before the changes, and `delay` between them and the publication.
+    pub async fn run_job(
+        &self,
+        thread: &Thread,
+        prepare: impl FnOnce(),
+        delay: impl Future<Output = ()>,
+    ) -> Result<()> {
         let (world, root) = (&thread.kernel.world, thread.resolve_directory(Self::PATH).await?);
         let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
         let workspace = make_directory(thread, &root, &name).await?;
@@ -59,6 +64,7 @@ impl KernelJobs {
         for path in [&log_path].into_iter().chain(&paths) {
             thread.close_file(append_line(thread, path).await?).await?;
         }
+        prepare();
         let mut job = Job { name, expected_modes: Vec::new(), change_time: world.now() };
         for path in &paths {
             let mode = world.generate_bool(0.5).then_some(PRIVATE_MODE);
@@ -114,7 +120,7 @@ impl KernelWorkload for KernelJobs {
         let (world, mut jobs) = (&thread.kernel.world, self.jobs.lock().clone());
         jobs.retain(|job| world.now() > job.change_time + PRIVATE_DURATION);
         if jobs.is_empty() || world.generate_bool(0.4) {
-            return self.run_job(thread, async {}).await;
+            return self.run_job(thread, || {}, async {}).await;
         }
         check_job(thread, world.choose_item(&jobs[jobs.len().saturating_sub(8)..]).clone()).await
     }

@@ -25,6 +25,9 @@ lease for 30 minutes, and for all that time renewed its term every 1.25 s and po
 - **One follower reports a new leader,** instead of four that each report only their own election. If it fails together
   with the leader, the next renewal finds the successor.
 - **Reads renew half as often** from a shard's 65th session on, since a lapse no longer empties the cache.
+- **Any node combines requests that concern many shards.** A `statfs` is one request instead of 17, and a mount's access
+  times are one instead of one per shard. A slow operation asks at most two shards per inode for its blockers.
+- **A map update has each distinct slot once.** A synthetic map of 400 nodes shrinks from 2.23 MB to 0.46 MB.
 
 ## The costs
 

@@ -107,11 +107,16 @@ impl<'a> Inspector<'a> {
     }
 
     pub async fn list_blockers(&self, inode: &Inode) -> Result<Vec<Blocker>> {
-        let calls = Vec::from_iter(
-            list_shards(inode)
-                .into_iter()
-                .map(|shard| self.call_shard(shard, ListBlockers { shard, inode: inode.id })),
-        );
+        self.list_shard_blockers(inode.id, list_shards(inode)).await
+    }
+
+    pub async fn list_shard_blockers(
+        &self,
+        inode: InodeId,
+        shards: impl IntoIterator<Item = ShardId>,
+    ) -> Result<Vec<Blocker>> {
+        let call_shard = |shard| self.call_shard(shard, ListBlockers { shard, inode });
+        let calls = Vec::from_iter(shards.into_iter().map(call_shard));
         Ok(try_join_all(calls).await?.concat())
     }
 

@@ -1,6 +1,6 @@
 //! The latency of each kind of request, and the log of slow requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stripefold_client::{Client, Inspector, describe_blocker, escape_text};
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::{Blocker, BlockerKind};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{InodeId, Name, get_entry_shard};
 
 use crate::dispatch::Call;
 
@@ -151,12 +151,17 @@ impl SlowOperation {
         Inspector::new(self.client.get_cluster(), INSPECTION_TIMEOUT)
     }
 
-    /// Searches the inode, and then its directory, whose leases cover it.
+    /// Searches the inode, and then its directory, whose leases cover it. Omits the other partitions
+    /// of a split directory, since an overload makes operations of all mounts slow at once.
     async fn find_blocker(&self) -> Option<Blocker> {
         let (inspector, mut id) = (self.create_inspector(), self.inode);
         for _ in 0..2 {
             let inode = inspector.peek_inode(id).await.ok()?;
-            let mut blockers = inspector.list_blockers(&inode).await.ok()?;
+            let name = self.name.iter().filter(|_| id == self.inode);
+            let name_shard = name.map(|name| get_entry_shard(id, &inode.partitions, name));
+            let shards =
+                BTreeSet::from_iter(name_shard.chain([id.get_shard(), self.inode.get_shard()]));
+            let mut blockers = inspector.list_shard_blockers(id, shards).await.ok()?;
             blockers.retain(|blocker| match blocker.kind {
                 BlockerKind::Lock(_) | BlockerKind::MappedRange(_) => {
                     matches!(self.opcode, Opcode::Getlk | Opcode::Setlk | Opcode::Flock)
@@ -205,6 +210,8 @@ fn is_background_method(method: &str) -> bool {
             "GetClusterMap"
                 | "KeepAlive"
                 | "RenewSessions"
+                | "RecordAccesses"
+                | "ForwardAccesses"
                 | "ReportLatencies"
                 | "PeekInode"
                 | "ListBlockers"

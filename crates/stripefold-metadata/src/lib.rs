@@ -5,6 +5,7 @@
 
 mod client_routes;
 mod clock;
+mod combining_routes;
 mod guard;
 mod leader;
 mod node;

@@ -64,6 +64,7 @@ impl Routes<'_> {
 }
 
 pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
+    crate::combining_routes::add_combining_routes(shards.member.get_cluster().clone(), router);
     let mut routes = Routes { shards, router };
     add_session_routes(&mut routes);
     crate::renewal_routes::add_renewal_routes(&mut routes);

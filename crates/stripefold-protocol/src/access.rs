@@ -7,7 +7,7 @@ use std::any::Any;
 use serde::{Deserialize, Serialize};
 
 use crate::clients::ReportFence;
-use crate::controller::{GetClusterMap, GetClusterStatus};
+use crate::controller::{GetCapacity, GetClusterMap, GetClusterStatus, GetCompactClusterMap};
 use crate::history::{DescribeReplicas, FindLeader};
 use crate::image::{AttachOptions, FindImageTree, FindLazyDirectory, ImageTree};
 use crate::metadata::*;
@@ -125,7 +125,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // These name no file.
         GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
-        ReportFence | PollLeaders => vec![],
+        ReportFence | PollLeaders | GetCompactClusterMap | GetCapacity => vec![],
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | RenewSessions

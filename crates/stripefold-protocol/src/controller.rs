@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+use crate::compact_map::CompactMapUpdate;
 use crate::{
     Address, ClusterMap, Node, NodeId, PlacementGroupId, RaftGroupId, Role, define_request,
 };
@@ -24,6 +27,24 @@ pub struct ClusterMapUpdate {
     /// Holds only the changed `nodes` and `placement_groups`. `raft_groups` is empty if it is
     /// unchanged. The other fields are complete.
     pub changes: ClusterMap,
+}
+
+/// [`GetClusterMap`] with a smaller response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCompactClusterMap(pub GetClusterMap);
+define_request!(1222, GetCompactClusterMap => Option<Arc<CompactMapUpdate>>, Role::ANY, "GetClusterMap");
+
+/// Any metadata node answers it from a result that all its clients share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCapacity;
+define_request!(1223, GetCapacity => Capacity, Role::ANY);
+
+/// Sizes are bytes of user data.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capacity {
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+    pub inode_count: u64,
 }
 
 /// Registers a storage node and reports its state, about once per second.

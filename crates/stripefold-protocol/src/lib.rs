@@ -6,6 +6,7 @@
 pub mod access;
 pub mod acknowledgement;
 pub mod clients;
+pub mod compact_map;
 pub mod controller;
 pub mod history;
 pub mod image;

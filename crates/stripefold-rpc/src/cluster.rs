@@ -8,10 +8,12 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Network, Runtime, Task};
-use stripefold_protocol::controller::{GetClusterMap, ProcessDescription, ProcessIdentity};
+use stripefold_protocol::controller::{
+    ClusterMapUpdate, GetClusterMap, GetCompactClusterMap, ProcessDescription, ProcessIdentity,
+};
 use stripefold_protocol::{
     Address, ClusterConfig, ClusterMap, Error, Membership, NodeConfig, NodeId, NodeKind,
-    PlacementGroup, RaftGroupId, Settings,
+    PlacementGroup, RaftGroupId, Result, Settings,
 };
 use tokio::sync::{Notify, watch};
 
@@ -260,12 +262,32 @@ impl ClusterState {
         Some(addresses[cursor.checked_rem(addresses.len())?].clone())
     }
 
+    async fn request_update(
+        &self,
+        address: &Address,
+        map: &ClusterMap,
+    ) -> Result<Option<ClusterMapUpdate>> {
+        let request =
+            GetCompactClusterMap(GetClusterMap { known_version: map.version, should_wait: true });
+        if map.version == 0 || map.is_version_active(3) {
+            match self.rpc.call(address, &request, MAP_POLL_TIMEOUT).await {
+                // Only the first map tells whether the nodes have this method.
+                Err(Error::Invalid(_)) => {}
+                result => {
+                    return result?
+                        .map(|update| Arc::unwrap_or_clone(update).into_update())
+                        .transpose();
+                }
+            }
+        }
+        self.rpc.call(address, &request.0, MAP_POLL_TIMEOUT).await
+    }
+
     /// Returns `cursor` if that source delivered a newer map.
     async fn fetch_map(&self, cursor: usize) -> Option<usize> {
         let address = self.choose_map_source(cursor)?;
         let known_map = self.map.borrow().clone();
-        let request = GetClusterMap { known_version: known_map.version, should_wait: true };
-        let result = self.rpc.call(&address, &request, MAP_POLL_TIMEOUT).await;
+        let result = self.request_update(&address, &known_map).await;
         *self.last_map_error.lock() = result.as_ref().err().cloned();
         let update = result.ok()??;
         let mut map = ClusterMap::clone(&known_map);

@@ -6,6 +6,7 @@ mod authorizer;
 mod buffered_socket;
 mod call_statistics;
 mod capabilities;
+mod capacity;
 mod client;
 mod client_connection;
 mod clock;

@@ -198,7 +198,7 @@ impl Client {
         self.0.files.take_failure();
         let result = if self.find_fence().is_some() { Ok(()) } else { self.sync_all().await };
         if result.is_ok() {
-            let accesses = self.0.metadata.send_accesses();
+            let accesses = self.0.metadata.send_accesses(false);
             drop(
                 self.get_runtime()
                     .run_with_timeout(FINAL_ACCESS_TIMEOUT.get_value(), accesses)

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::{join, join_all};
 use stripefold_protocol::metadata::{
-    FileAccess, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
+    FileAccess, ForwardAccesses, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
 };
 use stripefold_protocol::{Inode, InodeId};
 use tokio::sync::watch;
@@ -15,6 +15,8 @@ use super::{Metadata, Session};
 
 /// An access beyond this count is dropped. The next read of its file records it again.
 const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
+/// More accesses are worth a request per shard.
+const MAX_FORWARDED_ACCESS_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct PendingAccesses {
@@ -64,12 +66,15 @@ impl Metadata {
             self.get_runtime().sleep(self.get_runtime().add_jitter(lease_term)).await;
             let fetches: Vec<_> =
                 self.iterate_sessions().map(|session| self.fetch_access_times(session)).collect();
-            join(self.send_accesses(), join_all(fetches)).await;
+            // Forwarding adds a delay, and saves requests only among many clients.
+            let may_forward = self.iterate_sessions().any(|session| !session.is_renewed_eagerly())
+                && !self.cluster.get_rpc().get_scope().is_restricted();
+            join(self.send_accesses(may_forward), join_all(fetches)).await;
         }
     }
 
     /// Keeps the accesses whose shard does not answer for the next call.
-    pub async fn send_accesses(&self) {
+    pub async fn send_accesses(&self, may_forward: bool) {
         let sent = {
             let mut pending = self.pending_accesses.lock();
             let sent = Arc::new((
@@ -87,6 +92,16 @@ impl Metadata {
                 requests.push(self.send_access_batch(batch));
             }
         }
+        if requests.len() > 1 && sent.0.len() <= MAX_FORWARDED_ACCESS_COUNT && may_forward {
+            let request = ForwardAccesses { accesses: sent.0.clone() };
+            if self
+                .call_any_node(&request, self.cluster.get_settings().request_timeout)
+                .await
+                .is_some()
+            {
+                return self.remove_sent_accesses(&sent.0);
+            }
+        }
         join_all(requests).await;
     }
 
@@ -100,6 +115,10 @@ impl Metadata {
                 return;
             }
         }
+        self.remove_sent_accesses(batch);
+    }
+
+    fn remove_sent_accesses(&self, batch: &[FileAccess]) {
         let pending = &mut self.pending_accesses.lock().by_inode;
         for access in batch {
             if pending.get(&access.inode).is_some_and(|last| last.time == access.time) {

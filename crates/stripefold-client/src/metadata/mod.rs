@@ -31,7 +31,7 @@ use futures::future::{Shared, select};
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::clients::{ClientIdentity, FenceReason};
-use stripefold_protocol::{CacheId, ClientId, ShardId};
+use stripefold_protocol::{CacheId, ClientId, Request, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
@@ -199,6 +199,19 @@ impl Metadata {
     /// The deadline of a call that starts now.
     pub fn create_deadline(&self) -> Instant {
         self.get_runtime().now() + self.cluster.get_settings().request_timeout
+    }
+
+    /// Lets one node combine `request` with those of other clients. After `None`, ask the shards.
+    pub async fn call_any_node<R: Request>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Option<R::Response> {
+        let map = Some(self.cluster.get_map()).filter(|map| map.is_version_active(3))?;
+        let shard =
+            ShardId(self.get_runtime().generate_index(map.shard_count.max(1).into()) as u16);
+        let node = self.cluster.get_leader_hint(shard.into())?;
+        self.cluster.call_node(node, request, timeout).await.ok()
     }
 
     fn get_shard(&self, id: ShardId) -> &Shard {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_disk::{read_upgraded_record_file, write_record_file};
 use stripefold_platform::{Disk, NodePlatform, Worker};
-use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
+use stripefold_protocol::compact_map::CompactMapUpdate;
+use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap, GetCompactClusterMap};
 use stripefold_protocol::{ClusterMap, RaftGroupId, Result, version_1};
 use stripefold_rpc::{ClusterClient, Router};
 
@@ -52,9 +53,9 @@ pub fn add_map_route(
     check_map: impl Fn() -> Result<()> + Send + Sync + 'static,
 ) {
     // Watchers wake together and mostly know the same version, so they share one computed update.
-    let last_update = Arc::new(Mutex::new(None::<(u64, ClusterMapUpdate)>));
+    let last_update = Arc::new(Mutex::new(None::<((u64, u64), Arc<CompactMapUpdate>)>));
     let cluster = cluster.clone();
-    router.route(move |_, GetClusterMap { known_version, should_wait }| {
+    let get_update = Arc::new(move |GetClusterMap { known_version, should_wait }| {
         let (cluster, last_update) = (cluster.clone(), last_update.clone());
         let check_result = check_map();
         async move {
@@ -69,12 +70,22 @@ pub fn add_map_route(
                 return Ok(None);
             }
             let mut last_update = last_update.lock();
-            last_update.take_if(|(base_version, update)| {
-                (*base_version, update.changes.version) != (known_version, map.version)
-            });
-            let create_update = || (known_version, map.create_update(known_version));
-            Ok(Some(last_update.get_or_insert_with(create_update).1.clone()))
+            let versions = (known_version, map.version);
+            last_update.take_if(|(last_versions, _)| *last_versions != versions);
+            let create_update = || {
+                (
+                    versions,
+                    Arc::new(CompactMapUpdate::from_update(map.create_update(known_version))),
+                )
+            };
+            Result::Ok(Some(last_update.get_or_insert_with(create_update).1.clone()))
         }
+    });
+    let get_compact_update = get_update.clone();
+    router.route(move |_, GetCompactClusterMap(request)| get_compact_update(request));
+    router.route(move |_, request: GetClusterMap| {
+        let update = get_update(request);
+        async move { update.await?.map(|update| Arc::unwrap_or_clone(update).into_update()).transpose() }
     });
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use stripefold_platform::Runtime;
 use stripefold_protocol::metadata::FileAccess;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, Timestamp};
@@ -17,20 +18,27 @@ const MAX_GROUP_LENGTH: usize = 65_536;
 /// Keeps a log entry short enough not to delay mutations.
 const ACCESSES_PER_ENTRY: usize = 256;
 
+/// The group that new accesses join.
 #[derive(Default)]
-pub struct AccessGroup {
+pub struct AccessQueue(Mutex<Arc<AccessGroup>>);
+
+#[derive(Default)]
+struct AccessGroup {
     /// By inode and previous atime.
     accesses: Mutex<BTreeMap<(InodeId, Timestamp), FileAccess>>,
     result: OnceCell<Result<()>>,
 }
 
-impl Leader {
-    pub async fn record_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
-        if self.disks.is_full() {
-            return Ok(());
-        }
+impl AccessQueue {
+    /// One request of the group calls `commit`. If that is cancelled, another one calls it again.
+    pub async fn commit_in_group<F: Future<Output = Result<()>>>(
+        &self,
+        runtime: &Runtime,
+        accesses: Vec<FileAccess>,
+        commit: impl FnOnce(Vec<FileAccess>) -> F,
+    ) -> Result<()> {
         let group = {
-            let group = self.access_group.lock();
+            let group = self.0.lock();
             let mut grouped_accesses = group.accesses.lock();
             if grouped_accesses.len() >= MAX_GROUP_LENGTH {
                 return Err(Error::Busy);
@@ -40,14 +48,26 @@ impl Leader {
             );
             Arc::clone(&group)
         };
-        group.result.get_or_init(|| self.commit_access_group(&group)).await.clone()
+        let commit_group = || async {
+            runtime.sleep(GROUP_DELAY.get_value()).await;
+            *self.0.lock() = Arc::default();
+            let accesses = group.accesses.lock().values().copied().collect();
+            commit(accesses).await
+        };
+        group.result.get_or_init(commit_group).await.clone()
+    }
+}
+
+impl Leader {
+    pub async fn record_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
+        if self.disks.is_full() {
+            return Ok(());
+        }
+        let commit = |accesses| self.commit_accesses(accesses);
+        self.access_queue.commit_in_group(&self.runtime, accesses, commit).await
     }
 
-    /// If its request is cancelled, another request of `group` calls it again.
-    async fn commit_access_group(self: &Arc<Self>, group: &Arc<AccessGroup>) -> Result<()> {
-        self.runtime.sleep(GROUP_DELAY.get_value()).await;
-        *self.access_group.lock() = Arc::default();
-        let accesses: Vec<_> = group.accesses.lock().values().copied().collect();
+    async fn commit_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
         for chunk in accesses.chunks(ACCESSES_PER_ENTRY) {
             let chunk = chunk.to_vec();
             let filter_accesses = move |reader: Reader<'_>| {

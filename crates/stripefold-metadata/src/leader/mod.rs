@@ -53,6 +53,7 @@ use stripefold_rpc::ClusterClient;
 use stripefold_stripes::ImageReader;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
+pub use self::access_times::AccessQueue;
 pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
 use self::contention::ContentionTracker;
@@ -97,7 +98,7 @@ pub struct Leader {
     pub disks: Arc<DiskSpaces>,
     timers: Mutex<SessionTimers>,
     /// The group that takes new accesses.
-    access_group: Mutex<Arc<access_times::AccessGroup>>,
+    access_queue: AccessQueue,
     contention: Mutex<ContentionTracker>,
     drivers: Mutex<Drivers>,
     quota_ledgers: Mutex<quotas::QuotaLedgers>,
@@ -155,7 +156,7 @@ impl Leader {
             guard: node.guard.clone(),
             disks: node.disks.clone(),
             timers: Mutex::default(),
-            access_group: Mutex::default(),
+            access_queue: AccessQueue::default(),
             contention: Mutex::default(),
             drivers: Mutex::default(),
             quota_ledgers: Mutex::default(),

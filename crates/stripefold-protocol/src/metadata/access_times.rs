@@ -27,6 +27,14 @@ pub struct RecordAccesses {
 }
 define_request!(640, RecordAccesses => (), Role::ANY);
 
+/// Any metadata node sends `accesses` to their shards, together with those of other clients. It is
+/// refused for a restricted certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardAccesses {
+    pub accesses: Vec<FileAccess>,
+}
+define_request!(1224, ForwardAccesses => (), Role::ANY);
+
 /// The new atime of an inode with this ctime. Its version would not do: packing raises that
 /// without a revocation.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use stripefold_erasure::FragmentBlocks;
 use stripefold_platform::Network;
-use stripefold_protocol::controller::{GetClusterMap, GetClusterStatus};
+use stripefold_protocol::controller::{
+    GetCapacity, GetClusterMap, GetClusterStatus, GetCompactClusterMap,
+};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Error, Request, Role, Stripe, decode, encode};
 use stripefold_rpc::RpcClient;
@@ -102,7 +104,7 @@ pub fn decode_response(mut input: &[u8]) -> bool {
     }
     decode_as!(GetClusterMap, GetClusterStatus, OpenSession, KeepAlive, PollRevocations);
     decode_as!(LookupAndLease, GetInodesAndLease);
-    decode_as!(RenewSessions, PollLeaders);
+    decode_as!(RenewSessions, PollLeaders, GetCompactClusterMap, GetCapacity);
     decode_as!(AcquireLeases, Lookup, GetInodes, GetExtents, ReadDirectory, GetXattrs, Mutate);
     decode_as!(RequestLock, ReturnLocks, ClaimMappedRange, PollLockRecalls, AcknowledgeLockRecall);
     decode_as!(GetStripeStates, ScanInodes, GetShardStatistics);

@@ -7,6 +7,8 @@ use crate::*;
 
 /// By then an unused term has lapsed, and its polls have ended.
 const IDLE_DELAY: Duration = Duration::from_secs(35);
+const SESSION_METHODS: &str =
+    "OpenSession CloseSession RenewSessions PollRevocations PollLeaders FindLeader";
 
 struct Farm {
     cluster: SimulatedCluster,
@@ -38,9 +40,7 @@ impl Farm {
         self.cluster.get_world().sleep(duration).await;
     }
 
-    fn count_session_requests(&self) -> u64 {
-        let methods =
-            "OpenSession CloseSession RenewSessions PollRevocations PollLeaders FindLeader";
+    fn count_requests(&self, methods: &str) -> u64 {
         let get_count = |method| {
             self.counters.get_total(&format!("stripefold_rpc_client_requests_total {method}"))
         };
@@ -88,9 +88,9 @@ fn idle_mount_with_leases_in_all_shards_sends_under_2_requests_per_second() {
                 mount.lookup(&create_location(directory, "absent")).await.unwrap();
             }
             farm.sleep(IDLE_DELAY).await;
-            let initial_count = farm.count_session_requests();
+            let initial_count = farm.count_requests(SESSION_METHODS);
             farm.sleep(Duration::from_secs(40)).await;
-            let request_count = farm.count_session_requests() - initial_count;
+            let request_count = farm.count_requests(SESSION_METHODS) - initial_count;
             assert!((1..=64).contains(&request_count), "{request_count} with {node_count} nodes");
         });
     }
@@ -113,10 +113,14 @@ fn idle_holder_delays_no_change_and_keeps_its_other_leases() {
         a.machine.resume();
 
         // The first lookups only start the terms.
-        assert_eq!([&changed, &unchanged].map(|name| lookup_locally(&a.client, name)), [None; 2]);
+        assert_eq!(
+            [&changed, &unchanged].map(|name| lookup_locally(&a.client, name)),
+            [None; 2],
+            "[close-to-open]"
+        );
         scenario.sleep(LEASE_TERM / 4).await;
         assert_eq!(lookup_locally(&a.client, &unchanged), Some(None));
-        assert_eq!(a.lookup(&changed).await.unwrap(), Some(inode.unwrap()));
+        assert_eq!(a.lookup(&changed).await.unwrap(), Some(inode.unwrap()), "[close-to-open]");
     });
 }
 
@@ -130,5 +134,37 @@ fn idle_mounts_start_5000_creates_per_second_within_500_ms() {
         }
         let latencies = farm.measure_creates(5000, 1).await;
         assert!(latencies[0] <= Duration::from_millis(500), "{latencies:?}");
+    });
+}
+
+#[test]
+fn nodes_combine_the_accesses_and_the_statfs_calls_of_many_mounts() {
+    const MOUNT_COUNT: u64 = 200;
+    // The first 64 sessions of a shard send their accesses themselves.
+    run_farm(3, 64, async |farm| {
+        let (writer, mut inodes) = (&farm.mounts[0], Vec::new());
+        for index in 0..24 {
+            let directory = writer.make_directory(ROOT, index.to_string()).await.unwrap();
+            inodes.push(writer.write_file(&create_location(directory, "file"), b"").await.unwrap());
+        }
+        farm.sleep(LEASE_TERM).await;
+        let readers = join_all((0..MOUNT_COUNT).map(async |index| {
+            let client = farm.cluster.add_mount(&format!("reader-{index}")).await.client;
+            for inode in &inodes {
+                let handle = client.open(*inode, Default::default()).await.unwrap().handle;
+                client.record_access(handle).unwrap();
+                client.release(handle).await.unwrap();
+            }
+            assert_eq!(client.get_statistics().await.unwrap().inode_count, 49);
+            client
+        }));
+        let _readers = readers.await;
+        farm.sleep(2 * LEASE_TERM).await;
+        assert!(farm.count_requests("GetShardStatistics") < MOUNT_COUNT / 2);
+        assert!(farm.count_requests("RecordAccesses ForwardAccesses") < 2 * MOUNT_COUNT);
+        for inode in inodes {
+            let inode = farm.mounts[1].client.get_attributes(inode).await.unwrap().inode;
+            assert!(inode.atime > inode.ctime, "{inode:?}");
+        }
     });
 }

@@ -80,6 +80,12 @@ now allow no failure.
 - An unconfirmed reply had the same fault: the submitter of an `io_uring` create sleeps with one. After that fix the longest call of 8 runs
   took 200 ms. Without `CAP_SYS_PTRACE`, 64 parallel creates in a split directory once took 5.5 s on a loaded machine, which is unexplained.
 - Letting an unlink or a rename wait 50 ms for an idle mount, in order to move a dentry, stalled 1 of 6 simulated runs.
+- Only this mount's changes were thought to predict a rename's other directory, and comparing names after 10 ms was thought harmless
+  in the path walk of a repetition, which then took the lock before the purge. Together they stalled 3 of 60 simulated runs for 1.6 to 1.7 s.
+- A listing's reply stayed unconfirmed while its thread queued for the lock again, although a change had held that lock in between.
+  A hidden caller then got `ESTALE` after 1 s.
+  After these fixes 1 of 60 runs still stalls, where another rename moves a cached name into the directory of a repeated call.
+  With hidden callers, 3 of 60 runs have a call of 1.6 s, which is unexplained.
 - The age of a waiting GETATTR included pauses of the mount, so a call could be overdue, and get a second `ESTALE`, right after one.
 - The simulation found four more. A `stat` whose move had failed left a mark that kept the thread's next change from releasing
   its lock, for a stall of 1.9 s. A later change of the thread was taken as proof that a move had succeeded. And the table of

@@ -64,6 +64,7 @@ impl Coherence {
             state.last_change_time = Some(self.0.client.get_runtime().now());
             state.mutex_holder_count += change.count_mutex_holders();
             for directory in change.list_directories() {
+                state.confirm_locked_replies(directory);
                 state.name_count -= state.ensure_directory(directory).begin_change();
             }
             let thread = state.threads.entry(request.thread).or_default();
@@ -120,6 +121,18 @@ impl State {
     pub fn end_path_walk(&mut self, thread: ThreadId) {
         if let Some(record) = self.threads.get_mut(&thread) {
             (record.repeated_call, record.move_attempt, record.lookups) = (None, None, None);
+        }
+    }
+
+    /// A change holds the lock of `id`, so the kernel has applied each earlier reply that needed it.
+    fn confirm_locked_replies(&mut self, id: KernelId) {
+        let threads = self.threads.iter().filter(|(_, thread)| {
+            thread.reply.directory == Some(id)
+                && thread.reply.revalidation.is_none()
+                && thread.pending_reply.strong_count() == 0
+        });
+        for thread in Vec::from_iter(threads.map(|(thread, _)| *thread)) {
+            self.confirm_reply(thread);
         }
     }
 

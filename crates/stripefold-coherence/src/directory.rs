@@ -149,6 +149,8 @@ pub struct Directory {
     pub change_count: u32,
     /// The end of the last change.
     pub change_end: Sequence,
+    /// The last end of a lease on its names or attributes.
+    pub revocation: Sequence,
     /// A change or an invalidation has held the lock at this event or later.
     pub lock_event: Sequence,
     pub last_change: Option<LastChange>,

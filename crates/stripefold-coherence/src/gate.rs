@@ -142,7 +142,13 @@ impl Coherence {
             _ => age >= 2 * lease_term && !list_unconfirmed_threads().is_empty(),
         };
         if !should_release {
-            return Ok(age >= VERIFICATION_DELAY.get_value());
+            // The path walk of a repetition must not take hazards along to the locked check.
+            let mut state = self.0.state.lock();
+            let is_walk =
+                state.ensure_directory(id).repeating_threads.contains_key(&request.thread)
+                    && call.is_some();
+            let delay = if is_walk { WALK_VERIFICATION_DELAY } else { VERIFICATION_DELAY };
+            return Ok(age >= delay.get_value());
         }
         let error = self.release_locks(request.thread, call, vec![id]);
         self.0.state.lock().ensure_directory(id).has_deadlocked = true;

@@ -42,12 +42,14 @@ impl Coherence {
     ) -> Error {
         metrics::counter!("stripefold_fuse_repeated_changes_total").increment(1);
         self.update_state(|state| {
-            // The other directory of a rename is likely to be one that has just been used.
+            // The other directory of a rename is unknown. Hazards arise where some mount makes changes.
             if call == Some(SystemCall::Rename) {
                 directories
                     .extend(state.threads.get(&thread).and_then(|thread| thread.last_lookup));
                 let changed = state.directories.iter().filter(|(_, directory)| {
-                    directory.change_count > 0 || directory.change_end > state.previous_period_start
+                    directory.change_count > 0
+                        || directory.change_end.max(directory.revocation)
+                            > state.previous_period_start
                 });
                 directories.extend(changed.map(|(id, _)| *id));
             }

@@ -10,7 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
-use crate::directory::Sequence;
+use crate::directory::{HazardKind, Sequence};
 use crate::state::State;
 use crate::{Coherence, KernelId, Location, NameInvalidation};
 
@@ -113,6 +113,10 @@ impl State {
                 || directory
                     .hazards
                     .values()
+                    // A late revalidation restores only the dentry of its own inode.
+                    .filter(
+                        |hazard| !matches!(hazard.kind, HazardKind::Unleased(id) if id != inode),
+                    )
                     .any(|hazard| hazard.name == *name && !hazard.is_expired(time))
         })
     }

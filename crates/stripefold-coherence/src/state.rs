@@ -362,6 +362,10 @@ impl State {
             self.revoke_names(directory, Some(lease));
         }
         self.revoke_sent_attributes(|_, leases| leases.contains(&lease));
+        let sequence = self.create_sequence();
+        for id in holdings.inodes.iter().chain(&holdings.directory) {
+            self.directories.entry(*id).and_modify(|directory| directory.revocation = sequence);
+        }
         self.actions.invalid_attributes.extend(holdings.inodes);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 use stripefold_protocol::{FileKind, InodeId, Name};
 use stripefold_sim::kernel::{KernelOptions, Path, Thread};
 use stripefold_sim::{ClusterOptions, SimulatedCluster};
@@ -105,5 +105,46 @@ fn older_reply_does_not_make_a_path_walk_use_the_previous_mode() {
         };
         futures::join!(first.stat_inode(&directory), walk_after_change).0.unwrap();
         assert_eq!(directory.get_attributes().mode, 0o700, "[stale answer]");
+    });
+}
+
+#[test]
+fn repeated_rename_meets_no_hazard_in_its_other_directory() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let source_id = writer.make_directory(InodeId::ROOT, "source").await.unwrap();
+        let target_id = writer.make_directory(InodeId::ROOT, "target").await.unwrap();
+        let location = (source_id, Name::new(b"file").unwrap());
+        writer.make_node(&location, FileKind::Regular).await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [changer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let source = reader.resolve_directory("source").await.unwrap();
+        let target = reader.resolve_directory("target").await.unwrap();
+        for id in [source_id, target_id] {
+            for _ in 0..170 {
+                world.sleep(Duration::from_millis(10)).await;
+                for directory in [&source, &target] {
+                    reader.stat_path(&Path::new(directory, "second")).await.unwrap();
+                }
+            }
+            writer.make_directory(id, "first").await.unwrap();
+        }
+        // The purge waits for this lock, so the rename gets `ESTALE` for its target directory.
+        let lock = target.lock.write().await;
+        let start = world.now();
+        changer.delay_next_reply(Duration::from_millis(100));
+        let change_source_directory = async {
+            world.sleep(Duration::from_millis(50)).await;
+            drop(lock);
+            let _lock = source.lock.write().await;
+            world.sleep(Duration::from_millis(100)).await;
+            writer.make_directory(source_id, "second").await.unwrap();
+        };
+        let paths = [&source, &target].map(|directory| Path::new(directory, "file"));
+        let rename = changer.rename_path(&paths[0], &paths[1], RenameMode::Replace);
+        futures::join!(rename, change_source_directory).0.unwrap();
+        let duration = world.now() - start;
+        assert!(duration < Duration::from_millis(500), "[stall] the rename took {duration:?}");
     });
 }

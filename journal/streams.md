@@ -33,8 +33,8 @@ Three alternating runs, in MiB/s.
 - Deep readahead gains 16% on one stream, but loses 13% on eight, and the kernel would read as much for each page
   fault of a mapped file. It stays at 1 MiB.
 - rustls reads 4 KiB per system call. A buffer of 128 KiB below it was expected to save far more than the 0 to 6% of
-  a single stream's CPU time that the two valid runs show, which is within the noise. It stays because it
-  holds no memory while idle.
+  a single stream's CPU time that the two valid runs show, which is within the noise. 0.2.0 had it. It is now only in
+  `experiments/tls-read-buffer.patch`, since a job reads far less than a stream and so cannot gain 5% from it.
 - `ring` already uses VAES. Encryption and decryption together are 10 to 12% of a profile of the cluster, which bounds
   the gain of `aws-lc-rs`. It needs a C build and was not tried.
 

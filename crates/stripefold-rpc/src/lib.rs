@@ -3,7 +3,6 @@
 pub mod pki;
 
 mod authorizer;
-mod buffered_socket;
 mod call_statistics;
 mod capabilities;
 mod capacity;

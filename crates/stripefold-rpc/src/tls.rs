@@ -18,7 +18,6 @@ use stripefold_protocol::{CertificateStatus, Role, Scope};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::buffered_socket::BufferedSocket;
 use crate::frame::create_protocol_error;
 use crate::interactive_socket::InteractiveSocket;
 use crate::peer_certificates::{PeerCertificate, PeerCertificates};
@@ -89,7 +88,7 @@ impl TlsNetwork {
     fn split_stream(
         &self,
         configuration: &Configuration,
-        stream: TlsStream<BufferedSocket<InteractiveSocket>>,
+        stream: TlsStream<InteractiveSocket>,
     ) -> io::Result<Connection> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
         let certificate =
@@ -155,7 +154,7 @@ impl Network for TlsNetwork {
             let addresses = network.resolver.resolve_address(&address).await?;
             let socket = TcpStream::connect(&addresses[..]).await?;
             socket.set_nodelay(true)?;
-            let socket = BufferedSocket::new(InteractiveSocket::new(socket));
+            let socket = InteractiveSocket::new(socket);
             let name = ServerName::try_from(get_role_dns_name(Role::Node));
             let configuration = network.get_configuration();
             let mut stream =
@@ -192,10 +191,8 @@ impl Listener for TlsListener {
             let handshake = Box::pin(async move {
                 socket.set_nodelay(true)?;
                 let configuration = network.get_configuration();
-                let mut stream = configuration
-                    .acceptor
-                    .accept(BufferedSocket::new(InteractiveSocket::new(socket)))
-                    .await?;
+                let mut stream =
+                    configuration.acceptor.accept(InteractiveSocket::new(socket)).await?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH));
                 network.split_stream(&configuration, stream.into())
             });

@@ -87,7 +87,7 @@ The goal therefore needs connections that exist already, and followers that answ
 
 | Change | Result |
 |---|---|
-| A congested leader splits a directory at about 18 clients; a revoked parent's lease is requested with its first read | Kept for shards too slow to reach 256 creates/s per directory. The model shows no gain: 5.7 to 7.3 s with both, 6.1 s without |
+| A congested leader splits a directory at about 18 clients; a revoked parent's lease is requested with its first read | The model shows no gain: 5.7 to 7.3 s with both, 6.1 s without. 0.2.0 had the split, which is now only in `experiments/congested-split.patch` |
 | Splits in steps | Not built. Each step revokes a lease of every client, and that is the expensive part |
 | Different shards for different directories | Not built. The stall precedes the split, and a client of all four directories needs as many sessions |
 

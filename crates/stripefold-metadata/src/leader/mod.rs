@@ -345,9 +345,8 @@ impl Leader {
         ticket: Option<TicketRequest<ShardState>>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.clock.choose_time_after(observed_time);
-        let is_congested = !self.cluster.get_rpc().get_congestion().get_own_delay().is_zero();
         let is_version_3_active = self.cluster.get_map().is_version_active(3);
-        let command = TimedCommand { time, command, is_congested, is_version_3_active };
+        let command = TimedCommand { time, command, is_version_3_active };
         let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
         let leader = self.clone();
         async move {

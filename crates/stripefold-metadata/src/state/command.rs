@@ -18,9 +18,6 @@ use crate::requests::ExecuteStep;
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
-    /// The leader's machine cannot keep up with its clients.
-    #[serde(default)]
-    pub is_congested: bool,
     /// The command may write the records of format 3.
     #[serde(default)]
     pub is_version_3_active: bool,

@@ -195,7 +195,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, is_congested, is_version_3_active }: TimedCommand,
+        TimedCommand { time, command, is_version_3_active }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -207,12 +207,8 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier {
-            is_format_1,
-            is_congested,
-            is_version_3_active,
-            ..Applier::new(self, store, index)
-        };
+        let mut applier =
+            Applier { is_format_1, is_version_3_active, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         applier.revoke_implied_leases()?;
@@ -306,7 +302,6 @@ struct Applier<'a> {
     entry_time: Timestamp,
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     is_format_1: bool,
-    is_congested: bool,
     is_version_3_active: bool,
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
@@ -412,7 +407,6 @@ impl<'a> Applier<'a> {
             store,
             index,
             is_format_1: false,
-            is_congested: false,
             is_version_3_active: false,
             cache: CacheId::default(),
             effects: Effects::default(),

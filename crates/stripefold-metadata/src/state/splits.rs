@@ -19,8 +19,6 @@ const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 /// It takes about 44 clients to set this many bits of [`Activity::client_bits`].
 const MANY_CLIENT_BIT_COUNT: u32 = 32;
 const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
-/// A congested shard can be too slow to reach those counts. About 18 clients set this many bits.
-const CONGESTED_CLIENT_BIT_COUNT: u32 = 16;
 /// A partition is contended from this many client switches on, at this mean interval or less.
 const CONTENDED_SWITCH_COUNT: u32 = 16;
 const CONTENDED_SWITCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -57,11 +55,10 @@ impl Activity {
 
     /// One client alone gains nothing from a split, since its kernel serializes its creates, and nor
     /// do a few that one shard can serve (journal/directory-lock.md).
-    fn is_hot(&self, split_entry_count: u64, is_congested: bool) -> bool {
+    fn is_hot(&self, split_entry_count: u64) -> bool {
         u64::from(self.client_switch_count) > split_entry_count / 2
             || (self.client_switch_count >= MANY_CLIENT_SWITCH_COUNT
                 && self.client_bits.count_ones() >= MANY_CLIENT_BIT_COUNT)
-            || (is_congested && self.client_bits.count_ones() >= CONGESTED_CLIENT_BIT_COUNT)
     }
 }
 
@@ -136,8 +133,7 @@ impl Applier<'_> {
             self.effects.is_directory_contended = partition.activity.is_contended(self.time);
         }
         if has_new_entry && can_split {
-            let is_hot =
-                partition.activity.is_hot(configuration.directory_split_entries, self.is_congested);
+            let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
                 && (partition.entry_count <= MAX_SPLIT_ENTRY_COUNT || self.is_format_1)
@@ -303,7 +299,7 @@ mod tests {
             (1..10_000).find(|index| {
                 let time = Timestamp::default().saturating_add(interval * *index);
                 activity.record_entry(CacheId(u64::from(*index) % client_count), time);
-                activity.is_hot(8192, false)
+                activity.is_hot(8192)
             })
         };
         let interval = Duration::from_micros(100);

@@ -143,6 +143,12 @@ impl ProcessTable {
     /// False if the call of the thread uses a directory's attributes only to check permissions.
     pub async fn can_return_times(&self, runtime: &Runtime, thread_id: ThreadId) -> bool {
         self.find_system_call(runtime, thread_id).await.is_none_or(|call| !call.is_plain_walk())
+            && !self.is_checking_permission(thread_id)
+    }
+
+    /// Tells the path walk of a `stat` from its last step. Only root can read the kernel's stack.
+    fn is_checking_permission(&self, thread_id: ThreadId) -> bool {
+        self.read_file(thread_id, "stack").is_some_and(|stack| stack.contains(" fuse_permission+"))
     }
 
     /// True if the thread will not return to user space, so that nothing observes its call's result.

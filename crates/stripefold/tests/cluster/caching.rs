@@ -121,6 +121,28 @@ fn creates_in_one_directory_spread_over_all_metadata_nodes() {
 }
 
 #[test]
+fn path_walks_fetch_no_times_of_a_changing_directory_needs_root() {
+    let cluster = TestCluster::configure().with_setting("directory_split_entries=16").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("outputs"));
+    fs::create_dir(&a).unwrap();
+    let count_reports = || count_requests(&cluster, "mount-1", "client", &["GetPartitionReport"]);
+    let exchange_file = |index: usize| {
+        let name = index.to_string();
+        fs::write(b.join(format!("own-{index}")), "").unwrap();
+        fs::write(a.join(&name), "output").unwrap();
+        assert_eq!(fs::metadata(b.join(&name)).unwrap().len(), 6);
+        assert_eq!(fs::read(b.join(&name)).unwrap(), b"output");
+    };
+    (0..20).for_each(exchange_file);
+    let read_mtime = || fs::metadata(&b).unwrap().modified().unwrap();
+    let (mtime, report_count) = (read_mtime(), count_reports());
+    (20..120).for_each(exchange_file);
+    let report_count = count_reports() - report_count;
+    assert!(report_count < 100.0, "100 files sent {report_count} GetPartitionReport");
+    assert!(read_mtime() > mtime);
+}
+
+#[test]
 fn create_in_a_hot_directory_fetches_no_attributes() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=256").start();
     run_concurrent_creates(&cluster, |create_count, _| {

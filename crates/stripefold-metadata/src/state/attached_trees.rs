@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
     AttachedTree, FoundTree, IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, PinId, get_tree_lease_key,
@@ -102,8 +103,14 @@ impl Reader<'_> {
 impl Applier<'_> {
     /// Call it at the end of a command. Repeats its revocations for the holders of tree leases.
     pub(super) fn revoke_implied_leases(&mut self) -> Result<()> {
-        for (key, exempt_cache) in std::mem::take(&mut self.revoked_image_keys) {
+        let revocations = std::mem::take(&mut self.revoked_image_keys);
+        // Only the first key of a directory marks it, which copies the holders for all of its keys.
+        let mut marked_directories = FxHashSet::default();
+        for (key, exempt_cache) in revocations {
             if self.mark_directory_changed(key)? {
+                marked_directories.insert(key.get_directory());
+            }
+            if marked_directories.contains(&key.get_directory()) {
                 self.revoke_holders(key, exempt_cache);
             }
         }

@@ -130,6 +130,18 @@ fn change_by_another_mount_revokes_an_implied_lease() {
 }
 
 #[test]
+fn rename_of_a_subdirectory_revokes_the_implied_lease_of_its_parent() {
+    run_image_scenario(async |scenario| {
+        let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);
+        let parent = find_unstored_inode(a, root, "/1/x").await.id;
+        let [source, target] = ["y", "moved"].map(|name| create_location(parent, name));
+        let directory = lookup_locally(&a.client, &source).unwrap();
+        b.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        assert_eq!((a.lookup(&source).await, a.lookup(&target).await), (Ok(None), Ok(directory)));
+    });
+}
+
+#[test]
 fn removal_ends_the_implied_leases_and_keeps_open_files() {
     run_image_scenario(async |scenario| {
         let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);

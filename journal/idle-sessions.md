@@ -36,3 +36,18 @@ lease for 30 minutes, and for all that time renewed its term every 1.25 s and po
   When space is short it waits for one, because the mount then starts a term.
 - Every dead mount delays the purges of all shards, and a rollback of one shard fences every mount.
 - Grants of space go by a session's rank among all mounts, and no longer among the recently active ones.
+- A mount without a term finds a silent leader by itself, at its first call there, until the map shows the node as down.
+
+## Simulated latencies
+
+15 metadata nodes of 36,000 packets/s, a round trip of 3 ms, and an open loop of inline files into 4 new directories.
+Each row is one run. The simulator charges no CPU time, and the old design was not run for comparison.
+
+| Mounts | Creates/s | Event | Longest create |
+|---|---|---|---|
+| 500 | 5,000 | Start | 120 ms |
+| 1,000 | 5,000 | Start | 325 ms |
+| 300 | 1,000 | A node pauses; resumes | 357 ms; 22 ms |
+| 300 | 1,000 | A node loses power; restarts | 367 ms; 103 ms |
+
+After a fault, single creates took about 315 ms for 3 s, and once more in the sixth second. We did not find the cause of the latter.

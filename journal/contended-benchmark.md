@@ -1,6 +1,6 @@
 # Comparisons that a contended host spoiled
 
-In two parts of the benchmark for [docs/performance.md](../docs/performance.md), the VM's CPUs waited 86 and 252 s for the host, against 2 to 23 s
+In two parts of the benchmark for [0.2.0](second-release-performance.md), the VM's CPUs waited 86 and 252 s for the host, against 2 to 23 s
 in the others. These single runs come from those parts. They would overstate Stripefold's lead, so the page omits them.
 
 | Per second | Create | Write-then-rename | Unlink | Cold read |

@@ -41,8 +41,8 @@ const PERIODIC_METHODS: [&str; 8] = [
     "PushUsage",
 ];
 const FARM_MOUNT_COUNT: usize = 8;
-const MAX_REQUESTS_PER_JOB: f64 = 1000.0;
-const MAX_LOG_ENTRIES_PER_JOB: f64 = 400.0;
+const MAX_REQUESTS_PER_JOB: f64 = 500.0;
+const MAX_LOG_ENTRIES_PER_JOB: f64 = 200.0;
 
 #[test]
 fn farm_jobs_stay_within_their_budgets_of_requests_and_log_entries() {

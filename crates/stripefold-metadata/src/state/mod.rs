@@ -455,7 +455,7 @@ impl<'a> Applier<'a> {
                 self.begin_snapshot_charge(number, image, directories)?
             }
             Command::ConfirmSnapshotCharge(number, index) => {
-                self.confirm_snapshot_charge(number, index)
+                self.confirm_snapshot_charge(number, index)?
             }
             Command::CountSnapshotExtents(extents) => self.count_snapshot_extents(extents)?,
             Command::ChargeHolds(charge) => self.charge_holds(charge)?,

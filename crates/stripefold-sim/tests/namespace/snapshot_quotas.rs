@@ -142,3 +142,23 @@ fn schedule_reports_an_exceeded_quota_until_it_succeeds_again() {
         assert_eq!(list_errors().await, []);
     });
 }
+
+#[test]
+fn clone_that_is_attached_after_the_deletion_of_its_snapshot_ends_the_charge() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_limit(3)).await;
+        let job = a.make_directory(limited, "job").await.unwrap();
+        write_output(a, job).await.unwrap();
+        create_snapshot(a, "kept").await.unwrap();
+        let snapshot = create_snapshot(a, "deleted").await.unwrap();
+        write_output(a, job).await.unwrap();
+        scenario.sleep(MAX_USAGE_DELAY).await;
+        let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
+        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        scenario.sleep(2 * PROPAGATION_DELAY).await;
+        attach_clone(a, "clone", &tree).await;
+        scenario.sleep(8 * RETENTION).await;
+        assert!(a.client.get_quota_usage(limited).await.unwrap().retained_bytes < FILE_LENGTH);
+    });
+}

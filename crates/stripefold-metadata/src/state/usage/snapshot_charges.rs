@@ -82,20 +82,34 @@ impl Applier<'_> {
             let charge = ImageCharge { image, index: self.index, hold_charge };
             charges.insert(self.store, number, SnapshotCharge { charge, is_confirmed: false });
         }
-        Ok(())
+        self.remove_finished_charge(number)
     }
 
-    pub(in crate::state) fn confirm_snapshot_charge(&mut self, number: u64, index: u64) {
+    pub(in crate::state) fn confirm_snapshot_charge(
+        &mut self,
+        number: u64,
+        index: u64,
+    ) -> Result<()> {
         let charges = &mut self.state.usage.snapshot_charges;
-        let Some(row) = charges.get(&number).filter(|row| row.charge.index == index).cloned()
-        else {
-            return;
-        };
-        match self.state.snapshots.contains_key(&number) {
-            true => {
-                charges.insert(self.store, number, SnapshotCharge { is_confirmed: true, ..row })
-            }
-            false => drop(charges.remove(self.store, number)),
+        if let Some(row) = charges.get(&number).filter(|row| row.charge.index == index).cloned() {
+            charges.insert(self.store, number, SnapshotCharge { is_confirmed: true, ..row });
         }
+        self.remove_finished_charge(number)
+    }
+
+    /// A deleted snapshot's row stays while a late clone can still end its `is_snapshot_only`.
+    fn remove_finished_charge(&mut self, number: u64) -> Result<()> {
+        let row = self.state.usage.snapshot_charges.get(&number);
+        let is_deleted = !self.state.snapshots.contains_key(&number);
+        let Some(SnapshotCharge { charge, .. }) = row.filter(|row| row.is_confirmed && is_deleted)
+        else {
+            return Ok(());
+        };
+        let start = build_encoded_key(Prefix::ImagePins, charge.image);
+        let has_pins = self.get_reader().store.has_keys(&start, &build_encoded_end(&start))?;
+        if !(has_pins && charge.hold_charge.is_snapshot_only) {
+            self.state.usage.snapshot_charges.remove(self.store, number);
+        }
+        Ok(())
     }
 }

@@ -123,6 +123,11 @@ The script catches all 46 patches. `unfenced-takeover` had so little context tha
 
 ## Seed searches
 
+With the kernel model, tree leases and snapshot charges, 1 of 300 seeds failed: a clone that was attached after the deletion of its snapshot
+left 16 KB charged to another snapshot. That is fixed. Two failures on intermediate commits are not traced, and their schedules have since changed.
+In one, a mutation of the clones workload timed out with scaled tuning constants. In the other, fragments were missing after a lost majority. Similar
+runs had outlasted `garbage_retention` before their rollback, and 100 such seeds pass now.
+
 A search of 3,575 seeds ran 53 hours with 53,738 faults and 1,613,551 steps. One failed: a leader that kept its quorum but reached no storage
 node could not read a lazy directory. It now transfers its leadership. A transfer after any slow read would also cover a partial partition, but would move leaders in an overload.
 

@@ -1,0 +1,26 @@
+# The farm job on 1,000 mounts
+
+Each row is one run of `bench farm` on newly started machines of the sizes in docs/scale.md, except that the last two share theirs.
+Machines differ between starts, so a difference of a second means little.
+
+| Code | Job, median; slowest | Read; publish; verify | Requests; log entries per job | Metadata CPU per job |
+|---|---|---|---|---|
+| 0.2.0 | 23.9; 39.5 s | 8.4; 5.4; 5.0 s | 2,487; 453 | 0.94 s |
+| Tree leases and busy directories | 18.2; 19.2 s | 8.3; 3.3; 2.2 s | 2,160; 234 | 0.25 s |
+| And budgets for hedges, less prefetch, cached hot fragments, file leases | 10.7; 11.9 s | 4.2; 2.5; 0.4 s | 823; 218 | 0.16 s |
+| And idle sessions | 11.8; 13.7 s | 4.5; 2.8; 0.4 s | 650; 269 | 0.16 s |
+| 0.2.0 | 23.8; 38.1 s | 8.9; 6.0; 2.8 s | 2,316; 412 | 0.90 s |
+
+With the code of the third row, the job took 10.6 s through `workspace run`, and 8.8 s with `--local-writes`. All mounts read one file of
+4 MiB in 1.2 s. Phases of 8 s reached 24,900 creates/s, with the storage machines 85% busy, and 14,700 renames/s from random names, with the
+metadata machines 75% busy. The first row's machines reached 23,300 creates/s with 0.2.0.
+
+## Wrong guesses
+
+- **That metadata made the reads slow.** Reading clones from their images cut the metadata CPU time to a quarter and left the step as
+  it was. By their sent segments, the storage nodes delivered about 20 MB per job for 1.4 MB of inputs.
+- **That path walks no longer fetched times.** An `open` still counted as a call that needs them, so the second row has 1,100 partition
+  reports per job.
+- **That FUSE polling costs 25 mounts on 4 cores much.** Without it the job took 18.6 s and the same CPU time.
+- **That fewer renewals would shorten the job.** Idle sessions removed a fifth of the requests and no time. The log entries rose, for a
+  reason that is not traced.

@@ -13,7 +13,7 @@ pub struct ProtocolVersions {
 
 impl Default for ProtocolVersions {
     fn default() -> Self {
-        Self { oldest: 2, newest: 3 }
+        Self { oldest: 2, newest: 4 }
     }
 }
 

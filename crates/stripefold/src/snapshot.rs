@@ -165,19 +165,23 @@ impl From<&Path> for TreeReference {
 }
 
 impl TreeReference {
-    /// Only the first component that does not exist can be `SOURCE@NAME`.
+    /// Resolves the first component for which [`split_reference`] finds a source.
     pub fn resolve_path(path: &Path) -> Result<Self> {
-        if !path.as_os_str().as_bytes().contains(&b'@') || path.symlink_metadata().is_ok() {
-            return Ok(path.into());
+        let ancestors = Vec::from_iter(path.ancestors());
+        for prefix in ancestors.into_iter().rev() {
+            let Some((source, name)) = split_reference(prefix) else { continue };
+            let inner_names = path.strip_prefix(prefix)?.iter().map(parse_name);
+            let inner_names = inner_names.collect::<Result<Vec<_>>>()?;
+            let mut result = Self::find_snapshot(&source, name, &inner_names);
+            if let Ok(entry) = prefix.symlink_metadata() {
+                result = result.context(format!(
+                    "the entry {prefix:?} of uid {} is ignored; to use it, change into it and pass `.`",
+                    entry.uid()
+                ));
+            }
+            return result.with_context(|| format!("cannot resolve {path:?}"));
         }
-        let (parent, names) = split_removed_names(path)?;
-        let component = names.first().map_or(&[][..], Name::as_bytes);
-        let Some(index) = component.iter().rposition(|byte| *byte == b'@') else {
-            return Ok(path.into());
-        };
-        let source = parent.join(OsStr::from_bytes(&component[..index]));
-        Self::find_snapshot(&source, OsStr::from_bytes(&component[index + 1..]), &names[1..])
-            .with_context(|| format!("cannot resolve {path:?}"))
+        Ok(path.into())
     }
 
     /// `inner_names` lead to a path within the snapshot.
@@ -209,6 +213,25 @@ impl TreeReference {
             (CommandChannel::open_directory(&self.path)?, self.snapshot_name.clone());
         Ok((CloneSource { directory: channel.get_token(), snapshot_name }, channel))
     }
+}
+
+/// Returns `SOURCE` and `NAME` if `path` ends in `SOURCE@NAME`. An existing entry with that whole name
+/// takes precedence only if its owner's snapshots would count too.
+fn split_reference(path: &Path) -> Option<(PathBuf, &OsStr)> {
+    let component = path.file_name()?.as_bytes();
+    let index = component.iter().rposition(|byte| *byte == b'@')?;
+    let source = path.parent()?.join(OsStr::from_bytes(&component[..index]));
+    let source = if source.as_os_str().is_empty() { ".".into() } else { source };
+    let is_reference = match path.symlink_metadata() {
+        Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        // `@NAME` is a common directory name, as for the scopes of npm.
+        Ok(_) if index == 0 => false,
+        Ok(entry) => source.metadata().is_ok_and(|metadata| {
+            ![0, rustix::process::geteuid().as_raw(), metadata.uid()].contains(&entry.uid())
+                && CommandChannel::open_directory(&source).is_ok()
+        }),
+    };
+    is_reference.then(|| (source, OsStr::from_bytes(&component[index + 1..])))
 }
 
 /// Replaces `SOURCE@NAME` with the snapshot's path. Any other path is returned as it is.

@@ -1,26 +1,45 @@
-//! Paths from the root of the file system, or of the certificate's subtree.
+//! The paths of directories. An inode does not record its name, so its parent has to be listed.
 
 use stripefold_protocol::{Errno, InodeId, Name, Result};
 
 use super::Client;
+use crate::LookupReply;
 
 /// A path of `PATH_MAX` bytes has at most this many components.
 const MAX_DEPTH: usize = 2048;
 
 impl Client {
-    /// Lists each ancestor, since an inode does not record its name. Fails with `NotFound` if the
-    /// directory is removed, or is moved meanwhile.
-    pub async fn find_directory_path(&self, mut directory: InodeId) -> Result<Vec<Name>> {
-        let mut names = Vec::new();
-        while directory != self.get_scope().root {
-            if names.len() == MAX_DEPTH {
+    /// The path from the root of the file system, or of the certificate's subtree. Fails with
+    /// `NotFound` if the directory is removed, or is moved meanwhile.
+    pub async fn find_directory_path(&self, directory: InodeId) -> Result<Vec<Name>> {
+        let entries = self.list_path_entries(self.get_scope().root, directory, &[]).await?;
+        Ok(entries.into_iter().rev().map(|(_, name, _)| name).collect())
+    }
+
+    /// The parent, name and id of `directory` and of each ancestor below `root`, from the bottom up. No
+    /// parent is listed as far as `expected_names` ends like the path.
+    pub async fn list_path_entries(
+        &self,
+        root: InodeId,
+        mut directory: InodeId,
+        mut expected_names: &[Name],
+    ) -> Result<Vec<(InodeId, Name, InodeId)>> {
+        let mut entries = Vec::new();
+        while directory != root {
+            if entries.len() == MAX_DEPTH {
                 return Err(Errno::NameTooLong.into());
             }
             let parent = self.0.metadata.get_inode(directory).await?.parent;
-            names.push(self.find_entry_name(parent, directory).await?);
-            directory = parent;
+            let name = if let Some(name) = expected_names.split_off_last()
+                && let LookupReply::Found(found) = self.lookup(parent, name).await?
+                && found.attributes.inode.id == directory
+            {
+                name.clone()
+            } else {
+                self.find_entry_name(parent, directory).await?
+            };
+            entries.push((parent, name, std::mem::replace(&mut directory, parent)));
         }
-        names.reverse();
-        Ok(names)
+        Ok(entries)
     }
 }

@@ -20,7 +20,7 @@ pub use client::{
     RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport, get_permissions,
     wait_for_removals,
 };
-pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH};
+pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;

@@ -23,6 +23,7 @@ mod snapshots;
 mod squashed_root;
 mod statistics;
 mod temporary_trees;
+mod tree_writes;
 mod usage;
 mod xattrs;
 

@@ -261,6 +261,7 @@ impl File {
             state.failure_count += 1;
             state.last_failure = Some(error.clone());
             *self.context.last_failure.lock() = Some(error.clone());
+            self.context.record_lost_write(self.id, error);
         }
     }
 }

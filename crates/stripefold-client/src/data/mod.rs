@@ -22,6 +22,7 @@ mod readahead;
 mod sibling_files;
 mod staged_files;
 mod stored_data;
+mod write_watches;
 
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -45,6 +46,8 @@ pub use self::image_writer::ImageWriter;
 pub(crate) use self::page_merge::{BaseContent, PAGE_LENGTH, WriteBase};
 use self::readahead::Prefetches;
 use self::sibling_files::SiblingFiles;
+pub use self::write_watches::WriteWatch;
+use self::write_watches::WriteWatches;
 use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::striped::Striped;
@@ -72,6 +75,7 @@ struct Context {
     image_reader: Arc<ImageReader>,
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
+    write_watches: WriteWatches,
 }
 
 impl Files {
@@ -104,6 +108,7 @@ impl Files {
             compactor: Compactor::default(),
             image_reader,
             last_failure: Mutex::default(),
+            write_watches: WriteWatches::default(),
         }))
     }
 

@@ -56,24 +56,52 @@ impl QuotaCharge {
 
 impl Metadata {
     /// The quotas of `directory` and of its ancestors.
-    pub async fn list_directory_quotas(
+    pub async fn list_directory_quotas(self: &Arc<Self>, directory: InodeId) -> Result<QuotaList> {
+        let mut quotas = QuotaList::new();
+        let add_quota = |inode: &Inode| {
+            quotas.extend(inode.quota.as_ref().map(|limit| (inode.id, (**limit, 1))));
+        };
+        self.visit_ancestors(directory, add_quota).await.map(|()| quotas)
+    }
+
+    /// The directories above all names of a file, or above its last name.
+    pub async fn list_file_ancestors(self: &Arc<Self>, id: InodeId) -> Result<Vec<InodeId>> {
+        let (inode, mut ancestors) = match self.get_inode(id).await {
+            Err(Error::Posix(Errno::Stale)) => return Ok(Vec::new()),
+            result => (result?, Vec::new()),
+        };
+        let mut directories = vec![inode.parent];
+        if inode.is_relinked {
+            // The shard does not know the names in this client's log.
+            self.sync_logs().await?;
+            let reply = self.query_shard(id.get_shard(), &GetNameCounts { inode: id }).await?;
+            directories.extend(reply.value.into_iter().map(|(directory, _)| directory));
+        }
+        for directory in directories {
+            self.visit_ancestors(directory, |inode| ancestors.push(inode.id)).await?;
+        }
+        Ok(ancestors)
+    }
+
+    /// Starts with `directory` itself.
+    async fn visit_ancestors(
         self: &Arc<Self>,
         mut directory: InodeId,
-    ) -> Result<QuotaList> {
-        let mut quotas = QuotaList::new();
+        mut visit_inode: impl FnMut(&Inode),
+    ) -> Result<()> {
         for _ in 0..MAX_ANCESTOR_COUNT {
             let inode = match self.get_ancestor(directory).await {
                 // A hard link can be outside the scope of the certificate.
                 Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,
                 result => result?,
             };
-            quotas.extend(inode.quota.as_ref().map(|limit| (directory, (**limit, 1))));
+            visit_inode(&inode);
             if inode.parent == directory || inode.link_count == 0 {
                 break;
             }
             directory = inode.parent;
         }
-        Ok(quotas)
+        Ok(())
     }
 
     /// Returns the last known state while the shard of `directory` is unavailable, so that its outage

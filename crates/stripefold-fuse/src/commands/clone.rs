@@ -158,6 +158,7 @@ pub(super) async fn prepare_clone(
     let (tree, writer) = match tree {
         Some(tree) => (tree, None),
         None => {
+            context.commit_tree(source).await?;
             let capture = context.run_until_cancelled(capture_source(context, source)).await?;
             let (tree, writer) = describe_capture_error(context, capture)?;
             (tree, Some(writer))

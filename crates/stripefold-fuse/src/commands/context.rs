@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::future::{Either, select};
-use stripefold_client::{Client, DirectoryHandle};
+use stripefold_client::{Client, DirectoryHandle, WriteWatch};
 use stripefold_protocol::{Errno, Inode, InodeId, Result, UserCredentials};
 use tokio::sync::{Mutex, mpsc, watch};
 
@@ -40,6 +40,19 @@ impl CommandContext {
     /// Another directory that the caller has opened, and so was allowed to reach and read.
     pub fn resolve_token(&self, token: DirectoryToken) -> anyhow::Result<InodeId> {
         self.adapter.commands.find_directory(token).context("the paths are on different mounts")
+    }
+
+    /// Commits this mount's changes in the tree of `watch`, including the stores to mappings.
+    pub(super) async fn commit_watched_tree(&self, watch: &WriteWatch) -> Result<()> {
+        let commit =
+            self.client.commit_tree(watch, |inode| self.adapter.write_back_mappings(inode));
+        self.run_until_cancelled(commit).await?
+    }
+
+    /// Call it before a capture, which reads only committed state.
+    pub(super) async fn commit_tree(&self, root: InodeId) -> anyhow::Result<()> {
+        let result = self.commit_watched_tree(&self.client.watch_writes(root, None)).await;
+        result.context("cannot save this mount's changes in it")
     }
 
     pub fn report_progress(&self, completed_count: u64, total_count: Option<u64>) {

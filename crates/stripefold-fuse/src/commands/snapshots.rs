@@ -75,6 +75,7 @@ async fn create_snapshot(
         "a restricted certificate cannot create snapshots"
     );
     let key = SnapshotKey { source: build_path(context, Vec::new()).await?, name };
+    context.commit_tree(content.unwrap_or(context.directory)).await?;
     let preparation = client.prepare_snapshot(key, content, &context.credentials, &report_progress);
     let prepared = match context.run_until_cancelled(preparation).await? {
         Err(Error::Posix(Errno::NotPermitted)) if content.is_some() => {

@@ -58,3 +58,14 @@ fn published_outputs_do_not_retain_their_snapshot() {
     wait_until("only the outputs are stored", || (2 << 20..10 << 20).contains(&get_stored_bytes()));
     run_cli_script(&cluster.get_mountpoint(1), "cmp program directory/program");
 }
+
+#[test]
+fn snapshots_and_clones_include_the_uncommitted_data_of_their_mount() {
+    run_fixture(&TestCluster::start(), "own_changes", "");
+}
+
+#[test]
+fn entry_of_another_user_does_not_override_a_snapshot_reference_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "references", "");
+}

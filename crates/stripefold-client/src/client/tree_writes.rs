@@ -1,0 +1,49 @@
+//! Saves the changes below one directory, for the operations that read only committed state.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use stripefold_protocol::{Error, InodeId, Result};
+
+use super::Client;
+use crate::WriteWatch;
+
+impl Client {
+    /// `first_loss` continues the watch of a previous process.
+    pub fn watch_writes(&self, root: InodeId, first_loss: Option<Error>) -> Arc<WriteWatch> {
+        self.0.files.watch_writes(root, first_loss)
+    }
+
+    /// For data whose writer gets no error, such as a refused write-back of a mapped page.
+    pub fn record_lost_write(&self, inode: InodeId, error: &Error) {
+        self.0.files.record_lost_write(inode, error);
+    }
+
+    /// Commits this client's changes in the tree of `watch`, and fails if any has been lost since its
+    /// start. `write_back_mappings` makes the kernel send a file's dirty pages.
+    pub async fn commit_tree<F: Future<Output = Result<()>>>(
+        &self,
+        watch: &WriteWatch,
+        write_back_mappings: impl Fn(InodeId) -> F,
+    ) -> Result<()> {
+        let open_inodes = self.0.open_inodes.list_all().into_iter().map(|inode| inode.id);
+        let mut inodes = self.0.files.list_dirty_inodes();
+        inodes.extend(open_inodes.filter(|inode| self.find_mapped_size(*inode).is_some()));
+        inodes.sort_unstable();
+        inodes.dedup();
+        let write_back_mappings = &write_back_mappings;
+        let commit_file = |inode| async move {
+            let ancestors = self.0.metadata.list_file_ancestors(inode).await;
+            if ancestors.map_or(true, |ids| ids.contains(&watch.root)) {
+                write_back_mappings(inode).await?;
+                // The watch reports a failure unless the change's caller still waits for it.
+                drop(self.0.files.commit(inode).await);
+            }
+            Ok(())
+        };
+        join_all(inodes.into_iter().map(commit_file)).await.into_iter().collect::<Result<()>>()?;
+        self.0.metadata.sync_logs().await?;
+        self.0.metadata.check_not_fenced()?;
+        watch.check_no_loss().await
+    }
+}

@@ -15,6 +15,7 @@ use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
     CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
+    UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -345,6 +346,9 @@ pub fn disclose_response<R: Request>(
             let directories = response.value.iter_mut().flat_map(|item| &mut item.content);
             let entries = directories.flat_map(|directory| &mut directory.entries);
             disclosure.add_found_entries(entries.map(|(_, found)| found))
+        },
+        Versioned<UsagePage> => {
+            response.value.other_entries.iter().for_each(|(_, entry)| disclosure.add_entry(*entry))
         },
         Versioned<ExtentPage> => {
             disclosure.add_inodes([&mut response.value.inode]);

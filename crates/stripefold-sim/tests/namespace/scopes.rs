@@ -4,7 +4,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Errno, InodeId, NodeKind, Scope};
+use stripefold_protocol::{Errno, InodeId, NodeKind, Scope, UserCredentials};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
 use stripefold_sim_platform::Simulation;
 
@@ -85,5 +85,28 @@ fn directory_is_refused_as_soon_as_its_move_out_of_the_subtree_returns() {
             owner.write_file(&secret, b"secret").await.unwrap();
             assert_eq!(tenant.lookup(&secret).await, Err(Errno::AccessDenied.into()));
         }
+    });
+}
+
+#[test]
+fn usage_of_a_subtree_includes_files_whose_inodes_are_in_other_shards() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let owner = cluster.add_mount("owner").await;
+        let root = owner.make_directory(InodeId::ROOT, "tenant").await.unwrap();
+        let mut remote_count = 0;
+        for name in (0..12).map(|index| index.to_string()) {
+            let directory = owner.make_directory(InodeId::ROOT, &name).await.unwrap();
+            let [source, target] = [directory, root].map(|id| create_location(id, &name));
+            let file = owner.write_file(&source, b"text").await.unwrap();
+            owner.rename(&source, &target, RenameMode::Replace).await.unwrap();
+            remote_count += u32::from(file.get_shard() != root.get_shard());
+        }
+        assert!(remote_count > 0);
+        let scope = Scope { root, ..Scope::UNRESTRICTED };
+        let machine = cluster.add_machine("tenant");
+        let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+        let report = tenant.client.report_usage(root, &UserCredentials::ROOT, 0).await.unwrap();
+        assert_eq!(report.total.inode_count, 13);
     });
 }

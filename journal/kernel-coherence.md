@@ -8,6 +8,8 @@ acknowledgements. The others guessed from `/proc`, 17 kernel function names and 
 unreadable entry counted as applied. This replaces the designs in [kernel-invalidation.md](kernel-invalidation.md),
 [kernel-timeouts.md](kernel-timeouts.md), [directory-lock.md](directory-lock.md) and [moved-directories.md](moved-directories.md).
 
+[helper-threads.md](helper-threads.md) has since replaced the choices for repeated calls and hidden callers.
+
 ## When to acknowledge
 
 | Option | Result |

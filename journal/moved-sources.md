@@ -1,5 +1,7 @@
 # A rename with two winners
 
+[helper-threads.md](helper-threads.md) has replaced the proof of a rename, and most uses of `ESTALE`, with an alias.
+
 ## Problem
 
 The kernel resolves the source of a rename and then its target. If another mount makes the same rename in between, both names

@@ -4,11 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use stripefold_platform::Instant;
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 /// Takes back what replies have let the kernel cache. No method may wait or call the client.
 pub trait KernelCache: Send + Sync + 'static {
+    /// A revocation of a lease on `directory` has arrived. Applying it after the result, which is
+    /// bounded, can save a path walk a long wait.
+    fn prepare_revocation(&self, _directory: InodeId) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
     /// No call that starts after the return may be answered from a reply whose [`Validity`] names
     /// `lease`. Those validities have no timeout any more.
     fn revoke_lease(&self, lease: LeaseId);

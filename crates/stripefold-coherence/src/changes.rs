@@ -9,8 +9,9 @@ use stripefold_protocol::{InodeId, Name};
 use crate::directory::{
     CachedAnswer, Expiry, Hazard, HazardKind, LastChange, LeasedName, Sequence,
 };
+use crate::locked_replies::LastRename;
 use crate::state::State;
-use crate::{Coherence, KernelId, Location, Request, SHORT_NAME_TIMEOUT, ThreadId};
+use crate::{Coherence, KernelId, Location, Request, ThreadId};
 
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
 pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
@@ -59,20 +60,20 @@ impl Change {
 
 impl Coherence {
     pub fn begin_change(&self, request: &Request, change: &Change) {
-        let has_sent_change = self.update_state(|state| {
+        let is_visibility_known = self.update_state(|state| {
             state.end_path_walk(request.thread);
-            state.last_change_time = Some(self.0.client.get_runtime().now());
             state.mutex_holder_count += change.count_mutex_holders();
             for directory in change.list_directories() {
                 state.confirm_locked_replies(directory);
-                state.name_count -= state.ensure_directory(directory).begin_change();
+                state.actions.has_progress |= state.ensure_directory(directory).is_probing;
+                state.name_count -= state.ensure_directory(directory).begin_change(request.arrival);
             }
-            let thread = state.threads.entry(request.thread).or_default();
-            std::mem::replace(&mut thread.has_sent_change, true)
+            state.threads.entry(request.thread).or_default().is_call_hidden.is_some()
         });
-        // The thread's first request can have preceded an `execve`.
-        if !has_sent_change {
-            self.read_call_visibility(request.thread);
+        if !is_visibility_known {
+            let is_hidden = self.0.threads.is_call_hidden(request.thread);
+            self.0.state.lock().threads.entry(request.thread).or_default().is_call_hidden =
+                is_hidden;
         }
     }
 
@@ -89,9 +90,9 @@ impl Coherence {
         let now = self.0.client.get_runtime().now();
         self.update_state(|state| {
             if outcome == ChangeOutcome::Applied {
+                state.record_rename(request, change);
                 state.apply_change(change, &validities, now);
             }
-            state.last_change_time = Some(now);
             state.mutex_holder_count -= change.count_mutex_holders();
             change
                 .list_directories()
@@ -119,7 +120,8 @@ impl State {
     }
 
     pub fn end_path_walk(&mut self, thread: ThreadId) {
-        if let Some(record) = self.threads.get_mut(&thread) {
+        // Threads outside the PID namespace share one record.
+        if let Some(record) = self.threads.get_mut(&thread).filter(|_| thread != 0) {
             (record.repeated_call, record.move_attempt, record.lookups) = (None, None, None);
         }
     }
@@ -163,21 +165,19 @@ impl State {
             self.ensure_directory(id).hazards.remove(&key);
         }
         if self.threads.get(thread).is_some_and(|thread| thread.is_call_hidden == Some(true)) {
-            self.shorten_timeouts(id);
+            // It cannot be made to release the lock, so it would have to verify each revoked name.
+            self.ensure_directory(id).short_timeouts_until =
+                self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();
         }
         self.actions.has_progress |= !self.is_open(id);
     }
 
-    /// The next change of a hidden caller can have to wait for the timeout of any name in `id`.
-    fn shorten_timeouts(&mut self, id: KernelId) {
-        let now = self.kernel.read_clock();
-        let directory = self.ensure_directory(id);
-        let end = std::mem::replace(
-            &mut directory.short_timeouts_until,
-            now + SHORT_TIMEOUTS_DURATION.get_value(),
-        );
-        if end <= now && directory.names.values().any(|name| name.timeout > SHORT_NAME_TIMEOUT) {
-            self.revoke_directory(id);
+    fn record_rename(&mut self, &Request { thread, arrival, .. }: &Request, change: &Change) {
+        let moves = change.list_moves();
+        for id in change.list_directories().filter(|_| !moves.is_empty()) {
+            let targets = moves.iter().filter(|(_, target)| target.0 == id);
+            let targets = targets.map(|(_, target)| target.1.clone()).collect();
+            self.ensure_directory(id).last_rename = Some(LastRename { thread, arrival, targets });
         }
     }
 

@@ -14,6 +14,7 @@ use stripefold_client::LeaseId;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Entry, Inode, InodeId, Name};
 
+use crate::locked_replies::LastRename;
 use crate::sources::{Source, to_source_range};
 use crate::{KernelId, NameInvalidation, ThreadId};
 
@@ -21,7 +22,7 @@ use crate::{KernelId, NameInvalidation, ThreadId};
 const PURGE_BATCH_LENGTH: usize = 128;
 
 /// The concurrent lookups with which one GETATTR verifies revoked names.
-const VERIFICATION_BATCH_LENGTH: usize = 16;
+const VERIFICATION_BATCH_LENGTH: usize = 64;
 
 /// Orders the events of one mount.
 pub type Sequence = u64;
@@ -73,12 +74,6 @@ pub struct LastChange {
     pub names: Vec<Name>,
 }
 
-/// A call that has got `ESTALE`, and can take the directory lock again.
-pub struct Repetition {
-    pub start: Sequence,
-    pub deadline: Instant,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HazardKind {
     /// The lease of the name has ended.
@@ -90,7 +85,8 @@ pub enum HazardKind {
     /// The name has this target and no lease. A path walk may use it after asking the shard.
     Unleased(InodeId),
     /// An `Unleased` name that has changed, and whose timeout a late reply can still restore.
-    Contradicted,
+    #[serde(rename = "Contradicted")]
+    Mismatched,
 }
 
 /// When a hazard ends if the kernel accepts no invalidation.
@@ -111,6 +107,9 @@ pub struct Hazard {
     /// `None` if it is unknown, or known to be wrong.
     #[serde(skip)]
     pub answer: Option<CachedAnswer>,
+    /// A helper has made the kernel revalidate the name, so only a rename can still use its dentry.
+    #[serde(skip)]
+    pub is_revalidated: bool,
 }
 
 impl Hazard {
@@ -118,21 +117,23 @@ impl Hazard {
         matches!(self.expiry, Expiry::At(time) if time <= now)
     }
 
-    fn find_invalidation(&self) -> Option<NameInvalidation> {
+    pub fn find_invalidation(&self) -> Option<NameInvalidation> {
         match (self.kind, self.expiry) {
             // The kernel applies a revalidation without the directory lock.
             (HazardKind::Unleased(_), Expiry::AfterReply) => None,
-            (HazardKind::Contradicted, _) => Some(NameInvalidation::Remove),
+            (HazardKind::Mismatched, _) => Some(NameInvalidation::Remove),
             _ => Some(NameInvalidation::Expire),
         }
     }
 }
 
 /// What a GETATTR of the directory has to do next.
-pub enum Gate {
+pub enum GetattrAction {
     Pass,
     /// Compare the answer of each hazard with the shard's.
     Verify(Vec<(Sequence, Name, CachedAnswer)>),
+    /// Only hazards with a wrong or unknown answer remain, which helpers can end.
+    Revalidate,
     /// A pending change holds the directory lock, so no invalidation can run.
     WaitForChange,
     /// `can_hold_lock` is true if the waiting thread itself can be what blocks the purge.
@@ -149,13 +150,16 @@ pub struct Directory {
     pub change_count: u32,
     /// The end of the last change.
     pub change_end: Sequence,
-    /// The last end of a lease on its names or attributes.
-    pub revocation: Sequence,
     /// A change or an invalidation has held the lock at this event or later.
     pub lock_event: Sequence,
+    /// The kernel has applied the reply to each earlier request that held the lock.
+    pub locked_reply_start: Sequence,
     pub last_change: Option<LastChange>,
+    pub last_rename: Option<LastRename>,
     pub is_purging: bool,
     pub is_probing: bool,
+    /// The last event that needs a later probe of the lock.
+    pub probe_request: Sequence,
     /// Held by the GETATTR that is verifying the revoked names.
     pub verification_lock: Arc<tokio::sync::Mutex<()>>,
     /// What a rename can have resolved as its source.
@@ -171,8 +175,6 @@ pub struct Directory {
     pub attribute_grant: Sequence,
     /// No name gets a timeout before this time.
     pub uncached_until: Instant,
-    /// Nor while one of these threads repeats a call, which also goes for the attributes.
-    pub repeating_threads: FxHashMap<ThreadId, Repetition>,
     /// Names get only short timeouts before this time.
     pub short_timeouts_until: Instant,
 }
@@ -183,47 +185,57 @@ impl Directory {
     }
 
     /// The hazards that hold a GETATTR that arrived at `arrival` and has verified those in `verified`.
-    fn list_blocking_hazards(
+    pub fn list_blocking_hazards(
         &self,
         arrival: Sequence,
         verified: &FxHashSet<Sequence>,
         now: Instant,
     ) -> impl Iterator<Item = (&Sequence, &Hazard)> {
         self.hazards.iter().filter(move |(id, hazard)| {
-            hazard.start <= arrival && !hazard.is_expired(now) && !verified.contains(id)
+            hazard.start <= arrival
+                && !hazard.is_expired(now)
+                && !hazard.is_revalidated
+                && !verified.contains(id)
         })
     }
 
     /// If `is_verifying`, the GETATTR verifies revoked names instead of waiting for their purge.
-    pub fn check_gate(
+    pub fn choose_getattr_action(
         &mut self,
         arrival: Sequence,
         verified: &FxHashSet<Sequence>,
         is_verifying: bool,
         now: Instant,
-    ) -> Gate {
+    ) -> GetattrAction {
         let (mut checks, can_hold_lock) = (Vec::new(), arrival > self.lock_event);
+        let mut action = GetattrAction::Pass;
         for (&id, hazard) in self.list_blocking_hazards(arrival, verified, now) {
             let answer = match (hazard.kind, &hazard.answer) {
                 (HazardKind::Unleased(inode), _) => &CachedAnswer::Target(Some(inode)),
-                _ if self.change_count > 0 => return Gate::WaitForChange,
-                (_, Some(answer)) if is_verifying && can_hold_lock => answer,
-                _ => return Gate::WaitForPurge { can_hold_lock },
+                _ if self.change_count > 0 => return GetattrAction::WaitForChange,
+                _ if !is_verifying || !can_hold_lock => {
+                    return GetattrAction::WaitForPurge { can_hold_lock };
+                }
+                (_, Some(answer)) => answer,
+                (_, None) => {
+                    action = GetattrAction::Revalidate;
+                    continue;
+                }
             };
             if checks.len() < VERIFICATION_BATCH_LENGTH {
                 checks.push((id, hazard.name.clone(), answer.clone()));
             }
         }
         self.remove_expired_hazards(now);
-        if checks.is_empty() { Gate::Pass } else { Gate::Verify(checks) }
+        if checks.is_empty() { action } else { GetattrAction::Verify(checks) }
     }
 
     /// The shard has shown that the answer of the hazard `id` is wrong.
-    pub fn contradict(&mut self, id: Sequence) {
+    pub fn mark_mismatched(&mut self, id: Sequence) {
         if let Some(hazard) = self.hazards.get_mut(&id) {
             hazard.answer = None;
             hazard.kind = match (hazard.kind, hazard.expiry) {
-                (HazardKind::Unleased(_), Expiry::AfterReply) => HazardKind::Contradicted,
+                (HazardKind::Unleased(_), Expiry::AfterReply) => HazardKind::Mismatched,
                 (HazardKind::Unleased(_), Expiry::At(_)) => HazardKind::Revoked,
                 (kind, _) => kind,
             };
@@ -238,15 +250,22 @@ impl Directory {
         match hazard.kind {
             HazardKind::RevokedAttributes(inode) => return Some(inode),
             HazardKind::Replaced => drop(self.hazards.remove(&id)),
-            HazardKind::Contradicted => hazard.kind = HazardKind::Revoked,
+            HazardKind::Mismatched => hazard.kind = HazardKind::Revoked,
             HazardKind::Revoked | HazardKind::Unleased(_) => {}
         }
         None
     }
 
+    /// A change or a notification has held the lock at `event` or later.
+    pub fn record_lock(&mut self, event: Sequence) {
+        self.lock_event = self.lock_event.max(event);
+        self.locked_reply_start = self.locked_reply_start.max(event);
+    }
+
     /// Returns the number of names that it has dropped.
-    pub fn begin_change(&mut self) -> usize {
+    pub fn begin_change(&mut self, arrival: Sequence) -> usize {
         self.change_count += 1;
+        self.record_lock(arrival);
         // The new lock holder proves that the previous change is applied.
         self.hazards.retain(|_, hazard| hazard.kind != HazardKind::Replaced);
         let name_count = self.names.len();
@@ -267,7 +286,7 @@ impl Directory {
 
     /// The kernel has invalidated `ids`, in a batch that began at `start`.
     pub fn end_purge_batch(&mut self, ids: &[Sequence], start: Sequence) {
-        self.lock_event = self.lock_event.max(start);
+        self.record_lock(start);
         ids.iter().for_each(|id| drop(self.hazards.remove(id)));
     }
 

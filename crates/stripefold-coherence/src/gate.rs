@@ -2,20 +2,21 @@
 //!
 //! A change checks the directory's mode again once it has the lock. If that GETATTR waits, it blocks
 //! the purge, and nothing in the request tells it from that of a path walk. Two answers are right for
-//! both: `ESTALE` if the kernel will repeat the call, and the attributes if no cached name is wrong.
+//! both: `ESTALE` if the kernel will repeat the call, and the attributes once no cached name is wrong.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashSet;
 use stripefold_client::LookupReply;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Name, Result};
 
 use crate::changes::UNCACHED_DURATION;
-use crate::directory::{CachedAnswer, Gate, HazardKind, Sequence};
-use crate::state::State;
-use crate::{Coherence, KernelId, Request, SHORT_NAME_TIMEOUT, SystemCall, ThreadId};
+use crate::directory::{CachedAnswer, Expiry, GetattrAction, Hazard, HazardKind, Sequence};
+use crate::repetitions::request_repetition;
+use crate::{Coherence, KernelId, Request, SystemCall};
 
 const MIN_POLL_INTERVAL: Tunable = Tunable::from_micros(500);
 const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(50);
@@ -25,14 +26,25 @@ const DEADLOCK_TIMEOUT: Tunable = Tunable::from_millis(3);
 const VERIFICATION_DELAY: Tunable = Tunable::from_millis(10);
 /// For a call that holds a lock only through another file system, as in a copy-up of overlayfs.
 const WALK_VERIFICATION_DELAY: Tunable = Tunable::from_millis(200);
+/// A repeated call looks up each component of its path again, which costs as much as this many names.
+const MAX_CHEAP_VERIFICATION_COUNT: usize = 4;
+/// Each takes a thread.
+const REVALIDATION_BATCH_LENGTH: usize = 16;
 
 impl Coherence {
     /// Call it before answering a GETATTR. Returns when a path walk may use the names in `id`.
     pub async fn pass_gate(&self, request: &Request, id: KernelId) -> Result<()> {
+        if let Some(helper) = &request.helper {
+            return helper.check_getattr(id);
+        }
+        // Without thread ids, this GETATTR does not show that the path walk of a move has continued.
+        if request.thread == 0 {
+            Box::pin(self.confirm_move(request, id)).await;
+        }
         // The mount can have been stopped, and this thread be the first to run again.
         self.0.client.revoke_lapsed_leases();
         let is_open = self.update_state(|state| {
-            state.confirm_move(request, id);
+            state.record_directory_use(request, id);
             state.record_getattr_time(request.thread, self.0.kernel.read_clock());
             state.is_open(id)
         });
@@ -48,33 +60,39 @@ impl Coherence {
             (Duration::ZERO, FxHashSet::default(), None);
         loop {
             let (progress, start) = (self.0.progress.notified(), runtime.now());
-            self.poll_threads(|thread| {
-                thread.reply.hazards.iter().any(|(directory, _)| *directory == id)
-            });
+            self.poll_directory_threads(id);
             let (now, is_verifying) = (self.0.kernel.read_clock(), verification_guard.is_some());
-            let (gate, has_deadlocked, has_only_replaced) = {
+            let (action, has_deadlocked, has_only_replaced) = {
                 let mut state = self.0.state.lock();
                 state.record_getattr_time(request.thread, now);
                 let directory = state.ensure_directory(id);
-                let gate = directory.check_gate(request.arrival, &verified, is_verifying, now);
+                let action =
+                    directory.choose_getattr_action(request.arrival, &verified, is_verifying, now);
                 let mut kinds = directory.hazards.values().map(|hazard| hazard.kind);
-                (gate, directory.has_deadlocked, kinds.all(|kind| kind == HazardKind::Replaced))
+                (action, directory.has_deadlocked, kinds.all(|kind| kind == HazardKind::Replaced))
             };
-            verification_guard.take_if(|_| !matches!(gate, Gate::Verify(_)));
-            match gate {
-                Gate::Pass => return Ok(()),
-                Gate::Verify(hazards) => {
+            verification_guard.take_if(|_| {
+                !matches!(action, GetattrAction::Verify(_) | GetattrAction::Revalidate)
+            });
+            match action {
+                GetattrAction::Pass => return Ok(()),
+                GetattrAction::Verify(hazards) => {
                     self.start_purge(id);
                     let checks = hazards.into_iter().map(|hazard| self.verify_name(id, hazard));
                     verified.extend(try_join_all(checks).await?.into_iter().flatten());
                     continue;
                 }
                 _ if age >= max_age => return Err(Error::Timeout),
-                Gate::WaitForChange => {}
+                GetattrAction::Revalidate => {
+                    if !self.revalidate_wrong_names(request, id, &verified).await {
+                        verification_guard = None;
+                    }
+                }
+                GetattrAction::WaitForChange => {}
                 // The thread of the change usually confirms it first.
-                Gate::WaitForPurge { .. }
+                GetattrAction::WaitForPurge { .. }
                     if has_only_replaced && age < MIN_POLL_INTERVAL.get_value() => {}
-                Gate::WaitForPurge { can_hold_lock } => {
+                GetattrAction::WaitForPurge { can_hold_lock } => {
                     self.start_purge(id);
                     if can_hold_lock
                         && (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value())
@@ -112,47 +130,75 @@ impl Coherence {
             Err(error) => return Err(error),
         };
         if !is_current {
-            self.0.state.lock().ensure_directory(directory).contradict(hazard);
+            self.0.state.lock().ensure_directory(directory).mark_mismatched(hazard);
         }
         Ok(is_current.then_some(hazard))
+    }
+
+    /// Returns true if helpers have ended some of the hazards that hold `request`.
+    async fn revalidate_wrong_names(
+        &self,
+        request: &Request,
+        id: KernelId,
+        verified: &FxHashSet<Sequence>,
+    ) -> bool {
+        let mut batch = BTreeMap::<_, Vec<_>>::new();
+        self.update_state(|state| {
+            let (now, mut inodes) = (state.kernel.read_clock(), Vec::new());
+            let hazards = (state.directories.get(&id).into_iter())
+                .flat_map(|directory| {
+                    directory.list_blocking_hazards(request.arrival, verified, now)
+                })
+                .filter(|(key, hazard)| !state.can_precede_dentry((id, **key), hazard));
+            for (key, hazard) in hazards.take(REVALIDATION_BATCH_LENGTH) {
+                if let Some(invalidation) = hazard.find_invalidation() {
+                    batch.entry((hazard.name.clone(), invalidation)).or_default().push(*key);
+                }
+                if let HazardKind::RevokedAttributes(inode) = hazard.kind {
+                    inodes.push(inode);
+                }
+            }
+            state.actions.invalid_attributes.extend(inodes);
+        });
+        let revalidations = batch.into_iter().map(|((name, invalidation), keys)| async move {
+            self.force_revalidation((id, name), invalidation).await.then_some(keys)
+        });
+        let keys = Vec::from_iter(join_all(revalidations).await.into_iter().flatten().flatten());
+        let mut state = self.0.state.lock();
+        for key in &keys {
+            let hazard = state.ensure_directory(id).hazards.entry(*key);
+            hazard.and_modify(|hazard| hazard.is_revalidated = true);
+        }
+        !keys.is_empty()
     }
 
     /// `request` has waited for `age`, and can hold the lock of `id`. Fails with `Stale` to release
     /// that. Otherwise returns true if it is time to verify the names.
     fn resolve_deadlock(&self, request: &Request, id: KernelId, age: Duration) -> Result<bool> {
         let call = self.0.threads.read_system_call(request.thread);
-        let is_first_attempt = self.is_first_attempt(request.thread, call);
-        // A wrong name ends with its timeout, unless its reply is unconfirmed. The thread of that reply
-        // can be waiting for the lock too, and then only an error ends the wait.
-        let list_unconfirmed_threads = || self.0.state.lock().list_threads_with_wrong_replies(id);
-        let lease_term = self.0.client.get_cluster().get_settings().get_effective_lease_term();
-        let should_release = match call {
-            Some(SystemCall::Other) => return Ok(age >= WALK_VERIFICATION_DELAY.get_value()),
-            Some(call) if is_first_attempt && call != SystemCall::Bind => true,
-            // Had its move of a directory failed, it would have found that again before taking the lock.
-            Some(kind) if kind != SystemCall::Bind && !self.is_repeating(request.thread, call) => {
-                age >= WALK_VERIFICATION_DELAY.get_value()
-            }
-            None if is_first_attempt && age < 2 * lease_term => {
-                age >= 2 * SHORT_NAME_TIMEOUT
-                    && list_unconfirmed_threads()
-                        .into_iter()
-                        .any(|id| self.0.threads.is_blocked(id))
-            }
-            _ => age >= 2 * lease_term && !list_unconfirmed_threads().is_empty(),
-        };
-        if !should_release {
-            // The path walk of a repetition must not take hazards along to the locked check.
-            let mut state = self.0.state.lock();
-            let is_walk =
-                state.ensure_directory(id).repeating_threads.contains_key(&request.thread)
-                    && call.is_some();
-            let delay = if is_walk { WALK_VERIFICATION_DELAY } else { VERIFICATION_DELAY };
-            return Ok(age >= delay.get_value());
+        let is_overdue = age >= WALK_VERIFICATION_DELAY.get_value();
+        if call == Some(SystemCall::Other) {
+            return Ok(is_overdue);
         }
-        let error = self.release_locks(request.thread, call, vec![id]);
-        self.0.state.lock().ensure_directory(id).has_deadlocked = true;
-        Err(error)
+        let is_repeatable = call.is_some_and(|call| call != SystemCall::Bind)
+            && self.is_first_attempt(request.thread, call);
+        let lease_term = self.0.client.get_cluster().get_settings().get_effective_lease_term();
+        let mut state = self.0.state.lock();
+        let directory = state.ensure_directory(id);
+        // Its timeout has not started, and the thread of its reply can be waiting for the lock too.
+        let is_unbounded = |hazard: &Hazard| {
+            hazard.answer.is_none() && hazard.expiry == Expiry::AfterReply && !hazard.is_revalidated
+        };
+        let should_release = match is_repeatable {
+            true => is_overdue || directory.hazards.len() > MAX_CHEAP_VERIFICATION_COUNT,
+            false => age >= 2 * lease_term && directory.hazards.values().any(is_unbounded),
+        };
+        directory.has_deadlocked |= should_release;
+        if should_release {
+            Err(request_repetition())
+        } else {
+            Ok(age >= VERIFICATION_DELAY.get_value())
+        }
     }
 
     pub(crate) fn start_purge(&self, id: KernelId) {
@@ -182,7 +228,7 @@ impl Coherence {
             if self.0.kernel.invalidate_names(id, names).await.is_err() {
                 // The hazards end with their timeouts.
                 self.0.state.lock().ensure_directory(id).is_purging = false;
-                return self.forget_sources(vec![id]).await;
+                return self.probe_locks(vec![id]).await;
             }
             // The replies that held the lock have created their inodes by now.
             inodes.into_iter().for_each(|inode| self.0.kernel.invalidate_attributes(inode));
@@ -192,18 +238,5 @@ impl Coherence {
                 state.actions.has_progress = true;
             });
         }
-    }
-}
-
-impl State {
-    fn list_threads_with_wrong_replies(&self, id: KernelId) -> Vec<ThreadId> {
-        let is_wrong = |(directory, hazard): &(KernelId, Sequence)| {
-            let hazard =
-                self.directories.get(directory).and_then(|state| state.hazards.get(hazard));
-            *directory == id && hazard.is_some_and(|hazard| hazard.answer.is_none())
-        };
-        let threads =
-            self.threads.iter().filter(|(_, thread)| thread.reply.hazards.iter().any(is_wrong));
-        threads.map(|(id, _)| *id).collect()
     }
 }

@@ -26,7 +26,7 @@ pub type Location = (KernelId, Name);
 /// 0 stands for all threads outside the mount's PID namespace.
 pub type ThreadId = u32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NameInvalidation {
     /// Clears the timeout. A LOOKUP reply that is applied later can set it again.
     Expire,
@@ -34,7 +34,38 @@ pub enum NameInvalidation {
     Remove,
 }
 
+/// What a helper thread does with the inode that it has opened with `O_PATH`.
+#[derive(Debug)]
+pub enum HelperAction {
+    /// Opens this name in it, without following a symlink or a mount.
+    OpenName(Name),
+    /// Sends a GETATTR. Fails with `WouldBlock` unless the kernel then has the reply's mode and owner.
+    RefreshPermissions,
+    /// Sends a SETATTR, which must change nothing.
+    SetTimes,
+}
+
+pub struct HelperThread {
+    pub id: ThreadId,
+    /// Its directory in `/proc`, which can belong to another PID namespace.
+    pub proc_path: String,
+}
+
+pub struct HelperCall {
+    /// From the root to the inode, for a mount that may not open file handles.
+    pub path: Option<Vec<Name>>,
+    pub action: HelperAction,
+    /// The thread calls it before its first request, and drops the result after its last.
+    pub register_thread: Box<dyn FnOnce(HelperThread) -> Box<dyn Send> + Send>,
+}
+
 pub trait Notifications: Send + Sync + 'static {
+    /// The mounted directory.
+    fn get_root(&self) -> KernelId;
+
+    /// Runs `call` on `inode` in a new thread of the mount. Must be polled to its end.
+    fn run_helper(&self, inode: KernelId, call: HelperCall) -> BoxFuture<'static, io::Result<()>>;
+
     /// Takes no lock. The kernel also discards the attributes in the replies to its earlier GETATTR
     /// and LOOKUP requests, unless such a reply creates the inode.
     fn invalidate_attributes(&self, inode: KernelId);
@@ -76,8 +107,8 @@ pub trait Threads: Send + Sync + 'static {
     /// True only if `thread` is not between receiving a reply and applying it.
     fn is_idle(&self, thread: ThreadId) -> bool;
 
-    /// True if `thread` is in an uninterruptible sleep, as while it waits for a directory lock.
-    fn is_blocked(&self, thread: ThreadId) -> bool;
+    /// True only if `thread` waits for a directory lock, or for another thread's LOOKUP of its name.
+    fn is_blocked(&self, thread: &HelperThread) -> bool;
 
     /// Whether [`Self::read_system_call`] has no answer for `thread`, or `None` while it is running.
     fn is_call_hidden(&self, thread: ThreadId) -> Option<bool>;

@@ -9,7 +9,10 @@ mod changes;
 mod directory;
 mod gate;
 mod handover;
+mod helpers;
 mod kernel;
+mod locked_replies;
+mod moved_directories;
 mod moved_sources;
 mod repetitions;
 mod replies;
@@ -18,16 +21,19 @@ mod state;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_client::{Client, KernelCache, LeaseId};
+use stripefold_client::{Client, KernelCache, LeaseId, LookupReply};
+use stripefold_platform::BoxFuture;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{Inode, InodeId, Name, Result};
 use tokio::sync::Notify;
 
 pub use self::changes::{Change, ChangeOutcome};
 use self::directory::Sequence;
 pub use self::handover::SavedCoherence;
+use self::helpers::{Helper, Helpers};
 pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
@@ -43,6 +49,7 @@ struct Shared {
     kernel: Arc<dyn Notifications>,
     threads: Arc<dyn Threads>,
     state: Mutex<State>,
+    helpers: Helpers,
     /// Signals that a hazard has ended or a directory lock has been released.
     progress: Notify,
 }
@@ -54,7 +61,16 @@ pub struct Request {
     arrival: Sequence,
     /// That of the thread's previous request.
     previous_arrival: Sequence,
+    helper: Option<Arc<Helper>>,
     _pending_reply: Arc<()>,
+}
+
+/// The answer to a LOOKUP.
+pub enum Resolution {
+    /// Needs [`Coherence::grant_entry`] or [`Coherence::grant_absence`].
+    Name(LookupReply),
+    /// Has no timeouts. Unless it is sent, call [`Coherence::forget_inode`].
+    Node(KernelId, Arc<Inode>),
 }
 
 impl Coherence {
@@ -65,7 +81,14 @@ impl Coherence {
         threads: Arc<dyn Threads>,
     ) -> Self {
         let (state, progress) = (Mutex::new(State::new(kernel.clone())), Notify::new());
-        let shared = Arc::new(Shared { client, kernel, threads, state, progress });
+        let shared = Arc::new(Shared {
+            client,
+            kernel,
+            threads,
+            state,
+            helpers: Helpers::default(),
+            progress,
+        });
         let (weak, runtime) =
             (WeakCoherence(Arc::downgrade(&shared)), shared.client.get_runtime().clone());
         shared.client.set_kernel_cache(Arc::new(weak.clone()));
@@ -81,36 +104,41 @@ impl Coherence {
     /// applied its previous reply.
     pub fn begin_request(&self, thread: ThreadId) -> Request {
         let pending_reply = Arc::new(());
-        let (arrival, previous_arrival, is_new, is_call_hidden) = self.update_state(|state| {
+        let (arrival, previous_arrival, is_new) = self.update_state(|state| {
             state.confirm_reply(thread);
             let arrival = state.create_sequence();
             let is_new = !state.threads.contains_key(&thread);
             let record = state.threads.entry(thread).or_default();
             record.pending_reply = Arc::downgrade(&pending_reply);
-            (
-                arrival,
-                std::mem::replace(&mut record.request, arrival),
-                is_new,
-                record.is_call_hidden,
-            )
+            (arrival, std::mem::replace(&mut record.request, arrival), is_new)
         });
         if is_new && thread != 0 && self.0.threads.is_observable(thread) {
             self.0.state.lock().threads.entry(thread).or_default().is_observable = true;
         }
-        if is_call_hidden.is_none() {
-            self.read_call_visibility(thread);
+        let helper = self.0.helpers.read().get(&thread).cloned();
+        Request { thread, arrival, previous_arrival, helper, _pending_reply: pending_reply }
+    }
+
+    pub async fn lookup_name(&self, request: &Request, location: &Location) -> Result<Resolution> {
+        if let Some(helper) = &request.helper {
+            return Box::pin(self.resolve_for_helper(helper, location)).await;
         }
-        Request { thread, arrival, previous_arrival, _pending_reply: pending_reply }
+        let reply = self.0.client.lookup(self.get_inode_id(location.0), &location.1).await?;
+        let sources = self.0.state.lock().record_lookup(request, location, &reply);
+        if let LookupReply::Found(entry) = &reply {
+            let inode = &entry.attributes.inode;
+            if !sources.is_empty()
+                && let Some(id) =
+                    Box::pin(self.check_sources(request, location, inode, sources)).await?
+            {
+                return Ok(Resolution::Node(id, inode.clone()));
+            }
+            self.prepare_lookup_reply(request, location, inode).await;
+        }
+        Ok(Resolution::Name(reply))
     }
 
-    fn read_call_visibility(&self, thread: ThreadId) {
-        let is_hidden = self.0.threads.is_call_hidden(thread);
-        let mut state = self.0.state.lock();
-        state.threads.entry(thread).or_default().is_call_hidden = is_hidden;
-        state.has_hidden_callers |= is_hidden == Some(true);
-    }
-
-    /// Call it for each OPEN, which shows that the path walk of `thread` has succeeded.
+    /// Call it for each OPEN and OPENDIR, which show that the path walk of `thread` has succeeded.
     pub fn end_path_walk(&self, thread: ThreadId) {
         self.update_state(|state| {
             state.confirm_reply(thread);
@@ -131,7 +159,7 @@ impl Coherence {
         }
         purges.into_iter().for_each(|directory| self.start_purge(directory));
         if !probes.is_empty() {
-            self.0.client.get_runtime().spawn(self.clone().forget_sources(probes));
+            self.0.client.get_runtime().spawn(self.clone().probe_locks(probes));
         }
         for (directory, name) in removals {
             let removal =
@@ -145,11 +173,27 @@ impl Coherence {
         result
     }
 
+    /// Ends after `timeout` at the latest. `condition` may depend only on what `progress` signals.
+    async fn wait_until(&self, timeout: Duration, condition: impl Fn(&State) -> bool) {
+        let wait = async {
+            loop {
+                let progress = self.0.progress.notified();
+                if condition(&self.0.state.lock()) {
+                    return;
+                }
+                progress.await;
+            }
+        };
+        drop(self.0.client.get_runtime().run_with_timeout(timeout, wait).await);
+    }
+
     /// Confirms the replies to the idle threads that `is_selected` accepts.
-    fn poll_threads(&self, is_selected: impl Fn(&Thread) -> bool) {
+    fn poll_threads(&self, is_selected: impl Fn(ThreadId, &Thread) -> bool) {
         let replies: Vec<_> = (self.0.state.lock().threads.iter())
             // A thread is idle while it waits for its reply, too.
-            .filter(|(_, thread)| is_selected(thread) && thread.pending_reply.strong_count() == 0)
+            .filter(|(id, thread)| {
+                is_selected(**id, thread) && thread.pending_reply.strong_count() == 0
+            })
             .map(|(id, thread)| (*id, thread.request))
             .collect();
         for (id, request) in replies.into_iter().filter(|(id, _)| self.0.threads.is_idle(*id)) {
@@ -158,7 +202,7 @@ impl Coherence {
     }
 
     fn sweep(&self) {
-        self.poll_threads(|thread| !thread.reply.is_empty() || thread.repeated_call.is_some());
+        self.poll_threads(|_, thread| !thread.reply.is_empty() || thread.repeated_call.is_some());
         let first_period = self.update_state(State::begin_period);
         let directories: Vec<_> = self.0.state.lock().directories.keys().copied().collect();
         let mut probes = BTreeSet::new();
@@ -189,9 +233,13 @@ impl WeakCoherence {
 }
 
 impl KernelCache for WeakCoherence {
+    fn prepare_revocation(&self, directory: InodeId) -> Option<BoxFuture<'static, ()>> {
+        Coherence(self.0.upgrade()?).wait_for_locked_replies(directory)
+    }
+
     fn revoke_lease(&self, lease: LeaseId) {
         self.call(|coherence| {
-            coherence.poll_threads(|thread| thread.reply.depends_on(lease));
+            coherence.poll_threads(|_, thread| thread.reply.depends_on(lease));
             coherence.update_state(|state| state.revoke_lease(lease));
         });
     }

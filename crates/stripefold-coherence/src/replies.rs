@@ -95,8 +95,7 @@ impl Coherence {
 impl State {
     /// Returns false if an entry of `directory` may have no timeout in the reply to `request`.
     fn begin_grant(&mut self, request: &Request, kind: ReplyKind, directory: KernelId) -> bool {
-        let Some(thread) = self.threads.get_mut(&request.thread) else { return false };
-        thread.last_lookup = Some(directory);
+        let Some(thread) = self.threads.get(&request.thread) else { return false };
         // Without evidence that a reply is applied, its timeouts could not be taken back.
         thread.is_observable
             && thread.request == request.arrival
@@ -105,7 +104,6 @@ impl State {
                 (kind == ReplyKind::Change || request.arrival > directory.change_end)
                     && self.kernel.read_clock() >= directory.uncached_until
             })
-            && !self.has_repeating_thread(directory)
     }
 
     fn grant_entry(
@@ -119,7 +117,7 @@ impl State {
         let inode = &attributes.inode;
         let (id, needs_getattr) = match inode.kind {
             FileKind::Directory => {
-                let placement = self.place_directory(request, kind, &location, inode.id)?;
+                let placement = self.place_directory(request, kind, &location, inode)?;
                 let reply = &mut self.threads.entry(request.thread).or_default().reply;
                 reply.placements.push((placement.0, location.0));
                 placement
@@ -132,7 +130,8 @@ impl State {
         // No other request can be attributed to a thread outside the PID namespace.
         if request.thread == 0 && kind == ReplyKind::Lookup {
             self.record_source(&location, inode.id);
-            self.actions.probes.push(location.0);
+            // A probe would block the helper of the LOOKUP that follows the revalidation of an alias.
+            self.actions.probes.extend((!needs_getattr).then_some(location.0));
         }
         let mut timeouts =
             EntryTimeouts { id, name_timeout: Duration::ZERO, attribute_timeout: Duration::ZERO };
@@ -167,8 +166,10 @@ impl State {
 
     fn record_sent_entry(&mut self, request: &Request, directory: KernelId, entry: SentEntry) {
         if entry.name_lease.is_some() || !entry.attribute_leases.is_empty() {
+            let is_unlocked = self.ensure_directory(directory).change_count > 0;
             let reply = &mut self.threads.entry(request.thread).or_default().reply;
-            reply.directory = Some(directory);
+            (reply.directory, reply.arrival) =
+                (Some(directory), if is_unlocked { 0 } else { request.arrival });
             reply.entries.push(entry);
         }
     }
@@ -191,16 +192,14 @@ impl State {
         }
         if inode.kind == FileKind::Directory {
             let is_outdated = request.arrival < self.ensure_directory(id).times_change;
-            if is_outdated
-                || !self.is_open(id)
-                || self.aliases.has_twin(id)
-                || self.has_repeating_thread(id)
-            {
+            if is_outdated || !self.is_open(id) || self.aliases.has_twin(id) {
                 return Duration::ZERO;
             }
             let thread = if self.has_unapplied_attributes(id) { 0 } else { request.thread };
             self.ensure_directory(id).attribute_request = Some((thread, request.arrival));
             self.ensure_directory(id).attribute_grant = self.create_sequence();
+        } else if id != inode.id.into() {
+            return Duration::ZERO;
         }
         self.record_inode(id, validity);
         timeout
@@ -221,10 +220,7 @@ impl State {
         now: Instant,
     ) -> Duration {
         let mut timeout = validity.get_timeout(now).min(self.kernel.get_max_name_timeout());
-        // A hidden caller cannot be made to release the directory lock for the purge.
-        if self.threads.entry(request.thread).or_default().is_call_hidden == Some(true)
-            || self.kernel.read_clock() < self.ensure_directory(location.0).short_timeouts_until
-        {
+        if self.kernel.read_clock() < self.ensure_directory(location.0).short_timeouts_until {
             timeout = timeout.min(SHORT_NAME_TIMEOUT);
         }
         if !self.record_name(location, entry, validity, (timeout, now + timeout), now) {

@@ -24,8 +24,8 @@ pub struct Source {
     sequence: Sequence,
     /// The end of its timeouts that are no longer recorded as a name or a hazard.
     pub expiry_time: Instant,
-    /// A LOOKUP has waited for the lock of its directory since that reply.
-    pub has_delayed_lookup: bool,
+    /// A LOOKUP has found its inode under a new name since that reply.
+    pub is_moved: bool,
 }
 
 pub fn to_source_range(name: &Name) -> RangeInclusive<(Name, InodeId)> {
@@ -33,19 +33,20 @@ pub fn to_source_range(name: &Name) -> RangeInclusive<(Name, InodeId)> {
 }
 
 impl Coherence {
-    /// Forgets the uncached sources in `directories`.
-    pub(crate) async fn forget_sources(self, directories: Vec<KernelId>) {
+    /// Takes the lock of each of `directories`, one at a time, and forgets their uncached sources.
+    pub(crate) async fn probe_locks(self, directories: Vec<KernelId>) {
         for id in directories {
-            if std::mem::replace(&mut self.0.state.lock().ensure_directory(id).is_probing, true) {
-                continue;
-            }
-            while self.probe_lock(id).await {
+            let is_probing = self.update_state(|state| {
+                state.ensure_directory(id).probe_request = state.create_sequence();
+                std::mem::replace(&mut state.ensure_directory(id).is_probing, true)
+            });
+            while !is_probing && self.probe_lock(id).await {
                 self.0.client.get_runtime().sleep(PROBE_INTERVAL.get_value()).await;
             }
         }
     }
 
-    /// Returns true if `id` has new uncached sources.
+    /// Returns true if `id` needs another probe.
     async fn probe_lock(&self, id: KernelId) -> bool {
         let (start, names) =
             self.update_state(|state| (state.create_sequence(), state.list_uncached_sources(id)));
@@ -53,13 +54,15 @@ impl Coherence {
         // This fails only after the unmount.
         drop(self.0.kernel.invalidate_names(id, vec![probe]).await);
         self.update_state(|state| {
+            state.actions.has_progress = !names.is_empty() || state.has_locked_reply(id);
             names.into_iter().for_each(|name| state.remove_sources(&(id, name), start));
             state.threads.values_mut().for_each(|thread| thread.forget_lookups(id, start));
             let has_sources = !state.list_uncached_sources(id).is_empty();
             let directory = state.ensure_directory(id);
-            (directory.is_probing, directory.lock_event) =
-                (has_sources, directory.lock_event.max(start));
-            has_sources
+            directory.record_lock(start);
+            // A probe that was requested meanwhile has to take the lock again.
+            directory.is_probing = has_sources || directory.probe_request > start;
+            directory.is_probing
         })
     }
 }
@@ -69,10 +72,7 @@ impl State {
         let (sequence, expiry_time) = (self.create_sequence(), self.kernel.read_clock());
         let sources = &mut self.ensure_directory(location.0).sources;
         if sources
-            .insert(
-                (location.1.clone(), inode),
-                Source { sequence, expiry_time, has_delayed_lookup: false },
-            )
+            .insert((location.1.clone(), inode), Source { sequence, expiry_time, is_moved: false })
             .is_none()
         {
             self.sources.insert((inode, Some(location.clone())));

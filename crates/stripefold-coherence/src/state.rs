@@ -11,8 +11,9 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
 use stripefold_protocol::{Inode, InodeId, Name};
 
-use crate::aliases::{Aliases, MoveAttempt};
+use crate::aliases::Aliases;
 use crate::directory::{CachedAnswer, Directory, Expiry, Hazard, HazardKind, Sequence};
+use crate::moved_directories::MoveAttempt;
 use crate::moved_sources::LookupHistory;
 use crate::{KernelId, Location, Notifications, SystemCall, ThreadId};
 
@@ -38,6 +39,9 @@ pub struct SentEntry {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SentReply {
     pub directory: Option<KernelId>,
+    /// That of its request, or 0 if a change held the lock of `directory`, so that it cannot have.
+    #[serde(skip)]
+    pub arrival: Sequence,
     #[serde(skip)]
     pub entries: Vec<SentEntry>,
     /// Set if the reply can revalidate a dentry: its inode, and each location that it has had since.
@@ -72,22 +76,24 @@ pub struct Thread {
     pub is_observable: bool,
     /// The arrival of its last request, or 0 if the reply to that request may have no timeout.
     pub request: Sequence,
+    /// The arrival of the last request whose reply it is known to have applied.
+    #[serde(skip)]
+    pub applied_request: Sequence,
     /// Alive until the reply to that request is written.
     #[serde(skip)]
     pub pending_reply: Weak<()>,
     pub reply: SentReply,
     /// Set after `ESTALE`, until the call is known to have ended: its kind, if that was readable.
     pub repeated_call: Option<Option<SystemCall>>,
-    /// The directory of its last LOOKUP.
-    pub last_lookup: Option<KernelId>,
+    /// The sweep period of that `ESTALE`.
+    #[serde(skip)]
+    pub repetition_period: u64,
     pub move_attempt: Option<MoveAttempt>,
     #[serde(skip)]
     pub lookups: Option<LookupHistory>,
-    /// Whether `/proc` hides its system call. `None` until that is known in this sweep period.
+    /// Whether `/proc` hides its system call. `None` until its first change in this sweep period.
     #[serde(skip)]
     pub is_call_hidden: Option<bool>,
-    #[serde(skip)]
-    pub has_sent_change: bool,
     /// The last time at which it was waiting for a GETATTR, on the kernel's clock.
     #[serde(skip)]
     pub getattr_time: Instant,
@@ -123,7 +129,6 @@ pub struct State {
     pub aliases: Aliases,
     /// The pending renames between directories, which hold the kernel's rename mutex.
     pub mutex_holder_count: u32,
-    pub last_change_time: Option<Instant>,
     /// The leased names of all directories.
     pub name_count: usize,
     /// The `sources` of all directories by inode. `None` only bounds a range.
@@ -158,7 +163,6 @@ impl State {
             period_ends: VecDeque::new(),
             period_start: 0,
             previous_period_start: 0,
-            last_change_time: None,
             actions: Actions::default(),
         }
     }
@@ -174,19 +178,6 @@ impl State {
 
     pub fn is_open(&self, id: KernelId) -> bool {
         self.directories.get(&id).is_none_or(Directory::is_open)
-    }
-
-    /// True if a call that has used its repetition can still take the lock of `id`.
-    pub fn has_repeating_thread(&self, id: KernelId) -> bool {
-        let mut threads = self
-            .directories
-            .get(&id)
-            .into_iter()
-            .flat_map(|directory| &directory.repeating_threads);
-        threads.any(|(thread, repetition)| {
-            self.threads.get(thread).is_some_and(|thread| thread.repeated_call.is_some())
-                && self.kernel.read_clock() < repetition.deadline
-        })
     }
 
     /// The time by which a `timeout` that has started has ended.
@@ -253,6 +244,7 @@ impl State {
                 expiry,
                 start: id,
                 answer: None,
+                is_revalidated: false,
             }),
         )
     }
@@ -309,7 +301,7 @@ impl State {
             self.add_hazard((directory, name), HazardKind::Revoked, expiry).1.answer =
                 Some(CachedAnswer::Target(record.entry.map(|entry| entry.inode)));
         }
-        // A hidden caller gets `ESTALE` for the new name of an inode whose old name is still cached.
+        // A hidden caller's LOOKUP is slow while the kernel has an old name of its inode.
         if self.has_hidden_callers && !self.ensure_directory(directory).sources.is_empty() {
             self.actions.purges.push(directory);
         }
@@ -329,6 +321,9 @@ impl State {
             }
         }
         self.add_reply_hazards(hazards);
+        if self.has_locked_reply(directory) {
+            self.actions.probes.push(directory);
+        }
     }
 
     /// Adds a hazard for each inode in an unconfirmed reply whose directory and attribute leases
@@ -362,10 +357,6 @@ impl State {
             self.revoke_names(directory, Some(lease));
         }
         self.revoke_sent_attributes(|_, leases| leases.contains(&lease));
-        let sequence = self.create_sequence();
-        for id in holdings.inodes.iter().chain(&holdings.directory) {
-            self.directories.entry(*id).and_modify(|directory| directory.revocation = sequence);
-        }
         self.actions.invalid_attributes.extend(holdings.inodes);
     }
 
@@ -394,6 +385,7 @@ impl State {
     /// `thread` has applied its last reply.
     pub fn confirm_reply(&mut self, thread: ThreadId) {
         let Some(thread) = self.threads.get_mut(&thread) else { return };
+        thread.applied_request = thread.request;
         let SentReply { hazards, name_timeout, .. } = std::mem::take(&mut thread.reply);
         for (directory, id) in hazards {
             let expiry_time = self.compute_expiry_time(name_timeout);
@@ -420,7 +412,10 @@ impl State {
         let old_request_end = std::mem::replace(&mut self.period_start, sequence);
         self.previous_period_start = old_request_end;
         self.period += 1;
-        self.threads.retain(|_, thread| {
+        self.threads.retain(|id, thread| {
+            thread
+                .repeated_call
+                .take_if(|_| *id == 0 && thread.repetition_period + 1 < self.period);
             let SentReply { directory, entries, .. } = &thread.reply;
             if let Some(directory) = directory.and_then(|id| self.directories.get_mut(&id)) {
                 for entry in entries {
@@ -447,11 +442,8 @@ impl State {
 
     /// Forgets what has timed out. `first_period` is the result of [`Self::begin_period`].
     pub fn sweep_directory(&mut self, id: KernelId, first_period: u64) {
-        let (now, has_repeating_thread) = (self.kernel.read_clock(), self.has_repeating_thread(id));
+        let now = self.kernel.read_clock();
         let Some(directory) = self.directories.get_mut(&id) else { return };
-        directory
-            .repeating_threads
-            .retain(|_, repetition| has_repeating_thread && now < repetition.deadline);
         let names: Vec<_> =
             directory.names.extract_if(|_, name| name.period < first_period).collect();
         self.name_count -= names.len();
@@ -465,7 +457,6 @@ impl State {
             || directory.change_count > 0
             || directory.change_end >= self.previous_period_start
             || directory.attribute_grant >= self.previous_period_start
-            || has_repeating_thread
             || now < directory.uncached_until.max(directory.short_timeouts_until);
         if !is_in_use {
             self.directories.remove(&id);

@@ -105,7 +105,6 @@ impl Adapter {
             return value;
         }
         let value = self.client.get_xattr(inode, name).await;
-        self.wait_for_repeated_checks(inode).await;
         // The kernel does not cache a reply that an invalidation has overtaken.
         self.invalidator.invalidate_attributes(id);
         value

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply,
 };
-use stripefold_coherence::{Coherence, Location, Notifications, Request};
+use stripefold_coherence::{Coherence, KernelId, Location, Notifications, Request, Resolution};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
     Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
@@ -26,10 +26,11 @@ use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::kernel::Host;
 use crate::locks::MountFiles;
-use crate::permissions::{KernelPermissions, RepeatedChecks};
+use crate::permissions::KernelPermissions;
 use crate::procfs::ProcessTable;
 use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
+use crate::root_binding::RootBinding;
 use crate::slow_operations::OperationMonitor;
 use crate::snapshot_server::SnapshotServer;
 
@@ -58,7 +59,8 @@ pub struct Adapter {
     pub operations: OperationMonitor,
     pub acls: ReportedAcls,
     pub kernel_permissions: KernelPermissions,
-    pub repeated_checks: RepeatedChecks,
+    /// Where helper threads find the mount.
+    pub binding: Arc<OnceLock<RootBinding>>,
     pub overlay_directories: InodeFilter,
     pub protocol: OnceLock<KernelProtocol>,
 }
@@ -66,7 +68,7 @@ pub struct Adapter {
 /// A request's thread id, with its user and group id unless the mount is id-mapped.
 pub type CallerIds = (u32, Option<(u32, u32)>);
 
-pub fn get_required_access(flags: OpenFlags) -> u16 {
+fn get_required_access(flags: OpenFlags) -> u16 {
     match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
         OpenAccMode::O_WRONLY => WRITE_ACCESS,
@@ -102,7 +104,7 @@ impl Adapter {
             operations: OperationMonitor::new(options.slow_operation_threshold),
             acls: ReportedAcls::default(),
             kernel_permissions: KernelPermissions::default(),
-            repeated_checks: RepeatedChecks::default(),
+            binding: Arc::default(),
             overlay_directories: InodeFilter::default(),
             protocol: OnceLock::new(),
         });
@@ -111,10 +113,10 @@ impl Adapter {
         adapter
     }
 
-    /// All attributes that the kernel receives pass through here.
-    pub fn export_attributes(&self, inode: &Inode) -> FileAttr {
+    /// All attributes that the kernel receives pass through here. `lookup_count` is 1 in an entry.
+    pub fn export_attributes(&self, id: KernelId, inode: &Inode, lookup_count: u64) -> FileAttr {
         self.acls.record_inode(inode, false);
-        self.kernel_permissions.record_reply(inode, false);
+        self.kernel_permissions.record_reply(id, inode, lookup_count);
         to_attributes(inode)
     }
 
@@ -131,13 +133,16 @@ impl Adapter {
         }
     }
 
-    pub async fn lookup(&self, request: &Request, location: Location) -> Result<LookupReply> {
-        let reply = self.coherence.lookup_name(request, &location).await?;
-        if let LookupReply::Found(entry) = &reply {
-            self.coherence.prepare_lookup_reply(request, &location, &entry.attributes.inode).await;
-            self.announce_growth(entry.attributes.inode.id).await;
+    pub async fn lookup(&self, request: &Request, location: Location) -> Result<Resolution> {
+        let resolution = self.coherence.lookup_name(request, &location).await?;
+        match &resolution {
+            Resolution::Name(LookupReply::Found(entry)) => {
+                self.announce_growth(entry.attributes.inode.id).await
+            }
+            Resolution::Name(LookupReply::Absent(_)) => {}
+            Resolution::Node(_, inode) => self.announce_growth(inode.id).await,
         }
-        Ok(reply)
+        Ok(resolution)
     }
 
     pub async fn rename(&self, names: [(InodeId, &Name); 2], mode: RenameMode) -> Result<()> {

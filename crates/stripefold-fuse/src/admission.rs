@@ -11,6 +11,7 @@ pub type Permit = OwnedRwLockReadGuard<()>;
 #[derive(Clone, Copy)]
 pub enum Gate {
     NameInvalidations,
+    Helpers,
     Calls,
     PageInvalidations,
     /// Requests that lock a page or release a lock, and the replies to repeatable requests.
@@ -19,7 +20,7 @@ pub enum Gate {
 
 /// For each gate, its lock and the number of tasks that wait for a permit.
 #[derive(Default)]
-pub struct Admission([(Arc<RwLock<()>>, AtomicUsize); 4]);
+pub struct Admission([(Arc<RwLock<()>>, AtomicUsize); 5]);
 
 impl Admission {
     pub fn try_acquire_permit(&self, gate: Gate) -> Option<Permit> {

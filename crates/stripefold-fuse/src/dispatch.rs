@@ -93,8 +93,6 @@ pub struct Call {
     /// The name that the reply resolves, if any.
     pub name: Option<Name>,
     pub change: Option<Change>,
-    /// The result of [`Adapter::confirm_access`].
-    pub permission: Result<()>,
     /// For a call of root with a certificate that squashes it, its group and what it needs.
     pub root_accesses: Option<(u32, Vec<(InodeId, RootAccess)>)>,
     /// `None` if the next process can repeat the request, so that a restart need not wait for it.
@@ -117,7 +115,6 @@ impl Call {
         let is_squashed = request.uid() == Some(0) && adapter.client.get_scope().is_root_squashed;
         Self {
             adapter: adapter.clone(),
-            permission: Ok(()),
             root_accesses: request.gid().filter(|_| is_squashed).map(|gid| (gid, Vec::new())),
             caller,
             opcode,
@@ -169,7 +166,12 @@ impl Call {
             None => None,
         };
         let result = async {
-            self.permission.clone()?;
+            if matches!(
+                self.opcode,
+                Opcode::Open | Opcode::Setattr | Opcode::Setxattr | Opcode::Removexattr
+            ) {
+                self.adapter.coherence.refuse_file_alias(self.kernel_id).await?;
+            }
             self.check_root_accesses().await?;
             operation.await
         }

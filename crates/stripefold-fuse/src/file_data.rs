@@ -108,6 +108,20 @@ impl Adapter {
         flags
     }
 
+    /// A WRITE has only the descriptor's `O_APPEND`, which the flags of `pwritev2` override.
+    pub async fn apply_call_flags(&self, mut request: WriteRequest) -> WriteRequest {
+        if !request.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let call = self.processes.find_system_call(self.client.get_runtime(), request.caller.0);
+            let flags = call.await.map_or(0, |call| call.get_write_flags());
+            if flags & libc::RWF_APPEND != 0 {
+                request.open_flags.0 |= libc::O_APPEND;
+            } else if flags & libc::RWF_NOAPPEND != 0 {
+                request.open_flags.0 &= !libc::O_APPEND;
+            }
+        }
+        request
+    }
+
     /// Like [`Self::write`], which has to follow if this returns `None`.
     pub fn try_write(
         &self,
@@ -126,7 +140,6 @@ impl Adapter {
             self.client.check_mapped_write(inode, offset, data.len() as u64).await?;
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
-        self.wait_for_repeated_checks(inode).await;
         let write = async {
             match request.is_append() {
                 true => self.client.append(handle, data).await,
@@ -161,7 +174,7 @@ impl Adapter {
                 self.invalidator.drop_page_range(inode, start..end).await?;
             }
         } else if request.is_append() {
-            // The handle got O_APPEND from `fcntl`. Not awaited, because the writer locks a page.
+            // By `fcntl` or `RWF_APPEND`. Not awaited, because the writer locks a page.
             let invalidator = self.invalidator.clone();
             self.client
                 .get_runtime()
@@ -280,7 +293,6 @@ impl Adapter {
         if self.client.find_mapped_size(inode).is_none() {
             return Ok(reply);
         }
-        self.wait_for_repeated_checks(inode).await;
         self.reload_file(inode).await?;
         Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::*;
+use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget};
 use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{
@@ -19,7 +20,7 @@ use stripefold_protocol::{
     EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SecurityXattr, WRITE_ACCESS,
 };
 
-use crate::adapter::{Adapter, get_required_access};
+use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::commands::CommandServer;
 use crate::convert::*;
@@ -85,7 +86,7 @@ macro_rules! validate {
     };
 }
 
-/// Not for a directory, which can have an alias: see [`Call::inode`].
+/// Only for a file that is or gets open. Others can have an alias: see [`Call::inode`].
 fn to_id(inode: INodeNo) -> InodeId {
     InodeId(inode.0)
 }
@@ -154,11 +155,6 @@ impl RequestHandler {
             Call { change, name: Some(name.clone()), ..self.begin(opcode, request, directory) };
         call.track_request();
         let directory = call.inode;
-        call.permission = self.0.confirm_access(
-            get_caller_ids(request),
-            directory,
-            WRITE_ACCESS | EXECUTE_ACCESS,
-        );
         (call.with_access(RootAccess::Entry(name.clone())), directory)
     }
 
@@ -175,8 +171,9 @@ impl RequestHandler {
     fn forget_inodes(&self, inodes: impl IntoIterator<Item = (INodeNo, u64)>) {
         self.0.readers.run_handler(|| {
             for (inode, lookup_count) in inodes {
-                self.0.kernel_permissions.forget_inode(self.get_inode_id(inode));
-                self.0.coherence.forget_inode(self.0.invalidator.to_kernel_id(inode), lookup_count);
+                let id = self.0.invalidator.to_kernel_id(inode);
+                self.0.kernel_permissions.forget_inode(id, lookup_count);
+                self.0.coherence.forget_inode(id, lookup_count);
             }
         });
     }
@@ -247,8 +244,7 @@ impl Filesystem for RequestHandler {
         let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         let is_coherent = config.kernel_abi() >= COHERENT_DIRECT_IO_VERSION;
         self.0.is_direct_io_coherent.store(is_coherent, Relaxed);
-        let is_syncfs_forwarded = offered.contains(InitFlags::FUSE_HAS_SYNCFS);
-        tracing::info!(protocol_version = %config.kernel_abi(), is_syncfs_forwarded, "connected to the kernel");
+        tracing::info!(protocol_version = %config.kernel_abi(), "connected to the kernel");
         if !offered.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY) {
             self.0.invalidator.shorten_name_timeouts("a kernel before 6.2 cannot expire names");
         }
@@ -294,7 +290,7 @@ impl Filesystem for RequestHandler {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
             let attributes = match handle {
                 Some(handle) => adapter.prepare_read(inode, to_handle(handle)).await,
-                None => adapter.complete_getattr(caller.thread_id, adapter.get_attributes(caller, inode).await?).await,
+                None => adapter.get_checked_attributes(caller, kernel_id).await,
             };
             adapter.announce_growth(inode).await;
             attributes
@@ -306,19 +302,31 @@ impl Filesystem for RequestHandler {
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
         let (changes, caller) = (to_attribute_changes(&fields), get_caller_ids(request));
-        let id = self.get_inode_id(inode);
+        let call = self.begin(Opcode::Setattr, request, inode);
+        let Call { inode: id, kernel_id, .. } = call;
+        if self.0.coherence.is_helper(request.pid()) {
+            return respond!(call, reply, |adapter| {
+                let attributes = adapter.client.get_attributes(id).await;
+                adapter.announce_growth(id).await;
+                attributes.map(ChangedAttributes)
+            });
+        }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
-        let call = self.begin(Opcode::Setattr, request, inode).with_access(RootAccess::Attributes(changes));
+        let call = call.with_access(RootAccess::Attributes(changes));
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
             let changes = AttributeChanges { should_clear_setid, ..changes };
-            let update = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some());
-            update.await.map(ChangedAttributes)
+            let attributes = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some()).await?;
+            if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() {
+                adapter.kernel_permissions.record_own_change(kernel_id, &attributes.inode);
+            }
+            Ok(ChangedAttributes(attributes))
         });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        let id = self.get_inode_id(inode);
         respond!(self.begin(Opcode::Readlink, request, inode).with_access(RootAccess::Mode(READ_ACCESS)), reply, |adapter| {
-            adapter.client.read_link(to_id(inode)).await
+            adapter.client.read_link(id).await
         });
     }
 
@@ -353,8 +361,9 @@ impl Filesystem for RequestHandler {
     ) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Link, request, parent, &name);
-        let call = call.with_accesses(|_| [(to_id(inode), RootAccess::Mode(READ_ACCESS))]);
-        respond!(call, reply, |adapter| adapter.client.link(to_id(inode), parent, &name).await);
+        let id = self.get_inode_id(inode);
+        let call = call.with_accesses(|_| [(id, RootAccess::Mode(READ_ACCESS))]);
+        respond!(call, reply, |adapter| adapter.client.link(id, parent, &name).await);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -411,8 +420,7 @@ impl Filesystem for RequestHandler {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
-        let permission = self.0.confirm_access(get_caller_ids(request), to_id(inode), get_required_access(flags));
-        let call = Call { permission, ..self.begin(Opcode::Open, request, inode) }.with_access(to_open_access(flags));
+        let call = self.begin(Opcode::Open, request, inode).with_access(to_open_access(flags));
         respond!(call, reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
 
@@ -442,9 +450,14 @@ impl Filesystem for RequestHandler {
         let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        let result = call.permit.as_ref().and_then(|_| self.0.try_write(request, data));
+        let resolved = call.permit.as_ref().and_then(|_| self.0.apply_call_flags(request).now_or_never());
+        let result = resolved.and_then(|request| self.0.try_write(request, data));
         let data = if result.is_none() { data.to_vec() } else { Vec::new() };
         respond!(call, reply, |adapter| async {
+            let request = match resolved {
+                Some(request) => request,
+                None => adapter.apply_call_flags(request).await,
+            };
             let direct_change = match result {
                 Some(result) => result?,
                 None => adapter.write(request, &data).await?,
@@ -501,8 +514,9 @@ impl Filesystem for RequestHandler {
         });
     }
 
-    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         self.run_immediate_change(|| {
+            self.0.coherence.end_path_walk(request.pid());
             let handle = self.0.client.open_directory(self.get_inode_id(inode));
             reply.opened(FileHandle(handle.0), FopenFlags::empty());
         });
@@ -589,7 +603,7 @@ impl Filesystem for RequestHandler {
                 Ok(XattrData { bytes: Bytes::new(), buffer_length })
             });
         }
-        if !is_xattr_supported(name) {
+        if !is_xattr_supported(name) || self.0.commands.record_admin_proof(name.as_bytes()) {
             return self.0.readers.run_handler(|| reply.error(Errno::ENODATA));
         }
         let (id, name) = (self.0.invalidator.to_kernel_id(inode), name.to_owned());
@@ -668,11 +682,9 @@ impl Filesystem for RequestHandler {
         if opcode != CommandServer::OPCODE || !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
             return reply.error(Errno::ENOTTY);
         }
-        let (ids, thread_id, frame) = (request.uid().zip(request.gid()), request.pid(), frame.to_vec());
+        let (caller, frame) = (get_caller_ids(request), frame.to_vec());
         respond!(self.begin(Opcode::Ioctl, request, inode), reply, |adapter| {
-            let (uid, gid) = ids.ok_or(stripefold_protocol::Errno::AccessDenied)?;
-            let read_credentials = || adapter.processes.read_credentials(thread_id, uid, gid);
-            adapter.handle_command_frame(adapter.invalidator.to_kernel_id(inode), handle.0, &frame, read_credentials).await
+            adapter.handle_command_frame(adapter.invalidator.to_kernel_id(inode), handle.0, &frame, caller).await
         });
     }
 }

@@ -21,6 +21,7 @@ use crate::admission::Gate;
 use crate::commands::SavedChannel;
 use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
 use crate::mount::{Mount, MountOptions, create_handler, serve_session};
+use crate::permissions::PermissionRecords;
 use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
 use crate::snapshot_server::SavedConnection;
 
@@ -88,6 +89,11 @@ pub struct SavedMount {
     overlay_filter: Vec<(u16, u64)>,
     #[serde(default)]
     snapshot_connections: Vec<SavedConnection>,
+    /// It outlasts an `execve` of the main thread.
+    #[serde(default)]
+    has_watchdog: bool,
+    #[serde(default)]
+    permissions: PermissionRecords,
 }
 
 /// The steps of a restart in the running process.
@@ -150,6 +156,7 @@ impl Handover {
         let end_polls = async { commands.pause_started.notify_waiters() };
         (
             admission.close_gate(Gate::NameInvalidations).await,
+            admission.close_gate(Gate::Helpers).await,
             futures::future::join(admission.close_gate(Gate::Calls), end_polls).await,
             client.pause_lock_returns().await,
             admission.close_gate(Gate::PageInvalidations).await,
@@ -183,6 +190,8 @@ impl Handover {
             acl_filter: adapter.acls.filter.save_state(),
             overlay_filter: adapter.overlay_directories.save_state(),
             snapshot_connections: adapter.snapshots.save_state(),
+            has_watchdog: true,
+            permissions: adapter.kernel_permissions.0.lock().clone(),
         }
     }
 }
@@ -237,11 +246,15 @@ impl Resumption {
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);
         adapter.snapshots.restore_state(saved.snapshot_connections)?;
+        *adapter.kernel_permissions.0.lock() = saved.permissions;
+        let binding = saved.binding.map(|(path, device)| {
+            adapter.binding.get_or_init(|| RootBinding { mountpoint: path.into(), device }).clone()
+        });
         // Before the first read, or a request of this process would arrive twice.
         session.notifier().resend()?;
         let mut mount = serve_session(session, adapter)?;
-        if let Some((path, device)) = saved.binding {
-            mount.set_binding(RootBinding { mountpoint: path.into(), device });
+        if let Some(binding) = binding {
+            mount.set_binding(binding, saved.has_watchdog);
         }
         Ok(mount)
     }

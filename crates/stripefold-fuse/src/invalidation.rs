@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
-use stripefold_coherence::{KernelId, NameInvalidation, Notifications, SHORT_NAME_TIMEOUT};
+use stripefold_coherence::{
+    HelperCall, KernelId, NameInvalidation, Notifications, SHORT_NAME_TIMEOUT,
+};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::admission::{Admission, Gate};
-use crate::kernel::{Device, Host, Notification};
+use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::root_binding::BOUND_ROOT_NODE;
 
 #[derive(Clone)]
@@ -70,11 +72,22 @@ impl Invalidator {
         &**self.0.device.wait()
     }
 
-    /// `execve` would wait forever for a thread whose notification waits for a paused request.
     async fn send_notifications(
         &self,
         gate: Gate,
         notifications: Vec<Notification>,
+    ) -> io::Result<()> {
+        self.run_admitted(gate, |callback| {
+            self.get_device().send_notifications(notifications, callback)
+        })
+        .await
+    }
+
+    /// `execve` would wait forever for a thread that waits in the kernel for a paused request.
+    async fn run_admitted(
+        &self,
+        gate: Gate,
+        start: impl FnOnce(NotificationCallback),
     ) -> io::Result<()> {
         let permit = self.0.admission.acquire_permit(gate).await;
         let (sender, receiver) = oneshot::channel();
@@ -82,7 +95,7 @@ impl Invalidator {
             drop(permit);
             drop(sender.send(result));
         });
-        self.get_device().send_notifications(notifications, callback);
+        start(callback);
         receiver.await.map_err(io::Error::other)?
     }
 
@@ -119,6 +132,20 @@ impl Invalidator {
 }
 
 impl Notifications for Invalidator {
+    fn get_root(&self) -> KernelId {
+        self.0.root.into()
+    }
+
+    fn run_helper(&self, inode: KernelId, call: HelperCall) -> BoxFuture<'static, io::Result<()>> {
+        let (invalidator, node) = (self.clone(), self.to_node(inode));
+        Box::pin(async move {
+            let start = |callback| invalidator.get_device().start_helper(node, call, callback);
+            let result = invalidator.run_admitted(Gate::Helpers, start).await;
+            result
+                .inspect_err(|error| tracing::debug!(?inode, %error, "a helper's call has failed"))
+        })
+    }
+
     fn invalidate_attributes(&self, inode: KernelId) {
         // This fails only after the unmount.
         if let Err(error) = self.drop_attributes(InodeId(inode.0)) {

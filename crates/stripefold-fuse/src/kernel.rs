@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use fuser::INodeNo;
-use stripefold_coherence::{NameInvalidation, ThreadId};
+use stripefold_coherence::{HelperCall, NameInvalidation, ThreadId};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::Name;
 
@@ -42,6 +42,9 @@ pub trait Device: Send + Sync + 'static {
 
     /// Sends `notifications` in order until one fails, in the background, and then calls `callback`.
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback);
+
+    /// Runs `call` on `node` in a new thread, and then calls `callback`.
+    fn start_helper(&self, node: INodeNo, call: HelperCall, callback: NotificationCallback);
 
     /// Completes when each request that the kernel has queued so far has been through its handler.
     fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()>;

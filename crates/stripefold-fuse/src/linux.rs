@@ -1,12 +1,15 @@
 //! The [`Device`] and [`Host`] of a real mount.
 
+use std::cell::Cell;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::io::Read;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
@@ -14,15 +17,17 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use rustix::time::ClockId;
-use stripefold_coherence::{NameInvalidation, ThreadId};
+use stripefold_coherence::{HelperCall, NameInvalidation, ThreadId};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 
 use crate::adapter::Adapter;
 use crate::filesystem::RequestHandler;
+use crate::helper_threads::run_helper;
 use crate::inline_notifications::schedule_notification;
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
 use crate::request_barrier::RequestBarrier;
+use crate::root_binding::RootBinding;
 use crate::suspend;
 
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -33,6 +38,7 @@ struct LinuxDevice {
     notifier: Notifier,
     descriptor: Arc<OwnedFd>,
     readers: Arc<Readers>,
+    binding: Arc<OnceLock<RootBinding>>,
 }
 
 impl Adapter {
@@ -40,7 +46,13 @@ impl Adapter {
         let (notifier, descriptor) =
             (session.notifier(), session.as_fd().try_clone_to_owned()?.into());
         let (runtime, readers) = (self.client.get_runtime().clone(), self.readers.clone());
-        self.invalidator.connect(Arc::new(LinuxDevice { runtime, notifier, descriptor, readers }));
+        self.invalidator.connect(Arc::new(LinuxDevice {
+            runtime,
+            notifier,
+            descriptor,
+            readers,
+            binding: self.binding.clone(),
+        }));
         Ok(())
     }
 }
@@ -124,6 +136,17 @@ impl Device for LinuxDevice {
         }
     }
 
+    fn start_helper(&self, node: INodeNo, call: HelperCall, callback: NotificationCallback) {
+        let (runtime, binding) = (self.runtime.clone(), self.binding.get().cloned());
+        let job = move || {
+            let binding = binding.ok_or_else(|| io::Error::other("the mount is not attached"));
+            let result = binding.and_then(|binding| run_helper(binding, node, call));
+            runtime.run_woken_tasks(|| callback(result));
+        };
+        // Blocked notifications can fill the pool. A failure drops `callback`, which reports an error.
+        drop(std::thread::Builder::new().spawn(job));
+    }
+
     fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             let mut barrier = RequestBarrier::default();
@@ -134,12 +157,29 @@ impl Device for LinuxDevice {
     }
 }
 
+/// Keeps the last file open, because each WRITE needs that of its thread.
+fn read_system_call(path: &str) -> Option<String> {
+    thread_local!(static LAST_FILE: Cell<Option<(String, File)>> = const { Cell::new(None) });
+    let read_line = |(path, file): (String, File)| {
+        let mut bytes = [0; 256];
+        let length = file.read_at(&mut bytes, 0).ok()?;
+        LAST_FILE.set(Some((path, file)));
+        Some(String::from_utf8_lossy(&bytes[..length]).into_owned())
+    };
+    // The first read fails if a new thread has the same id.
+    (LAST_FILE.take().filter(|(last_path, _)| last_path == path).and_then(read_line))
+        .or_else(|| read_line((path.to_owned(), File::open(format!("/proc/{path}")).ok()?)))
+}
+
 pub struct LinuxHost;
 
 impl Host for LinuxHost {
     fn read_proc_file(&self, path: &str) -> Option<String> {
+        if path.ends_with("/syscall") {
+            return read_system_call(path);
+        }
         let (file, mut bytes) =
-            (std::fs::File::open(format!("/proc/{path}")).ok()?, Vec::with_capacity(2048));
+            (File::open(format!("/proc/{path}")).ok()?, Vec::with_capacity(2048));
         // Unlike `fs::read`, it does not ask for the size, which is 0 in `/proc`.
         file.take(u64::MAX).read_to_end(&mut bytes).ok()?;
         // A file can contain a thread's name, which need not be UTF-8.

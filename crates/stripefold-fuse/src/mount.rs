@@ -14,6 +14,7 @@ use stripefold_client::Client;
 use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
+use crate::block_mount::{can_mount_block_device, mount_block_device};
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::handover::Handover;
 use crate::linux::LinuxHost;
@@ -21,6 +22,7 @@ use crate::root_binding::{
     BOUND_ROOT_NODE, FUSE_HELPER_NAMES, RootBinding, TemporaryMountpoint, read_device,
 };
 use crate::suspend::watch_for_resume;
+use crate::watchdog::start_watchdog;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -99,10 +101,16 @@ impl Mount {
     pub fn unmount(&mut self) -> io::Result<()> {
         self.handover.adapter.snapshots.detach_mounts();
         let binding = self.handover.binding.take().filter(|_| !self.session_result.is_terminated());
-        binding.map_or(Ok(()), RootBinding::detach_mount)
+        // It can wait for a reply, and the watchdog needs a main thread that SIGKILL can end.
+        let detach_mount = || binding.map_or(Ok(()), RootBinding::detach_mount);
+        std::thread::spawn(detach_mount).join().expect("it does not panic")
     }
 
-    pub(crate) fn set_binding(&mut self, binding: RootBinding) {
+    pub(crate) fn set_binding(&mut self, binding: RootBinding, has_watchdog: bool) {
+        if !has_watchdog && let Err(error) = start_watchdog(binding.device) {
+            tracing::warn!(%error, "cannot start the watchdog, so a killed mount can need `umount -f`");
+        }
+        self.handover.adapter.binding.get_or_init(|| binding.clone());
         self.handover.binding = Some(binding);
     }
 
@@ -150,6 +158,7 @@ pub fn check_fuse_available() -> io::Result<()> {
 }
 
 /// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.
+/// Call it on the main thread, whose exit ends the mount.
 pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::Result<Mount> {
     check_fuse_available()?;
     let can_bind = rustix::process::geteuid().is_root();
@@ -164,8 +173,17 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
         mountpoint.canonicalize().map_err(|error| explain_mount_error(error, mountpoint))?;
     let handler = create_handler(client, options, root_node)?;
     let adapter = handler.0.clone();
-    let mut session = Session::new(handler, fuse_mountpoint, &options.to_config())
-        .map_err(|error| explain_mount_error(error, mountpoint))?;
+    let block_connection = (temporary_mountpoint.is_some() && can_mount_block_device())
+        .then(|| mount_block_device(fuse_mountpoint, options))
+        .and_then(|result| {
+            result.inspect_err(|error| tracing::warn!(%error, "cannot mount a loop device, so syncfs needs FUSE protocol 7.47")).ok()
+        });
+    let config = options.to_config();
+    let session = match block_connection {
+        Some(connection) => Session::from_fd(handler, connection, config.acl, config),
+        None => Session::new(handler, fuse_mountpoint, &config),
+    };
+    let mut session = session.map_err(|error| explain_mount_error(error, mountpoint))?;
     let mut unmounter = session.unmount_callable();
     let mut mount = serve_session(session, adapter)?;
     let binding = match temporary_mountpoint {
@@ -177,7 +195,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
             .map(|device| RootBinding { device, mountpoint: canonical_path })
             .inspect_err(|_| drop(unmounter.unmount())),
     };
-    mount.set_binding(binding.map_err(|error| explain_mount_error(error, mountpoint))?);
+    mount.set_binding(binding.map_err(|error| explain_mount_error(error, mountpoint))?, false);
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }
@@ -231,6 +249,7 @@ fn explain_mount_error(error: io::Error, mountpoint: &Path) -> io::Error {
 /// INIT can only lower the readahead of 128 KiB. Raising it through sysfs needs root.
 pub(crate) fn raise_readahead(mountpoint: &Path) -> io::Result<()> {
     let (major, minor) = read_device(mountpoint)?;
-    let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    let path = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
     std::fs::write(path, (MAX_REQUEST_BYTES >> 10).to_string())
 }

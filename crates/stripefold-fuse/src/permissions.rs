@@ -1,200 +1,99 @@
-//! Makes a permission check use the mode, owner and ACL that another mount has set.
+//! Makes a permission check use the mode and owner that another mount has set.
 //!
 //! The kernel ignores a GETATTR reply that a write, a notification or an older reply has overtaken, and
-//! checks against its old attributes. So the first check after a change gets `ESTALE`, and the file's
-//! writes wait while the kernel repeats it. If `/proc` does not show that the call can be repeated, the
-//! request that follows the check gets that error, provided that the new rules refuse it.
+//! checks against its old attributes. So a GETATTR with new permissions is answered only after a helper
+//! has seen them in the kernel's inode.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_client::AttributeReply;
-use stripefold_coherence::ThreadId;
-use stripefold_platform::Instant;
-use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{AccessRules, Errno, FileKind, Inode, InodeId, Result};
+use serde::{Deserialize, Serialize};
+use stripefold_client::{AttributeReply, Permissions, get_permissions};
+use stripefold_coherence::KernelId;
+use stripefold_protocol::{Inode, Result};
 
-use crate::adapter::{Adapter, CallerIds};
-use crate::procfs::STAT_CALLS;
+use crate::adapter::Adapter;
+use crate::dispatch::Caller;
 
-/// Per inode. The oldest is dropped.
-const MAX_UNCHECKED_THREAD_COUNT: usize = 1024;
-/// Limits the wait for the repeated GETATTR, whose thread can have been killed.
-const REPETITION_TIMEOUT: Tunable = Tunable::from_secs(5);
-/// The time that the thread gets to apply the reply. Only a successful `open` confirms that.
-const APPLICATION_TIMEOUT: Tunable = Tunable::from_millis(100);
-const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
-
-struct RepeatedCheck {
-    inode: InodeId,
-    thread: ThreadId,
-    is_answered: bool,
-    deadline: Instant,
-}
-
-struct KnownRules {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PermissionRecord {
     /// Those in the last reply.
-    sent: AccessRules,
-    /// The kernel is known to have `sent`.
-    is_applied: bool,
-    /// The threads that have got other rules in their last GETATTR reply.
-    unchecked_threads: Vec<(ThreadId, AccessRules)>,
+    sent: Permissions,
+    /// The number of changes of `sent`.
+    version: u64,
+    /// The last version that the kernel is known to have applied.
+    applied_version: u64,
+    /// The replies that the kernel has not forgotten.
+    lookup_count: u64,
 }
+
+pub type PermissionRecords = FxHashMap<KernelId, PermissionRecord>;
 
 /// The permissions of each inode that the kernel holds.
 #[derive(Default)]
-pub struct KernelPermissions(Mutex<FxHashMap<InodeId, KnownRules>>);
+pub struct KernelPermissions(pub Mutex<PermissionRecords>);
 
 impl KernelPermissions {
-    /// Call it for each reply with `inode`. The kernel always applies the first, and any that `is_final`.
-    pub fn record_reply(&self, inode: &Inode, is_final: bool) {
-        let (mut inodes, rules) = (self.0.lock(), inode.get_access_rules());
-        let record = inodes.entry(inode.id).or_insert_with(|| KnownRules {
-            sent: rules.clone(),
-            is_applied: true,
-            unchecked_threads: Vec::new(),
-        });
-        record.is_applied = is_final || record.is_applied && record.sent == rules;
-        record.sent = rules;
+    /// Call it for each reply with `inode`. The kernel always applies the first.
+    pub fn record_reply(&self, id: KernelId, inode: &Inode, lookup_count: u64) {
+        let (mut records, sent) = (self.0.lock(), get_permissions(inode));
+        let first = PermissionRecord { sent, version: 0, applied_version: 0, lookup_count: 0 };
+        let record = records.entry(id).or_insert(first);
+        record.version += u64::from(std::mem::replace(&mut record.sent, sent) != sent);
+        record.lookup_count += lookup_count;
     }
 
-    pub fn forget_inode(&self, inode: InodeId) {
-        self.0.lock().remove(&inode);
+    /// The kernel applies the reply to a `chmod` or `chown` before that call returns.
+    pub fn record_own_change(&self, id: KernelId, inode: &Inode) {
+        if let Some(version) = self.find_unapplied_version(id, inode) {
+            self.confirm_version(id, version);
+        }
     }
 
-    /// Returns true if the kernel can check the call of `thread` against other rules than those of `inode`.
-    fn record_getattr(&self, inode: &Inode, thread: ThreadId) -> bool {
-        let (mut inodes, rules) = (self.0.lock(), inode.get_access_rules());
-        let Some(KnownRules { sent, is_applied, unchecked_threads }) = inodes.get_mut(&inode.id)
-        else {
-            return false;
-        };
-        unchecked_threads.retain(|(other, _)| *other != thread);
-        let is_outdated = !*is_applied || *sent != rules;
-        unchecked_threads.extend(is_outdated.then_some((thread, rules)));
-        unchecked_threads
-            .drain(..unchecked_threads.len().saturating_sub(MAX_UNCHECKED_THREAD_COUNT));
-        is_outdated
+    pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
+        let mut records = self.0.lock();
+        match records.get_mut(&id) {
+            Some(record) if record.lookup_count > lookup_count => {
+                record.lookup_count -= lookup_count
+            }
+            _ => drop(records.remove(&id)),
+        }
     }
 
-    fn has_sent_rules(&self, inode: &Inode, thread: ThreadId) -> bool {
-        let is_sent = |record: &KnownRules| {
-            record.unchecked_threads.contains(&(thread, inode.get_access_rules()))
-        };
-        self.0.lock().get(&inode.id).is_some_and(is_sent)
+    fn find_unapplied_version(&self, id: KernelId, inode: &Inode) -> Option<u64> {
+        self.record_reply(id, inode, 0);
+        let records = self.0.lock();
+        records
+            .get(&id)
+            .filter(|record| record.applied_version < record.version)
+            .map(|record| record.version)
     }
 
-    fn take_unchecked_rules(&self, inode: InodeId, thread: ThreadId) -> Option<AccessRules> {
-        let mut inodes = self.0.lock();
-        let threads = &mut inodes.get_mut(&inode)?.unchecked_threads;
-        Some(threads.remove(threads.iter().position(|(other, _)| *other == thread)?).1)
-    }
-}
-
-#[derive(Default)]
-pub struct RepeatedChecks(Mutex<Vec<RepeatedCheck>>);
-
-impl RepeatedChecks {
-    fn begin_check(&self, inode: InodeId, thread: ThreadId, now: Instant) {
-        let (mut checks, deadline) = (self.0.lock(), now + REPETITION_TIMEOUT.get_value());
-        checks.retain(|check| now < check.deadline);
-        checks.push(RepeatedCheck { inode, thread, is_answered: false, deadline });
-    }
-
-    /// If true, the attributes in a LOOKUP reply get no timeout, so that the GETATTR follows.
-    pub fn is_repeating(&self, inode: InodeId, thread: ThreadId) -> bool {
+    fn confirm_version(&self, id: KernelId, version: u64) {
         self.0
             .lock()
-            .iter()
-            .any(|check| (check.inode, check.thread, check.is_answered) == (inode, thread, false))
-    }
-
-    /// Returns false unless `thread` is repeating a check of `inode`.
-    fn answer_check(&self, inode: InodeId, thread: ThreadId, now: Instant) -> bool {
-        let mut checks = self.0.lock();
-        let check = (checks.iter_mut()).find(|check| {
-            (check.inode, check.thread, check.is_answered) == (inode, thread, false)
-                && now < check.deadline
-        });
-        check
-            .map(|check| {
-                (check.is_answered, check.deadline) = (true, now + APPLICATION_TIMEOUT.get_value())
-            })
-            .is_some()
-    }
-
-    /// Returns true if `thread` was repeating a check of `inode`.
-    fn end_check(&self, inode: InodeId, thread: ThreadId) -> bool {
-        let is_ended = |check: &mut RepeatedCheck| (check.inode, check.thread) == (inode, thread);
-        self.0.lock().extract_if(.., is_ended).count() > 0
+            .entry(id)
+            .and_modify(|record| record.applied_version = record.applied_version.max(version));
     }
 }
 
 impl Adapter {
-    /// Call it before a reply or notification that would overtake a GETATTR of `inode`.
-    pub async fn wait_for_repeated_checks(&self, inode: InodeId) {
-        let runtime = self.client.get_runtime();
-        let is_running =
-            |check: &RepeatedCheck| check.inode == inode && runtime.now() < check.deadline;
-        while self.repeated_checks.0.lock().iter().any(is_running) {
-            runtime.sleep(POLL_INTERVAL.get_value()).await;
-        }
-    }
-
-    /// Completes the `reply` to a GETATTR without a handle, which is a `stat` or a permission check.
-    pub async fn complete_getattr(
+    /// A GETATTR without a handle, which is a `stat` or a permission check.
+    pub async fn get_checked_attributes(
         &self,
-        thread: ThreadId,
-        reply: AttributeReply,
+        caller: Caller,
+        id: KernelId,
     ) -> Result<AttributeReply> {
-        let (inode, runtime) = (reply.inode.id, self.client.get_runtime());
-        let is_repeated = self.repeated_checks.answer_check(inode, thread, runtime.now());
-        self.kernel_permissions.record_reply(&reply.inode, is_repeated);
-        // Including the stores discards the reply, so the first with new rules goes without them.
-        let has_earlier_reply = self.kernel_permissions.has_sent_rules(&reply.inode, thread);
-        if !self.kernel_permissions.record_getattr(&reply.inode, thread) {
-            if !is_repeated {
-                return self.include_mapped_stores(reply).await;
-            } else if reply.inode.kind != FileKind::Directory {
-                self.coherence.end_path_walk(thread);
-            }
-        } else if let Some(call) = self.processes.find_system_call(runtime, thread).await {
-            if call.is_repeatable_check(reply.inode.kind == FileKind::Directory)
-                && self.coherence.can_repeat_call(thread)
-            {
-                self.repeated_checks.begin_check(inode, thread, runtime.now());
-                return Err(Errno::Stale.into());
-            } else if STAT_CALLS.contains(&call.number) {
-                return self.include_mapped_stores(reply).await;
-            }
-        } else if has_earlier_reply {
-            return self.include_mapped_stores(reply).await;
+        let reply = self.get_attributes(caller, self.coherence.get_inode_id(id)).await?;
+        // Including the stores makes the kernel ignore the reply.
+        if self.coherence.is_helper(caller.thread_id) {
+            return Ok(reply);
         }
-        Ok(reply)
-    }
-
-    /// Call it for a request that the kernel sends after granting `access` to `inode`.
-    pub fn confirm_access(
-        &self,
-        (thread, ids): CallerIds,
-        inode: InodeId,
-        access: u16,
-    ) -> Result<()> {
-        let rules = self.kernel_permissions.take_unchecked_rules(inode, thread);
-        let is_repeated = self.repeated_checks.end_check(inode, thread);
-        let Some(rules) = rules.filter(|_| !is_repeated) else { return Ok(()) };
-        // Unknown groups and capabilities can grant more, so the kernel has to decide.
-        let is_granted = |(uid, gid)| {
-            uid == 0
-                || self
-                    .processes
-                    .read_credentials(thread, uid, gid)
-                    .check_access(&rules, access)
-                    .is_ok()
-        };
-        if ids.is_some_and(is_granted) {
-            return Ok(());
+        if let Some(version) = self.kernel_permissions.find_unapplied_version(id, &reply.inode)
+            && Box::pin(self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind))
+                .await?
+        {
+            self.kernel_permissions.confirm_version(id, version);
         }
-        self.repeated_checks.begin_check(inode, thread, self.client.get_runtime().now());
-        Err(Errno::Stale.into())
+        self.include_mapped_stores(reply).await
     }
 }

@@ -80,8 +80,7 @@ impl Adapter {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
-        let reply = self.client.set_attributes(inode, size, changes).await;
-        reply.inspect(|reply| self.kernel_permissions.record_reply(&reply.inode, true))
+        self.client.set_attributes(inode, size, changes).await
     }
 
     /// Returns whether a SETATTR without fields clears the setid bits. `chown(-1, -1)` sends one without

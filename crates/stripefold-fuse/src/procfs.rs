@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use libc::c_long;
-use stripefold_coherence::{SystemCall, ThreadId, Threads};
+use stripefold_coherence::{HelperThread, SystemCall, ThreadId, Threads};
 use stripefold_platform::Runtime;
 use stripefold_protocol::UserCredentials;
 use stripefold_protocol::timing::Tunable;
@@ -37,7 +37,7 @@ const CHANGING_CALLS: &[c_long] = &[
 const CREATING_CALLS: &[c_long] =
     &[libc::SYS_mkdirat, libc::SYS_mknodat, libc::SYS_linkat, libc::SYS_symlinkat];
 
-const CHECKING_CALLS: &[c_long] = &[
+const WALKING_CALLS: &[c_long] = &[
     libc::SYS_faccessat,
     libc::SYS_faccessat2,
     libc::SYS_execve,
@@ -47,8 +47,6 @@ const CHECKING_CALLS: &[c_long] = &[
     libc::SYS_access,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_creat,
-];
-const WALKING_CALLS: &[c_long] = &[
     libc::SYS_readlinkat,
     libc::SYS_chdir,
     libc::SYS_fchmodat,
@@ -61,15 +59,11 @@ const WALKING_CALLS: &[c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_chmod,
 ];
-pub const STAT_CALLS: &[c_long] = &[
-    libc::SYS_statx,
-    libc::SYS_fstat,
-    libc::SYS_newfstatat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_stat,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_lstat,
-];
+
+/// The kernel functions of a path walk that sleep only for a directory lock or a parallel lookup.
+/// Inlining decides which of them `wchan` shows.
+const LOOKUP_WAIT_FUNCTIONS: [&str; 5] =
+    ["lookup_slow", "walk_component", "path_lookupat", "d_alloc_parallel", "d_wait_lookup"];
 
 /// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
 pub struct ProcessTable {
@@ -178,9 +172,11 @@ impl Threads for ProcessTable {
         }
     }
 
-    fn is_blocked(&self, thread_id: ThreadId) -> bool {
-        let status = self.read_file(thread_id, "status").unwrap_or_default();
-        find_field(&status, "State:").is_some_and(|state| state.starts_with('D'))
+    fn is_blocked(&self, thread: &HelperThread) -> bool {
+        let symbol =
+            self.host.read_proc_file(&format!("{}/wchan", thread.proc_path)).unwrap_or_default();
+        // A compiler can add a suffix such as `.isra.0`.
+        symbol.split('.').next().is_some_and(|function| LOOKUP_WAIT_FUNCTIONS.contains(&function))
     }
 
     fn is_call_hidden(&self, thread_id: ThreadId) -> Option<bool> {
@@ -212,28 +208,16 @@ impl Registers {
         (stack_pointer > u32::MAX.into()).then_some(Self { number, arguments })
     }
 
-    /// True if the call sends a GETATTR of a file or directory only before it has any effect, and the
-    /// kernel repeats it after `ESTALE`.
-    pub fn is_repeatable_check(&self, is_directory: bool) -> bool {
-        let creating_flags = (libc::O_EXCL | libc::O_TMPFILE) as u64;
-        let stat_flags = match self.number {
-            libc::SYS_statx => Some(self.arguments[2]),
-            libc::SYS_newfstatat => Some(self.arguments[3]),
-            _ => None,
-        };
-        CHECKING_CALLS.contains(&self.number)
-            || self
-                .get_open_flags()
-                .is_some_and(|flags| is_directory || flags & creating_flags == 0)
-            || is_directory
-                && stat_flags.is_some_and(|flags| flags & libc::AT_EMPTY_PATH as u64 == 0)
-    }
-
     /// True if the call walks a path and returns no attributes.
     fn is_plain_walk(&self) -> bool {
         self.get_open_flags().is_some()
-            || [CHECKING_CALLS, WALKING_CALLS].iter().any(|calls| calls.contains(&self.number))
+            || WALKING_CALLS.contains(&self.number)
             || classify_call(self) != SystemCall::Other
+    }
+
+    /// The `RWF_*` flags of a write.
+    pub fn get_write_flags(&self) -> i32 {
+        if self.number == libc::SYS_pwritev2 { self.arguments[5] as i32 } else { 0 }
     }
 
     fn get_open_flags(&self) -> Option<u64> {
@@ -277,7 +261,7 @@ fn classify_call(registers @ &Registers { number, .. }: &Registers) -> SystemCal
     }
 }
 
-fn find_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
+pub fn find_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(key)).map(str::trim)
 }
 
@@ -396,7 +380,17 @@ mod tests {
         let is_plain_walk = |number| Registers { number, arguments: [0; 6] }.is_plain_walk();
         let walks = [libc::SYS_openat, libc::SYS_faccessat, libc::SYS_renameat2, libc::SYS_chdir];
         assert!(walks.into_iter().all(is_plain_walk));
-        assert!(!STAT_CALLS.iter().copied().chain([libc::SYS_io_uring_enter]).any(is_plain_walk));
+        let others = [
+            libc::SYS_statx,
+            libc::SYS_fstat,
+            libc::SYS_newfstatat,
+            libc::SYS_io_uring_enter,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_stat,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_lstat,
+        ];
+        assert!(!others.into_iter().any(is_plain_walk));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::event::{Timespec, poll};
 
+use crate::procfs::find_field;
 use crate::request_barrier::list_reader_threads;
 
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,13 +35,20 @@ impl Drop for ReaderSuspension {
     }
 }
 
+/// `/proc` can belong to an outer PID namespace, in which the thread has `proc_id`.
+fn read_own_thread_id(proc_id: u32) -> Option<u32> {
+    let status = std::fs::read_to_string(format!("/proc/self/task/{proc_id}/status")).ok()?;
+    find_field(&status, "NSpid:")?.split_whitespace().next_back()?.parse().ok()
+}
+
 pub fn suspend_readers(thread_count: usize) -> Result<ReaderSuspension> {
     // SAFETY: the handler uses only atomics and a system call that leaves `errno` alone.
     unsafe { libc::signal(libc::SIGURG, wait_while_suspended as *const () as libc::sighandler_t) };
     let (deadline, suspension) = (Instant::now() + SUSPENSION_TIMEOUT, ReaderSuspension(()));
     let mut thread_ids = Vec::new();
     while thread_ids.len() < thread_count && Instant::now() < deadline {
-        thread_ids = list_reader_threads().map(|thread| thread.id).collect();
+        thread_ids =
+            list_reader_threads().filter_map(|thread| read_own_thread_id(thread.id)).collect();
     }
     IS_SUSPENDED.store(true, SeqCst);
     for id in thread_ids {

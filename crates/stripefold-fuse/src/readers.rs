@@ -20,6 +20,9 @@ use crate::request_barrier::parse_thread_index;
 /// Handlers that block for this long get a replacement. One can depend on another request, as when it
 /// reads `/proc` for a process that is closing files in `execve`.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// After this time without a request, no thread stays parked: fuser answers the DESTROY of a `fuseblk`
+/// mount only once every handler has returned.
+const MAX_IDLE_PARKING_DURATION: Duration = Duration::from_millis(100);
 /// A reader is added after this many consecutive handlers that ended with a request waiting.
 const BACKLOG_LIMIT: u32 = 16;
 /// A backlog of this length shows concurrent callers, who keep two readers for the next requests.
@@ -62,6 +65,13 @@ struct State {
     poll_credit: u32,
     is_monitor_idle: bool,
     is_closed: bool,
+}
+
+impl State {
+    fn unpark_all(&mut self) {
+        self.reader_count += self.parked.len();
+        self.parked.drain(..).for_each(|wakeup| _ = wakeup.notify_one());
+    }
 }
 
 struct ReaderThread {
@@ -123,7 +133,7 @@ impl Readers {
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
-        state.parked.drain(..).for_each(|wakeup| _ = wakeup.notify_one());
+        state.unpark_all();
         self.monitor_wakeup.notify_one();
     }
 
@@ -145,9 +155,7 @@ impl Readers {
                 std::mem::replace(&mut state.last_writer, writer) == writer && writer.is_some();
             thread.is_copying = copy_length > MAX_SHORT_COPY_LENGTH && !is_serial;
             thread.is_in_handler = true;
-            if std::mem::take(&mut state.is_monitor_idle) {
-                self.monitor_wakeup.notify_one();
-            }
+            self.wake_monitor(&mut state);
             if thread.is_copying && state.reader_count == 0 {
                 add_reader(state);
             }
@@ -173,6 +181,7 @@ impl Readers {
             let is_needed = has_backlog || thread.is_copying || state.reader_count < min_count;
             if !is_needed && state.unseen_count == 0 && !state.is_closed {
                 state.parked.push(thread.wakeup.clone());
+                self.wake_monitor(&mut state);
                 // parking_lot has no spurious wake-ups.
                 return thread.wakeup.wait(&mut state);
             }
@@ -236,10 +245,20 @@ impl Readers {
         is_found
     }
 
+    fn wake_monitor(&self, state: &mut State) {
+        if std::mem::take(&mut state.is_monitor_idle) {
+            self.monitor_wakeup.notify_one();
+        }
+    }
+
     fn replace_blocked_readers(&self) {
         loop {
             let mut state = self.state.lock();
             let is_waiting = |state: &mut State| state.is_monitor_idle && !state.is_closed;
+            self.monitor_wakeup.wait_while_for(&mut state, is_waiting, MAX_IDLE_PARKING_DURATION);
+            if state.is_monitor_idle {
+                state.unpark_all();
+            }
             self.monitor_wakeup.wait_while(&mut state, is_waiting);
             if state.is_closed {
                 return;

@@ -15,7 +15,7 @@ use stripefold_client::{
     AttributeReply, DirectoryEntry, EntryReply, FileHandle, FileSystemStatistics, LookupReply,
     Validity,
 };
-use stripefold_coherence::{EntryTimeouts, ReplyKind};
+use stripefold_coherence::{EntryTimeouts, ReplyKind, Resolution};
 use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::{Errno, Inode, InodeId, MAX_NAME_LENGTH, Name};
 
@@ -66,11 +66,9 @@ impl Call {
     ) -> Option<(FileAttr, EntryTimeouts)> {
         let (request, location) = (self.tracking.as_ref()?, (self.kernel_id, name.clone()));
         let mut timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
-        let attributes = self.adapter.export_attributes(&entry.attributes.inode);
+        let attributes = self.adapter.export_attributes(timeouts.id, &entry.attributes.inode, 1);
         let inode = entry.attributes.inode.id;
-        if self.adapter.acls.is_kernel_outdated(inode)
-            || self.adapter.repeated_checks.is_repeating(inode, self.caller.thread_id)
-        {
+        if self.adapter.acls.is_kernel_outdated(inode) {
             timeouts.attribute_timeout = Duration::ZERO;
         }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))
@@ -132,7 +130,7 @@ impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
         let request = call.tracking.as_ref().expect("GETATTR is tracked");
         let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
-        let attributes = call.adapter.export_attributes(&self.inode);
+        let attributes = call.adapter.export_attributes(call.kernel_id, &self.inode, 0);
         let is_acl_outdated = call.adapter.acls.is_kernel_outdated(self.inode.id);
         reply.attr(&if is_acl_outdated { Duration::ZERO } else { timeout }, &attributes);
     }
@@ -143,7 +141,10 @@ pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        reply.attr(&Duration::ZERO, &call.adapter.export_attributes(&self.0.inode));
+        reply.attr(
+            &Duration::ZERO,
+            &call.adapter.export_attributes(call.kernel_id, &self.0.inode, 0),
+        );
     }
 }
 
@@ -157,8 +158,27 @@ impl Response<ReplyEntry> for EntryReply {
 
 impl Response<ReplyEntry> for UnnamedEntry {
     fn send(&self, reply: ReplyEntry, call: &Call) {
-        let attributes = FileAttr { ino: self.node, ..call.adapter.export_attributes(&self.inode) };
+        let id = call.adapter.invalidator.to_kernel_id(self.node);
+        let attributes =
+            FileAttr { ino: self.node, ..call.adapter.export_attributes(id, &self.inode, 1) };
         reply.entry(&Duration::ZERO, &attributes, GENERATION);
+    }
+}
+
+impl Response<ReplyEntry> for Resolution {
+    fn send(&self, reply: ReplyEntry, call: &Call) {
+        match self {
+            Self::Name(name) => name.send(reply, call),
+            Self::Node(id, inode) => {
+                UnnamedEntry { node: INodeNo(id.0), inode: inode.clone() }.send(reply, call)
+            }
+        }
+    }
+
+    fn discard(self, adapter: &Arc<Adapter>) {
+        if let Self::Node(id, _) = self {
+            adapter.coherence.forget_inode(id, 1);
+        }
     }
 }
 
@@ -232,8 +252,10 @@ impl Response<ReplyCreate> for (Arc<Inode>, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (inode, file) = self;
         call.record_opening_file(inode.id);
-        let (attributes, handle) =
-            (call.adapter.export_attributes(inode), fuser::FileHandle(file.handle.0));
+        let (attributes, handle) = (
+            call.adapter.export_attributes(inode.id.into(), inode, 1),
+            fuser::FileHandle(file.handle.0),
+        );
         reply.created(&Duration::ZERO, &attributes, GENERATION, handle, file.flags);
     }
 

@@ -35,6 +35,7 @@ impl TemporaryMountpoint {
 
 impl Drop for TemporaryMountpoint {
     fn drop(&mut self) {
+        while rustix::mount::unmount(&self.0, UnmountFlags::DETACH).is_ok() {}
         if let Err(error) = std::fs::remove_dir(&self.0) {
             tracing::warn!(path = ?self.0, %error, "cannot remove the temporary mountpoint");
         }

@@ -65,6 +65,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_client_write_failures_total",
             "stripefold_fuse_delayed_walks_total",
             "stripefold_fuse_directory_aliases_total",
+            "stripefold_fuse_helper_calls_total",
             "stripefold_fuse_repeated_changes_total",
             "stripefold_fuse_slow_operations_total",
         ],

@@ -123,14 +123,19 @@ impl Metadata {
         }
     }
 
-    /// Drops the revoked leases at once, in the kernel too, and acknowledges them.
-    pub(super) fn apply_revocations(
+    /// Drops the revoked leases, in the kernel too, and acknowledges them.
+    pub(super) async fn apply_revocations(
         self: &Arc<Self>,
         session: SessionHandle,
         revocations: &[Revocation],
     ) {
         if revocations.is_empty() {
             return;
+        }
+        if let Some(kernel) = self.get_kernel_cache() {
+            let directories = revocations.iter().map(|revocation| revocation.key.get_directory());
+            futures::future::join_all(directories.filter_map(|id| kernel.prepare_revocation(id)))
+                .await;
         }
         let pending = self
             .access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));

@@ -108,7 +108,7 @@ impl Metadata {
             for ((handle, _), result) in request.cursors.iter().zip(results) {
                 match result {
                     Ok(revocations) => {
-                        self.apply_revocations(*handle, &revocations);
+                        self.apply_revocations(*handle, &revocations).await;
                         if let Some(cursor) = sessions.cursors.lock().get_mut(handle) {
                             let indexes = revocations.iter().map(|revocation| revocation.index);
                             *cursor = indexes.fold(*cursor, u64::max);

@@ -310,7 +310,7 @@ impl Metadata {
         request_time: Instant,
     ) {
         let Renewal { revocations, pin_request, access_index } = reply.renewal;
-        self.apply_revocations(handle, &revocations);
+        self.apply_revocations(handle, &revocations).await;
         let Some(session) = self.find_session(handle) else { return };
         session.access_index.fetch_max(access_index, Ordering::Relaxed);
         self.record_pin_request(&session, pin_request);

@@ -94,6 +94,11 @@ impl CommandChannel {
             let (name, flags) = (WRITE_PROOF_XATTR_NAME, XattrFlags::empty());
             rustix::fs::fsetxattr(&self.directory, name, &self.token.0, flags)?;
         }
+        if rustix::process::geteuid().is_root() {
+            let name = format!("{ADMIN_PROOF_XATTR_PREFIX}{:x}", u128::from_le_bytes(self.token.0));
+            // The attribute never exists.
+            _ = rustix::fs::fgetxattr(&self.directory, name, &mut [0; 0]);
+        }
         let message = Message::Start { name: C::NAME.into(), arguments: encode(command).into() };
         send_message(&self.directory, &message).map(drop)
     }

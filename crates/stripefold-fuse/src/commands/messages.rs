@@ -14,6 +14,9 @@ pub const COMMAND_OPCODE: u32 = rustix::ioctl::opcode::read_write::<Frame>(0xf5,
 /// An ioctl passes through a read-only bind mount, but setting this attribute to the channel's
 /// [`DirectoryToken`] does not. The kernel checks nothing else for a name in this namespace.
 pub const WRITE_PROOF_XATTR_NAME: &str = "system.stripefold.writable";
+/// The kernel sends a read of a `trusted` attribute only for a caller with `CAP_SYS_ADMIN` in the initial
+/// user namespace. A hexadecimal [`DirectoryToken`] completes this name.
+pub const ADMIN_PROOF_XATTR_PREFIX: &str = "trusted.stripefold.admin.";
 
 /// A random name of an open directory, by which a command on another directory can refer to it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use super::messages::*;
 use super::restart::RestartRequests;
 use super::temporary_trees::TemporaryTrees;
 use super::{CommandContext, MountCommand, RestartMount};
-use crate::adapter::Adapter;
+use crate::adapter::{Adapter, CallerIds};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_RUNNING_COMMANDS: usize = 256;
@@ -62,6 +62,7 @@ struct Channel {
     directory: InodeId,
     token: DirectoryToken,
     is_writable: AtomicBool,
+    is_admin: AtomicBool,
     command: tokio::sync::Mutex<Option<RunningCommand>>,
 }
 
@@ -121,6 +122,16 @@ impl CommandServer {
         Ok(())
     }
 
+    /// Returns false if a GETXATTR of `name` is no such proof.
+    pub fn record_admin_proof(&self, name: &[u8]) -> bool {
+        let find_channel = || {
+            let digits =
+                str::from_utf8(name.strip_prefix(ADMIN_PROOF_XATTR_PREFIX.as_bytes())?).ok()?;
+            self.find_channel(&u128::from_str_radix(digits, 16).ok()?.to_le_bytes())
+        };
+        find_channel().inspect(|channel| channel.is_admin.store(true, Relaxed)).is_some()
+    }
+
     /// True if no command but one restart is running. Exact only while no ioctl is.
     pub fn is_only_restarting(&self) -> bool {
         let is_running =
@@ -172,6 +183,7 @@ impl CommandServer {
                 directory,
                 token,
                 is_writable: is_writable.into(),
+                is_admin: false.into(),
                 command: command.into(),
             };
             self.channels.lock().insert(handle, channel.into());
@@ -188,20 +200,21 @@ impl CommandServer {
 
 impl Adapter {
     /// Answers one ioctl on the open directory `handle`. The calling thread is blocked in it, so
-    /// `read_credentials` finds those with which it was sent.
+    /// `/proc` shows the credentials with which it was sent.
     pub async fn handle_command_frame(
         self: &Arc<Self>,
         kernel_id: KernelId,
         handle: u64,
         frame: &[u8],
-        read_credentials: impl FnOnce() -> UserCredentials,
+        (thread_id, ids): CallerIds,
     ) -> Result<Bytes> {
+        let (uid, gid) = ids.ok_or(Errno::AccessDenied)?;
         let message = decode_frame(frame)?;
         let directory = self.coherence.get_inode_id(kernel_id);
         let create_channel = || {
-            let (is_writable, command) = Default::default();
+            let (is_writable, is_admin, command) = Default::default();
             let token = DirectoryToken(rand::random());
-            Arc::new(Channel { directory, token, is_writable, command })
+            Arc::new(Channel { directory, token, is_writable, is_admin, command })
         };
         let channel =
             self.commands.channels.lock().entry(handle).or_insert_with(create_channel).clone();
@@ -209,7 +222,7 @@ impl Adapter {
         let status = match (message, &mut *command) {
             (Message::Open, _) => Status::Opened(channel.token),
             (Message::Start { name, arguments }, None) => {
-                let credentials = read_credentials();
+                let credentials = self.processes.read_credentials(thread_id, uid, gid);
                 *command = Some(self.start_command(
                     &channel,
                     (kernel_id, handle),
@@ -241,6 +254,14 @@ impl Adapter {
         let (progress_sender, progress) = watch::channel(Progress::default());
         let (completion_sender, completion) = oneshot::channel();
         let (is_restart, owner) = (name == RestartMount::NAME, rustix::process::geteuid());
+        // `/proc` does not show the capabilities of a hidden caller.
+        let is_hidden_admin =
+            credentials.groups.is_none() && credentials.uid == 0 && channel.is_admin.load(Relaxed);
+        let credentials = if is_hidden_admin {
+            UserCredentials { gid: credentials.gid, ..UserCredentials::ROOT }
+        } else {
+            credentials
+        };
         let context = CommandContext {
             is_operator: credentials.has_capability(Capability::SysAdmin)
                 || !owner.is_root() && credentials.uid == owner.as_raw(),

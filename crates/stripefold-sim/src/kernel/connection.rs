@@ -62,7 +62,7 @@ impl Drop for SessionGuard {
 
 fn decode_errno(number: i32) -> Errno {
     use Errno::*;
-    let errors = [Io, NoSpace, Stale, NotFound, Exists, NotEmpty, IsDirectory, Busy];
+    let errors = [Io, NoSpace, Stale, NotFound, Exists, NotEmpty, IsDirectory, Busy, Interrupted];
     let errno = errors.into_iter().find(|errno| *errno as i32 == number);
     errno.unwrap_or_else(|| panic!("[wrong error] a request failed with errno {number}"))
 }
@@ -154,7 +154,13 @@ impl Connection {
 
     async fn run_handler(&self, message: &Message, request_id: u64, thread_id: ThreadId) {
         let Message { opcode, node, words, .. } = message;
-        tracing::debug!(request_id, thread_id, "{opcode:?} {:x} {words:x?}", node.0);
+        tracing::debug!(
+            request_id,
+            thread_id,
+            "{opcode:?} {:x} {words:x?} {}",
+            node.0,
+            message.payload[..message.payload.len().min(32)].escape_ascii()
+        );
         self.write_request(message, request_id, thread_id);
         self.write_request(
             &Message::new(Opcode::Bmap, KernelId(0), &[0; 2]),

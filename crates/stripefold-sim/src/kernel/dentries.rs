@@ -124,27 +124,33 @@ impl Thread {
         &self,
         path: &Path,
         is_forced: bool,
-    ) -> Option<Arc<Dentry>> {
-        let (kernel, dentry) = (&self.kernel, self.kernel.find_dentry(path)?);
+    ) -> Result<Option<Arc<Dentry>>> {
+        let kernel = &self.kernel;
+        let Some(dentry) = kernel.find_dentry(path) else { return Ok(None) };
         if !is_forced && kernel.runtime.now() < *dentry.valid_until.lock() {
-            return Some(dentry);
+            return Ok(Some(dentry));
         }
-        if dentry.inode.is_some()
-            && let Ok((entry, version)) = self.send_lookup(path).await
-        {
-            if kernel.refresh_dentry(&dentry, &entry, version).await {
-                return Some(dentry);
+        if dentry.inode.is_some() {
+            match self.send_lookup(path).await {
+                Ok((entry, version)) if kernel.refresh_dentry(&dentry, &entry, version).await => {
+                    return Ok(Some(dentry));
+                }
+                Ok((entry, _)) => {
+                    entry.node.into_iter().for_each(|node| kernel.send_forget(node, 1))
+                }
+                Err(error) if error.to_errno() == Errno::Interrupted => return Err(error),
+                Err(_) => {}
             }
-            entry.node.into_iter().for_each(|node| kernel.send_forget(node, 1));
         }
         kernel.unhash_dentry(&dentry);
-        None
+        Ok(None)
     }
 
     /// `fuse_lookup`. The caller holds the directory lock.
     pub(super) async fn look_up_locked(&self, path: &Path, is_forced: bool) -> Result<Arc<Dentry>> {
-        let _lookup = self.kernel.begin_lookup(path).await;
-        if let Some(dentry) = self.find_valid_dentry(path, is_forced).await {
+        let _lookup =
+            self.wait_in_function("d_alloc_parallel", self.kernel.begin_lookup(path)).await;
+        if let Some(dentry) = self.find_valid_dentry(path, is_forced).await? {
             return Ok(dentry);
         }
         let (entry, version) = self.send_lookup(path).await?;
@@ -160,10 +166,10 @@ impl Thread {
 
     pub(super) async fn walk_path(&self, path: &Path, is_forced: bool) -> Result<Arc<Dentry>> {
         self.enter_directory(&path.0).await?;
-        if let Some(dentry) = self.find_valid_dentry(path, is_forced).await {
+        if let Some(dentry) = self.find_valid_dentry(path, is_forced).await? {
             return Ok(dentry);
         }
-        let _lock = path.0.lock.read().await;
+        let _lock = self.wait_in_function("lookup_slow", path.0.lock.read()).await;
         self.look_up_locked(path, is_forced).await
     }
 }

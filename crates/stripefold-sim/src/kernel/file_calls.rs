@@ -83,7 +83,7 @@ impl Thread {
             // `open_last_lookups`, `lookup_open` and `fuse_atomic_open`.
             self.enter_directory(&path.0).await?;
             let (lock, is_exclusive) = (path.0.lock.write().await, flags & libc::O_EXCL != 0);
-            let cached = self.find_valid_dentry(path, is_forced || is_exclusive).await;
+            let cached = self.find_valid_dentry(path, is_forced || is_exclusive).await?;
             if cached.as_ref().is_none_or(|dentry| dentry.inode.is_none()) {
                 self.check_permission(&path.0).await?;
             }

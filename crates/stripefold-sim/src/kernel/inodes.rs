@@ -182,6 +182,15 @@ impl Thread {
                 return Ok(state.attributes);
             }
         }
+        self.fetch_attributes(inode, handle).await
+    }
+
+    /// `fuse_do_getattr`.
+    pub(super) async fn fetch_attributes(
+        &self,
+        inode: &Arc<KernelInode>,
+        handle: Option<u64>,
+    ) -> Result<Attributes> {
         let version = self.kernel.read_version();
         let words = [handle.is_some().into(), handle.unwrap_or(0)];
         let reply = self.send_request(Message::new(Opcode::Getattr, inode.id, &words)).await?;

@@ -40,7 +40,7 @@ pub struct Message {
     pub node: KernelId,
     /// The argument structure, in which [`pack_fields`] combines two fields of 32 bits.
     pub words: Vec<u64>,
-    payload: Vec<u8>,
+    pub payload: Vec<u8>,
 }
 
 pub fn pack_fields(first: u32, second: u32) -> u64 {

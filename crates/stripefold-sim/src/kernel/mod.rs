@@ -4,6 +4,7 @@
 mod connection;
 mod dentries;
 mod file_calls;
+mod helper_calls;
 mod inodes;
 mod messages;
 mod name_calls;
@@ -156,7 +157,13 @@ impl Kernel {
     pub fn reclaim_memory(&self, probability: f64) {
         let mut caches = self.caches.lock();
         let is_selected = || self.world.generate_bool(probability);
-        caches.dentries.retain(|_, dentry| Arc::strong_count(dentry) > 1 || !is_selected());
+        // An open directory and each dentry in it hold its inode here, and its dentry in Linux.
+        let is_held = |inode: &Arc<KernelInode>| {
+            inode.kind == FileKind::Directory && Arc::strong_count(inode) > 2
+        };
+        caches.dentries.retain(|_, dentry| {
+            Arc::strong_count(dentry) > 1 || dentry.inode.iter().any(is_held) || !is_selected()
+        });
         caches.inodes.values().for_each(|inode| inode.reclaim_pages(is_selected));
         let inode_count = caches.inodes.len();
         for (id, inode) in caches.inodes.extract_if(.., |_, inode| Arc::strong_count(inode) == 1) {

@@ -37,6 +37,22 @@ impl Thread {
         .await
     }
 
+    /// `access`. Returns the attributes against which the kernel has checked the permission.
+    pub async fn access_path(&self, path: &Path) -> Result<(Arc<Dentry>, Option<Attributes>)> {
+        self.run_repeatable_call((libc::SYS_faccessat, 0), |is_forced| async move {
+            let dentry = self.walk_path(path, is_forced).await?;
+            let Some(inode) = dentry.inode.clone() else { return Ok((dentry, None)) };
+            self.check_permission(&inode).await?;
+            let mut attributes = inode.get_attributes();
+            // The LOOKUP of an alias has no inode number.
+            if inode.id.0 >> 48 == 0xffff {
+                attributes.inode = self.fetch_attributes(&inode, None).await?.inode;
+            }
+            Ok((dentry, Some(attributes)))
+        })
+        .await
+    }
+
     /// `fstat`, which the kernel does not repeat.
     pub async fn stat_inode(&self, inode: &Arc<KernelInode>) -> Result<Attributes> {
         let update = self.update_attributes(inode, ALL_ATTRIBUTES, None);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
-use stripefold_coherence::{KernelId, NameInvalidation};
+use stripefold_coherence::{HelperCall, KernelId, NameInvalidation};
 use stripefold_fuse::{Device, Notification, NotificationCallback};
 use stripefold_platform::BoxFuture;
 
@@ -38,13 +38,18 @@ impl Device for ModelDevice {
         });
     }
 
+    fn start_helper(&self, node: INodeNo, call: HelperCall, callback: NotificationCallback) {
+        let task = self.0.world.get_runtime().spawn_scoped(self.0.clone().run_helper(node, call));
+        self.0.runtime.spawn(async move { callback(task.await) });
+    }
+
     fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()> {
         Box::pin(self.0.connection.wait_for_queued_requests())
     }
 }
 
 impl Kernel {
-    fn find_inode(&self, node: INodeNo) -> Option<Arc<KernelInode>> {
+    pub(super) fn find_inode(&self, node: INodeNo) -> Option<Arc<KernelInode>> {
         self.caches.lock().inodes.get(&KernelId(node.0)).cloned()
     }
 

@@ -45,6 +45,8 @@ pub struct ThreadState {
     request_count: u64,
     next_delay: Duration,
     is_preempted: bool,
+    /// The kernel function in which it waits for a lock.
+    wait_channel: &'static str,
 }
 
 /// A thread of root, which exits when this is dropped. A system call must be polled to its end.
@@ -66,6 +68,10 @@ impl Thread {
             Mixed => *kernel.world.choose_item(&[Full, UnknownSystemCalls, Hidden, OtherNamespace]),
             visibility => visibility,
         };
+        Self::with_visibility(kernel, visibility)
+    }
+
+    pub(super) fn with_visibility(kernel: &Arc<Kernel>, visibility: Visibility) -> Self {
         let id = kernel.next_thread_id.fetch_add(1, Relaxed);
         kernel.threads.lock().insert(id, ThreadState { visibility, ..ThreadState::default() });
         Self { kernel: kernel.clone(), id }
@@ -82,6 +88,17 @@ impl Thread {
     /// The thread gets no CPU for `delay` after its next reply.
     pub fn delay_next_reply(&self, delay: Duration) {
         self.access_state(|state| state.next_delay = delay);
+    }
+
+    pub(super) async fn wait_in_function<T>(
+        &self,
+        function: &'static str,
+        wait: impl Future<Output = T>,
+    ) -> T {
+        self.access_state(|state| state.wait_channel = function);
+        let result = wait.await;
+        self.access_state(|state| state.wait_channel = "");
+        result
     }
 
     /// Returns when the thread runs again after the reply.
@@ -149,6 +166,7 @@ impl Kernel {
             ("syscall", Visibility::Full, Some((number, flags))) if is_waiting => {
                 Some(format!("{number} 0x0 0x0 {flags:#x} 0x0 0x0 0x0 0x7ffd00000000 0x0\n"))
             }
+            ("wchan", Visibility::Full, _) => Some(thread.wait_channel.to_owned()),
             ("syscall", Visibility::Full, _) => Some("running\n".to_owned()),
             _ => None,
         }

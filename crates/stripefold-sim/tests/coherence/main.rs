@@ -23,9 +23,8 @@ const HEALTHY: Plan = Plan {
 const STARVED: KernelOptions =
     KernelOptions { max_starvation: Duration::from_secs(3), ..HEALTHY.kernel };
 
-fn run_seed(seed: u64, plan: Plan) -> Result<Statistics, String> {
-    let plan = Plan { is_split: seed % 3 == 2, ..plan };
-    Simulation::new(seed).try_run(|world| run_workload(world, plan))
+fn vary_plan(seed: u64, plan: Plan) -> Plan {
+    Plan { is_split: seed % 3 == 2, ..plan }
 }
 
 fn get_seed_count(default_count: u64) -> u64 {
@@ -35,7 +34,9 @@ fn get_seed_count(default_count: u64) -> u64 {
 
 fn run_seeds(default_count: u64, plan: Plan) -> Vec<Statistics> {
     let run = |seed| {
-        run_seed(seed, plan).unwrap_or_else(|failure| panic!("seed {seed} of {plan:?}: {failure}"))
+        let plan = vary_plan(seed, plan);
+        eprintln!("seed {seed} of {plan:?}");
+        Simulation::new(seed).run(|world| run_workload(world, plan))
     };
     (0..get_seed_count(default_count)).map(run).collect()
 }
@@ -51,17 +52,22 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
             "{cached_stat_count} of {stat_count} were cached"
         );
     }
-    for path in ["delayed_walks", "repeated_changes", "directory_aliases"] {
+    for path in ["delayed_walks", "helper_calls", "directory_aliases"] {
         assert!(counters.get_total(&format!("stripefold_fuse_{path}_total")) > 0, "no {path}");
     }
 }
 
 #[test]
-fn hidden_callers_wait_only_for_short_timeouts() {
-    let kernel = KernelOptions { visibility: Visibility::UnknownSystemCalls, ..HEALTHY.kernel };
-    for Statistics { longest_call, .. } in run_seeds(3, Plan { kernel, ..HEALTHY }) {
-        // A rename can wait for a timeout of 500 ms in each of its directories.
-        assert!(longest_call < LEASE_TERM * 3 / 4, "[stall] a call took {longest_call:?}");
+fn hidden_callers_wait_for_no_timeout() {
+    use Visibility::*;
+    for (visibility, seed_count) in [(UnknownSystemCalls, 3), (Mixed, 2)] {
+        let kernel = KernelOptions { visibility, ..HEALTHY.kernel };
+        for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..HEALTHY }) {
+            assert!(
+                longest_call < LEASE_TERM / 4,
+                "[stall] a call took {longest_call:?} with {visibility:?}"
+            );
+        }
     }
 }
 
@@ -101,8 +107,10 @@ fn model_catches_deliberate_bugs() {
         (Defect::InvalidationTakesNoLock, Visibility::Full),
     ] {
         let kernel = KernelOptions { defect: Some(defect), visibility, ..STARVED };
-        let failure = (0..500)
-            .find_map(|seed| Some((seed, run_seed(seed, Plan { kernel, ..HEALTHY }).err()?)));
+        let failure = (0..500).find_map(|seed| {
+            let plan = vary_plan(seed, Plan { kernel, ..HEALTHY });
+            Some((seed, Simulation::new(seed).try_run(|world| run_workload(world, plan)).err()?))
+        });
         let (seed, failure) = failure.unwrap_or_else(|| panic!("{defect:?} is not caught"));
         eprintln!("{defect:?}: seed {seed}");
         assert!(

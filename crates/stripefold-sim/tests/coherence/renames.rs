@@ -31,8 +31,7 @@ async fn rename_concurrently(
     join_all(threads.iter().map(rename)).await
 }
 
-/// Returns the number of calls that failed with `ESTALE`.
-async fn run_rounds(world: World, visibility: Visibility) -> usize {
+async fn run_rounds(world: World, visibility: Visibility) {
     let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
     let (setup, mut mounts, mut directories) =
         (cluster.add_mount("setup").await, Vec::new(), Vec::new());
@@ -41,7 +40,6 @@ async fn run_rounds(world: World, visibility: Visibility) -> usize {
         directories.push(setup.make_directory(InodeId::ROOT, index.to_string()).await.unwrap());
         mounts.push(cluster.add_mount(&format!("mount-{index}")).await);
     }
-    let mut refusal_count = 0;
     for round in 0..ROUND_COUNT {
         let names = [(0, "source"), (round % 2, "target"), (1, "link")]
             .map(|(index, prefix)| (index, format!("{prefix}-{round}")));
@@ -75,11 +73,12 @@ async fn run_rounds(world: World, visibility: Visibility) -> usize {
                 is_right,
                 "[stale answer] {visibility:?}, round {round}, {mode:?}: {results:?}"
             );
-            refusal_count +=
-                results.iter().filter(|result| **result == Err(Errno::Stale.into())).count();
+            assert!(
+                !results.contains(&Err(Errno::Stale.into())),
+                "[wrong error] {visibility:?}, round {round}, {mode:?}: {results:?}"
+            );
         }
     }
-    refusal_count
 }
 
 #[test]
@@ -87,14 +86,7 @@ fn rename_has_one_winner_and_no_exchange_is_lost() {
     use Visibility::*;
     for visibility in [Full, UnknownSystemCalls, Hidden, OtherNamespace, Mixed] {
         for seed in 0..crate::get_seed_count(2) {
-            let refusal_count = Simulation::new(seed).run(|world| run_rounds(world, visibility));
-            // Without thread ids, a call that loses a second race cannot be told from a `stat`.
-            let max_count =
-                if matches!(visibility, OtherNamespace | Mixed) { ROUND_COUNT / 4 } else { 0 };
-            assert!(
-                refusal_count <= max_count,
-                "[wrong error] {refusal_count} with {visibility:?}, seed {seed}"
-            );
+            Simulation::new(seed).run(|world| run_rounds(world, visibility));
         }
     }
 }

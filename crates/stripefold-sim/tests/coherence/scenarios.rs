@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 use stripefold_protocol::{FileKind, InodeId, Name};
-use stripefold_sim::kernel::{KernelOptions, Path, Thread};
+use stripefold_sim::counters::CounterTotals;
+use stripefold_sim::kernel::{KernelOptions, Path, Thread, Visibility};
 use stripefold_sim::{ClusterOptions, SimulatedCluster};
 use stripefold_sim_platform::Simulation;
 
@@ -45,6 +46,8 @@ fn late_reply_does_not_create_an_inode_with_revoked_attributes() {
 
 #[test]
 fn slow_repetition_of_a_change_meets_no_new_hazard() {
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
     Simulation::new(1).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let writer = cluster.add_mount("writer").await;
@@ -78,6 +81,7 @@ fn slow_repetition_of_a_change_meets_no_new_hazard() {
         let stall = world.now() - start - delay;
         assert!(stall < Duration::from_millis(500), "[stall] the change waited for {stall:?}");
     });
+    assert_eq!(counters.get_total("stripefold_fuse_repeated_changes_total"), 1);
 }
 
 #[test]
@@ -146,5 +150,123 @@ fn repeated_rename_meets_no_hazard_in_its_other_directory() {
         futures::join!(rename, change_source_directory).0.unwrap();
         let duration = world.now() - start;
         assert!(duration < Duration::from_millis(500), "[stall] the rename took {duration:?}");
+    });
+}
+
+#[test]
+fn working_directory_follows_remote_moves_right_after_own_changes() {
+    use Visibility::*;
+    for visibility in [Full, UnknownSystemCalls, Hidden, OtherNamespace] {
+        Simulation::new(1).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let cluster =
+                cluster.with_kernel(Some(KernelOptions { visibility, ..KernelOptions::HEALTHY }));
+            let mounts = [cluster.add_mount("local").await, cluster.add_mount("remote").await];
+            let [local, remote] = mounts.each_ref().map(|mount| Thread::new(mount.get_kernel()));
+            for index in 0..6 {
+                mounts[1].make_directory(InodeId::ROOT, index.to_string()).await.unwrap();
+            }
+            let resolve_path = async |thread: &Thread, index: usize| {
+                Path::new(&thread.resolve_directory(&index.to_string()).await.unwrap(), "moved")
+            };
+            let move_directory = async |thread: &Thread, index: usize| {
+                let (source, target) =
+                    (resolve_path(thread, index - 1).await, resolve_path(thread, index).await);
+                thread.rename_path(&source, &target, RenameMode::Replace).await.unwrap();
+            };
+            let path = resolve_path(&local, 0).await;
+            let directory = local.make_node(&path, FileKind::Directory).await.unwrap();
+            let mut index = 0;
+            // In the second round, the first use of the new path is a rename.
+            for movers in [&[&remote][..], &[&remote, &local], &[&remote], &[&remote]] {
+                local.make_node(&Path::new(&directory, index), FileKind::Regular).await.unwrap();
+                for thread in movers {
+                    index += 1;
+                    move_directory(thread, index).await;
+                }
+                let (dentry, _) =
+                    local.stat_path(&resolve_path(&local, index).await).await.unwrap();
+                let id = dentry.get_inode().unwrap().id;
+                assert_eq!(id, directory.id, "[stale answer] {visibility:?}, move {index}");
+            }
+        });
+    }
+}
+
+/// Makes the file `old`, and lets the kernel of `thread` cache it and the absence of `new`.
+async fn cache_old_and_new_names(writer: &Thread, thread: &Thread) -> [Path; 2] {
+    writer.make_node(&Path::new(&writer.kernel.root, "old"), FileKind::Regular).await.unwrap();
+    let paths = ["old", "new"].map(|name| Path::new(&thread.kernel.root, name));
+    for path in paths.iter().cycle().take(10) {
+        thread.kernel.world.sleep(Duration::from_millis(200)).await;
+        thread.stat_path(path).await.unwrap();
+    }
+    paths
+}
+
+async fn rename_old_to_new(writer: &Thread) {
+    let [old, new] = ["old", "new"].map(|name| Path::new(&writer.kernel.root, name));
+    writer.rename_path(&old, &new, RenameMode::Replace).await.unwrap();
+}
+
+async fn check_presence(thread: &Thread, path: &Path, is_expected: bool) {
+    let is_present = thread.stat_path(path).await.unwrap().1.is_some();
+    assert_eq!(is_present, is_expected, "[stale answer] for {:?}", path.1);
+}
+
+#[test]
+fn changed_names_are_invalidated_while_the_directory_stays_locked() {
+    Simulation::new(1).run(|world| async move {
+        let options =
+            KernelOptions { visibility: Visibility::UnknownSystemCalls, ..KernelOptions::HEALTHY };
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default())
+            .await
+            .with_kernel(Some(options));
+        let mounts = [cluster.add_mount("writer").await, cluster.add_mount("reader").await];
+        let [writer, reader] = mounts.each_ref().map(|mount| Thread::new(mount.get_kernel()));
+        let [old, new] = cache_old_and_new_names(&writer, &reader).await;
+        let (lock, start) = (reader.kernel.root.lock.write().await, world.now());
+        rename_old_to_new(&writer).await;
+        // The permission check of a change that holds the lock.
+        reader.stat_inode(&old.0).await.unwrap();
+        let duration = world.now() - start;
+        assert!(duration < Duration::from_millis(100), "[stall] the check took {duration:?}");
+        let release_lock = async {
+            world.sleep(Duration::from_millis(100)).await;
+            drop(lock);
+        };
+        let other = Thread::new(&reader.kernel);
+        futures::join!(
+            check_presence(&reader, &old, false),
+            check_presence(&other, &new, true),
+            release_lock
+        );
+    });
+}
+
+#[test]
+fn late_revalidation_does_not_restore_an_expired_name() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default())
+            .await
+            .with_kernel(Some(KernelOptions::HEALTHY));
+        let mounts = [cluster.add_mount("writer").await, cluster.add_mount("reader").await];
+        let [writer, reader, starved] =
+            [0, 1, 1].map(|index| Thread::new(mounts[index].get_kernel()));
+        let [old, _] = cache_old_and_new_names(&writer, &reader).await;
+        // The name times out, while the lease stays in use.
+        for _ in 0..30 {
+            world.sleep(Duration::from_millis(200)).await;
+            reader.stat_inode(&old.0).await.unwrap();
+        }
+        starved.delay_next_reply(Duration::from_millis(500));
+        let expire_name = async {
+            world.sleep(Duration::from_millis(50)).await;
+            mounts[0].make_directory(InodeId::ROOT, "other").await.unwrap();
+            reader.stat_inode(&old.0).await.unwrap();
+            rename_old_to_new(&writer).await;
+        };
+        futures::join!(starved.stat_path(&old), expire_name).0.unwrap();
+        check_presence(&reader, &old, false).await;
     });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use stripefold_protocol::{Errno, Error, InodeId};
-use stripefold_sim::kernel::{KernelInode, KernelOptions, Thread, Visibility};
+use stripefold_sim::kernel::{KernelInode, KernelOptions, Thread};
 use stripefold_sim::{ClusterOptions, KernelNames, SimulatedCluster, SimulatedMount};
 use stripefold_sim_platform::World;
 
@@ -43,11 +43,6 @@ struct Workload {
     statistics: RefCell<Statistics>,
 }
 
-fn get_name_timeout(options: KernelOptions) -> Duration {
-    let is_limited = !options.can_expire || options.visibility == Visibility::NoSystemCalls;
-    if is_limited { Duration::from_millis(500) } else { LEASE_TERM }
-}
-
 impl Workload {
     async fn run_thread(&self, thread: Thread, directories: &[Arc<KernelInode>]) {
         let world = &self.world;
@@ -57,11 +52,9 @@ impl Workload {
             let is_burst = phase < BURST_DURATION;
             let result = self.names.run_operation(&thread, directories, is_burst).await;
             let duration = world.now() - start;
-            // A call that cannot be answered for two name timeouts fails rather than hangs.
-            let is_bounded_wait = |error: &Error| {
-                error.to_errno() == Errno::Stale
-                    && duration >= 2 * get_name_timeout(thread.kernel.options)
-            };
+            // A call that cannot be answered for two lease terms fails rather than hangs.
+            let is_bounded_wait =
+                |error: &Error| error.to_errno() == Errno::Stale && duration >= 2 * LEASE_TERM;
             let is_cached = result.unwrap_or_else(|error| {
                 assert!(is_bounded_wait(&error), "[wrong error] {error} after {duration:?}");
                 None

@@ -144,7 +144,7 @@ impl TestCluster {
     }
 
     /// Each process leads its own group, which also has the child of `isolate-mount`.
-    fn signal_process(&self, name: &str, signal: Signal) {
+    pub fn signal_process(&self, name: &str, signal: Signal) {
         let pid =
             self.get_process(name).pid.and_then(Pid::from_raw).expect("the process is running");
         rustix::process::kill_process_group(pid, signal).unwrap();

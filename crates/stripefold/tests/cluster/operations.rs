@@ -48,7 +48,7 @@ fn format_path(path: &Path) -> &str {
 }
 
 pub fn terminate_process(cluster: &TestCluster, name: &str) {
-    cluster.local.send_signal(name, Signal::TERM).unwrap();
+    cluster.signal_process(name, Signal::TERM);
     wait_until(&format!("{name} exits"), || cluster.get_process(name).pid.is_none());
 }
 

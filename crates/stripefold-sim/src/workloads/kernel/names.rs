@@ -1,5 +1,5 @@
-//! Threads on all mounts read and change a few names in a few directories. No `stat` may return a name's
-//! previous inode or an inode's previous mode once the change has returned (I7).
+//! Threads on all mounts read and change a few names in a few directories. No `stat` or `access` may use
+//! a name's previous inode or an inode's previous mode once the change has returned (I7).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -99,7 +99,11 @@ impl KernelNames {
     ) -> Result<bool> {
         let (start, request_count) = (self.world.now(), thread.get_request_count());
         let name = slot.name.load(Relaxed);
-        let (dentry, found) = thread.stat_path(&create_path(directories, name)).await?;
+        let path = &create_path(directories, name);
+        let (dentry, found) = match self.world.generate_bool(0.5) {
+            true => thread.stat_path(path).await?,
+            false => thread.access_path(path).await?,
+        };
         let span = start..self.world.now();
         self.names.lock().record_read(name, span.clone(), found.map(|found| found.inode));
         if let Some(found) = found {

@@ -251,6 +251,25 @@ fn concurrent_appends_are_atomic() {
 }
 
 #[test]
+fn append_flags_of_pwritev2_override_the_descriptor_needs_linux_6_9() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    let write_at_start = |file: &File, data: &[u8], flags: i32| {
+        let flags = rustix::io::ReadWriteFlags::from_bits_retain(flags as u32);
+        rustix::io::pwritev2(file, &[std::io::IoSlice::new(data)], 0, flags).unwrap();
+    };
+    let (mut first, second) = (File::create(&a).unwrap(), open_read_write(&b));
+    first.write_all(b"head ").unwrap();
+    first.sync_all().unwrap();
+    // Neither kernel has the size that the file has at the commit.
+    write_at_start(&first, b"line ", libc::RWF_APPEND);
+    write_at_start(&second, b"line ", libc::RWF_APPEND);
+    [second, first].into_iter().try_for_each(close_file).unwrap();
+    write_at_start(&File::options().append(true).open(&b).unwrap(), b"HEAD", libc::RWF_NOAPPEND);
+    assert_eq!(fs::read_to_string(a).unwrap(), "HEAD line line ");
+}
+
+#[test]
 fn reader_of_a_replaced_file_sees_one_whole_version() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -10,7 +10,7 @@ use rustix::fs::{FallocateFlags, SeekFrom};
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 
 const PAGE_LENGTH: usize = 4096;
 
@@ -149,11 +149,9 @@ fn permissions_and_blocks_of_a_mapped_file_follow_the_other_mount_needs_root() {
 }
 
 #[test]
-#[ignore = "needs FUSE protocol 7.47, which only a mount can detect"]
-fn syncfs_commits_writes_and_stores_needs_root() {
+fn syncfs_commits_writes_and_stores_needs_root_needs_host_needs_linux_6_18() {
     require_root();
     let cluster = TestCluster::start();
-    assert!(cluster.read_log("mount-0").contains("is_syncfs_forwarded=true"));
     let [a, b] = cluster.get_mounts();
     let (file, mapping) = create_mapped_file(&a.join("file"), 4);
     mapping.store_bytes(0, b"sync");
@@ -161,4 +159,34 @@ fn syncfs_commits_writes_and_stores_needs_root() {
     rustix::fs::syncfs(&file).unwrap();
     cluster.kill_process("mount-0");
     assert_eq!(fs::read(b.join("file")).unwrap(), b"syncfs");
+}
+
+#[test]
+fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+    let [a, b] = cluster.get_mounts();
+    save_file(b.join("file"), generate_content(0, 8 << 20)).unwrap();
+    let (file, mount_id) = (open_read_write(a.join("file")), cluster.get_process("mount-0").pid);
+    (0..8).for_each(|index| cluster.pause_process(&format!("storage-{index}")));
+    let is_blocked = |thread: &fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|text| text.contains("\tD ("))
+    };
+    // The mount is a child of `unshare` in the mode `pid-namespace`.
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", mount_id.unwrap()));
+    let process_ids = format!("{} {}", mount_id.unwrap(), children.unwrap_or_default());
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| File::open(a.join("file"))?.read_at(&mut [0], 4 << 20));
+        scope.spawn(|| while file.metadata().is_ok() {});
+        let mut blocked_count = 0;
+        wait_until("a thread of the mount stays blocked", || {
+            let mut threads = (process_ids.split_whitespace())
+                .flat_map(|id| fs::read_dir(format!("/proc/{id}/task")).unwrap().flatten());
+            blocked_count =
+                if threads.any(|thread| is_blocked(&thread)) { blocked_count + 1 } else { 0 };
+            blocked_count == 10
+        });
+        cluster.kill_process("mount-0");
+        reader.join().unwrap().unwrap_err();
+    });
 }

@@ -125,7 +125,7 @@ fn working_directory_follows_a_move_whose_first_use_is_a_change() {
         mkdir -p 0/moved 1 2 3; cd 0/moved
         mv "$B/0/moved" "$B/1/"; mkdir "$A/1/moved/directory"; env pwd -P
         mv "$B/1/moved" "$B/2/"; ln -sT target "$A/2/moved/symlink"; env pwd -P
-        mv "$B/2/moved" "$B/3/"; sleep 0.1; touch "$A/3/moved/file"; env pwd -P"#;
+        mv "$B/2/moved" "$B/3/"; touch "$A/3/moved/file"; env pwd -P"#;
     let expected = [1, 2, 3].map(|index| format!("{}/{index}/moved", a.display())).join("\n");
     assert_eq!(capture_output(build_shell_command(&a, script).env("A", &a).env("B", &b)), expected);
 }
@@ -190,6 +190,5 @@ fn moved_directory_keeps_its_submounts_on_an_idle_mount_needs_root() {
     let submount = a.join(&source).join("submount");
     rustix::mount::mount("tmpfs", submount, "tmpfs", MountFlags::empty(), None).unwrap();
     fs::rename(b.join(&source), b.join(&target)).unwrap();
-    thread::sleep(Duration::from_millis(100));
     rustix::mount::unmount(a.join(&target).join("submount"), UnmountFlags::empty()).unwrap();
 }

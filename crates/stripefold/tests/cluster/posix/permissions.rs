@@ -7,7 +7,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, get_mount_isolation};
+use crate::harness::{TestCluster, create_directory};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -34,11 +34,7 @@ fn first_check_uses_the_new_mode_of_a_file_that_is_being_written_needs_root() {
             for (mode, expected) in [("600", "1"), ("644", "0")] {
                 run_script(&b, &format!("chmod {mode} file"));
                 let script = format!("set +e; setpriv --reuid 1001 {check} &> /dev/null; echo $?");
-                let status = run_script(&a, &script);
-                // No request follows `access` or a refusal, so only `/proc` can show them.
-                if get_mount_isolation().is_none() || (check, mode) == ("head -c 1 file", "600") {
-                    assert_eq!(status, expected, "{check} with mode {mode}");
-                }
+                assert_eq!(run_script(&a, &script), expected, "{check} with mode {mode}");
             }
         }
     });

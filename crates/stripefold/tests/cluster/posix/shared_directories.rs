@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::support::*;
-use crate::harness::{TestCluster, get_mount_isolation};
+use crate::harness::TestCluster;
 
 const THREAD_COUNT: usize = 6;
 const ROUND_COUNT: usize = 20;
@@ -197,14 +197,7 @@ fn concurrent_renames_of_one_source_have_one_winner_and_no_exchange_is_lost() {
                 // Some of these offsets put one mount's commit between the LOOKUPs of the other.
                 thread::sleep(Duration::from_micros((index * round * round * 5) as u64));
                 let [source, target] = [&source, &target].map(|name| directory.join(name));
-                // Without thread ids, a call that loses a second race is refused.
-                let can_be_refused = get_mount_isolation().as_deref() == Some("pid-namespace");
-                loop {
-                    match renameat_with(CWD, &source, CWD, &target, flags) {
-                        Err(rustix::io::Errno::STALE) if can_be_refused => {}
-                        result => return result.map_err(io::Error::from),
-                    }
-                }
+                renameat_with(CWD, source, CWD, target, flags).map_err(io::Error::from)
             })
         };
         save_file(a.join(&source), "first").unwrap();

@@ -8,7 +8,7 @@ use stripefold_fuse::commands::{CommandChannel, OpenSnapshot};
 use super::permissions::run_as_user;
 use super::snapshots::{CREATE_TREE, describe_tree};
 use super::support::*;
-use crate::harness::{TestCluster, list_leftovers, run_command, wait_until};
+use crate::harness::{TestCluster, get_mount_isolation, list_leftovers, run_command, wait_until};
 use crate::operations::terminate_process;
 
 /// In the order of the listings.
@@ -77,7 +77,11 @@ fn view_equals_its_source_and_outlives_deletion_and_restart() {
     wait_until("all space returns", || cluster.get_status().stored_bytes == 0);
 
     let mountpoint = first.ancestors().nth(2).unwrap();
-    cluster.kill_process("mount-0");
+    match get_mount_isolation().as_deref() {
+        // Killing the first process of a PID namespace also kills the cleaner.
+        Some("pid-namespace") => terminate_process(&cluster, "mount-0"),
+        _ => cluster.kill_process("mount-0"),
+    }
     wait_until("the mountpoint is removed", || list_leftovers(mountpoint).is_empty());
     assert_errno(fs::metadata(mountpoint), libc::ENOENT);
 }

@@ -1,0 +1,105 @@
+//! Replies that the kernel applies under a directory lock, and that can add a dentry until then.
+//!
+//! A helper cannot invalidate a dentry that does not exist yet. It needs evidence that the reply is
+//! applied: from the reply's thread, or because another thread has since held the lock exclusively.
+
+use std::collections::BTreeSet;
+
+use futures::FutureExt;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{InodeId, Name};
+
+use crate::directory::{Hazard, HazardKind, Sequence};
+use crate::state::{SentReply, State};
+use crate::{Coherence, KernelId, ThreadId};
+
+/// The holder of the lock can be waiting for the revocation.
+const MAX_REVOCATION_DELAY: Tunable = Tunable::from_millis(100);
+
+/// The part of an own rename in one directory.
+pub struct LastRename {
+    pub thread: ThreadId,
+    pub arrival: Sequence,
+    /// The names that get a dentry.
+    pub targets: Vec<Name>,
+}
+
+impl Coherence {
+    /// Confirms the replies in `id` whose threads are idle.
+    pub(crate) fn poll_directory_threads(&self, id: KernelId) {
+        let renamer = self.0.state.lock().find_unapplied_rename(id).map(|rename| rename.thread);
+        self.poll_threads(|thread_id, thread| {
+            Some(thread_id) == renamer
+                || thread.reply.directory == Some(id)
+                || thread.reply.hazards.iter().any(|(directory, _)| *directory == id)
+        });
+    }
+
+    /// Gets the evidence for the replies that a lease on `inode` can cover. After its revocation, a lock's
+    /// holder can be waiting for its GETATTR, and the reply's thread for the lock.
+    pub(crate) fn wait_for_locked_replies(self, inode: InodeId) -> Option<BoxFuture<'static, ()>> {
+        let list_directories =
+            move |state: &State| state.list_directories_with_locked_replies(inode);
+        let ids = list_directories(&self.0.state.lock());
+        ids.iter().for_each(|id| self.poll_directory_threads(*id));
+        let delay = MAX_REVOCATION_DELAY.get_value();
+        let has_replies = self.update_state(|state| {
+            for id in ids {
+                if state.has_locked_reply(id) {
+                    let end = &mut state.ensure_directory(id).uncached_until;
+                    *end = (self.0.kernel.read_clock() + delay).max(*end);
+                    state.actions.probes.push(id);
+                }
+            }
+            !state.actions.probes.is_empty()
+        });
+        let wait =
+            async move { self.wait_until(delay, |state| list_directories(state).is_empty()).await };
+        has_replies.then(|| wait.boxed())
+    }
+}
+
+impl State {
+    fn list_directories_with_locked_replies(&self, inode: InodeId) -> BTreeSet<KernelId> {
+        let has_attributes = |reply: &&SentReply| {
+            let mut targets = reply.entries.iter().flat_map(|entry| &entry.target);
+            targets.any(|(_, target)| [target.id, target.parent].contains(&inode))
+        };
+        let replies = self.threads.values().map(|thread| &thread.reply).filter(has_attributes);
+        let mut ids = BTreeSet::from_iter(replies.filter_map(|reply| reply.directory));
+        ids.insert(self.aliases.get_kernel_id(inode));
+        ids.retain(|id| self.has_locked_reply(*id));
+        ids
+    }
+
+    fn list_locked_replies(&self, id: KernelId) -> impl Iterator<Item = &SentReply> {
+        let start = self.directories.get(&id).map(|directory| directory.locked_reply_start);
+        start.into_iter().flat_map(move |start| {
+            let replies = self.threads.values().map(|thread| &thread.reply);
+            replies.filter(move |reply| reply.directory == Some(id) && reply.arrival >= start)
+        })
+    }
+
+    pub fn has_locked_reply(&self, id: KernelId) -> bool {
+        self.list_locked_replies(id).next().is_some() || self.find_unapplied_rename(id).is_some()
+    }
+
+    pub fn find_unapplied_rename(&self, id: KernelId) -> Option<&LastRename> {
+        let directory = self.directories.get(&id)?;
+        directory.last_rename.as_ref().filter(|rename| {
+            let thread = self.threads.get(&rename.thread).filter(|_| rename.thread != 0);
+            rename.arrival >= directory.locked_reply_start
+                && thread.is_none_or(|thread| thread.applied_request < rename.arrival)
+        })
+    }
+
+    /// True if the kernel may not yet have made the dentry of `hazard`, which has `key` in `id`.
+    pub fn can_precede_dentry(&self, (id, key): (KernelId, Sequence), hazard: &Hazard) -> bool {
+        hazard.kind != HazardKind::Replaced
+            && (self.list_locked_replies(id).any(|reply| reply.hazards.contains(&(id, key)))
+                || self
+                    .find_unapplied_rename(id)
+                    .is_some_and(|rename| rename.targets.contains(&hazard.name)))
+    }
+}

@@ -1,0 +1,88 @@
+//! Mounts with the type `fuseblk`, for which Linux 6.18 and later forward `syncfs`. It needs a block
+//! device, which the kernel never reads. See journal/call-flags-and-syncfs.md.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{CWD, FileType, MemfdFlags, Mode};
+use rustix::mount::MountFlags;
+
+use crate::MountOptions;
+
+const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
+const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
+/// Frees the device at its last close, which is the unmount.
+const LO_FLAGS_AUTOCLEAR: u32 = 4;
+/// Concurrent mounts are offered the same free device, and one of them gets it.
+const MAX_LOOP_ATTEMPTS: usize = 1000;
+/// `MNT_NS_INIT_INO`, which kernels before 6.17 lack.
+const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFF8;
+
+/// The last unmount of this type waits for a reply. In another mount namespace, a killed mount can be
+/// the process that ends the namespace, and would wait for itself.
+pub fn can_mount_block_device() -> bool {
+    Path::new("/proc/self/ns/mnt")
+        .metadata()
+        .is_ok_and(|file| file.ino() == INITIAL_NAMESPACE_INODE)
+}
+
+/// Returns an empty device.
+fn create_loop_device() -> io::Result<File> {
+    let check_result =
+        |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
+    let control = File::open("/dev/loop-control")?;
+    let backing_file = rustix::fs::memfd_create("stripefold", MemfdFlags::CLOEXEC)?;
+    // `fd` and `info.lo_flags` of a `loop_config`.
+    let mut config = [0; 76];
+    (config[0], config[15]) = (backing_file.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR);
+    for _ in 0..MAX_LOOP_ATTEMPTS {
+        // SAFETY: the request has no argument.
+        let index = check_result(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) })?;
+        let device = File::options().read(true).write(true).open(format!("/dev/loop{index}"))?;
+        // SAFETY: the kernel only reads `config`, which has the length of a `loop_config`.
+        match check_result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &config) }) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+            result => return result.and(Ok(device)),
+        }
+    }
+    Err(io::ErrorKind::ResourceBusy.into())
+}
+
+/// Returns the connection. It also mounts a `tmpfs` on `mountpoint` first, which stays after a failure.
+pub fn mount_block_device(mountpoint: &Path, options: &MountOptions) -> io::Result<OwnedFd> {
+    let loop_device = create_loop_device()?;
+    let connection = File::options().read(true).write(true).open("/dev/fuse")?;
+    let data = std::ffi::CString::new(format!(
+        "fd={},rootmode=40000,user_id={},group_id={},default_permissions{}",
+        connection.as_raw_fd(),
+        rustix::process::getuid().as_raw(),
+        rustix::process::getgid().as_raw(),
+        if options.allow_other { ",allow_other" } else { "" },
+    ))?;
+    let mut flags = MountFlags::empty();
+    flags.set(MountFlags::NOATIME, !options.should_update_atime);
+    flags.set(MountFlags::RDONLY, options.is_read_only);
+    flags.set(MountFlags::NOSUID, !options.allow_suid);
+    flags.set(MountFlags::NODEV, !options.allow_devices);
+    flags.set(MountFlags::NOEXEC, !options.allow_exec);
+    rustix::mount::mount("tmpfs", mountpoint, "tmpfs", MountFlags::empty(), c"mode=700")?;
+    // The mount table shows the device's path, so a thread with its own root gives it that of the source.
+    let mount_in_own_root = || -> io::Result<()> {
+        // SAFETY: it only separates the root and the working directory of this thread.
+        if unsafe { libc::unshare(libc::CLONE_FS) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        std::os::unix::fs::chroot(mountpoint)?;
+        std::env::set_current_dir("/")?;
+        let (source, number) =
+            (Path::new(options.source.trim_end_matches('/')), loop_device.metadata()?.rdev());
+        source.parent().map(std::fs::create_dir_all).transpose()?;
+        rustix::fs::mknodat(CWD, source, FileType::BlockDevice, Mode::RUSR, number)?;
+        Ok(rustix::mount::mount(source, "/", "fuseblk.stripefold", flags, &*data)?)
+    };
+    std::thread::scope(|scope| scope.spawn(mount_in_own_root).join().expect("it does not panic"))?;
+    Ok(connection.into())
+}

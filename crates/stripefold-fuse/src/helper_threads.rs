@@ -1,0 +1,108 @@
+//! The threads in which a real mount makes system calls on itself.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::thread::Builder;
+
+use fuser::INodeNo;
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
+use rustix::thread::CapabilitySet;
+use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
+use stripefold_protocol::Name;
+
+use crate::root_binding::RootBinding;
+
+/// `FILEID_INO64_GEN`.
+const FUSE_HANDLE_TYPE: u32 = 0x81;
+
+/// Blocks until `call` has ended.
+pub fn run_helper(binding: RootBinding, node: INodeNo, call: HelperCall) -> io::Result<()> {
+    let thread = Builder::new().name("fuse-helper".to_owned()).spawn(move || {
+        // Even SIGKILL does not end the wait for a reply. A killed mount would never exit if this thread
+        // kept `/dev/fuse` open.
+        // SAFETY: it gives the thread its own descriptor table, and the thread uses no older descriptor.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) }
+            < 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        let id = rustix::thread::gettid().as_raw_pid() as u32;
+        let proc_path = std::fs::read_link("/proc/thread-self").unwrap_or_default();
+        let _registration =
+            (call.register_thread)(HelperThread { id, proc_path: proc_path.display().to_string() });
+        run_action(&open_inode(&binding, node, call.path)?, call.action)
+    })?;
+    thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
+}
+
+fn open_inode(
+    binding: &RootBinding,
+    node: INodeNo,
+    path: Option<Vec<Name>>,
+) -> io::Result<OwnedFd> {
+    let root = rustix::fs::open(&binding.mountpoint, OFlags::PATH, Mode::empty())?;
+    let status = read_status(&root, AtFlags::STATX_DONT_SYNC)?;
+    if (status.stx_dev_major, status.stx_dev_minor) != binding.device {
+        return Err(io::Error::other(format!(
+            "the mount is no longer at {:?}",
+            binding.mountpoint
+        )));
+    }
+    let capabilities = rustix::thread::capabilities(None)?.effective;
+    if capabilities.contains(CapabilitySet::DAC_READ_SEARCH)
+        && let Ok(inode) = open_handle(&root, node)
+    {
+        return Ok(inode);
+    }
+    let path = path.ok_or_else(|| io::Error::other("the kernel has no path to the directory"))?;
+    path.iter().try_fold(root, |directory, name| open_name(&directory, name))
+}
+
+/// Unlike a path, a handle also reaches a directory that is unhashed or covered by a mount.
+fn open_handle(root: &OwnedFd, INodeNo(node): INodeNo) -> io::Result<OwnedFd> {
+    let root = rustix::fs::openat(root, ".", OFlags::DIRECTORY, Mode::empty())?;
+    // `file_handle`: the length, the type, the node id and the generation.
+    let handle = [12, FUSE_HANDLE_TYPE, (node >> 32) as u32, node as u32, 0];
+    // SAFETY: the kernel only reads `handle`, whose first word is the length of its payload.
+    match unsafe {
+        libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), &handle, libc::O_PATH)
+    } {
+        -1 => Err(io::Error::last_os_error()),
+        // SAFETY: the descriptor is new.
+        descriptor => Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
+    }
+}
+
+fn open_name(directory: &OwnedFd, name: &Name) -> io::Result<OwnedFd> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW;
+    Ok(rustix::fs::openat2(
+        directory,
+        name.as_bytes(),
+        flags,
+        Mode::empty(),
+        ResolveFlags::NO_XDEV,
+    )?)
+}
+
+fn read_status(inode: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
+    Ok(rustix::fs::statx(inode, "", AtFlags::EMPTY_PATH | flags, StatxFlags::BASIC_STATS)?)
+}
+
+fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
+    match action {
+        HelperAction::OpenName(name) => open_name(inode, &name).map(drop),
+        HelperAction::RefreshPermissions => {
+            let [replied, cached] =
+                [AtFlags::STATX_FORCE_SYNC, AtFlags::STATX_DONT_SYNC].map(|flags| {
+                    read_status(inode, flags)
+                        .map(|status| (status.stx_mode, status.stx_uid, status.stx_gid))
+                });
+            if replied? == cached? { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        }
+        HelperAction::SetTimes => {
+            let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+            let times = Timestamps { last_access: now, last_modification: now };
+            Ok(rustix::fs::utimensat(inode, "", &times, AtFlags::EMPTY_PATH)?)
+        }
+    }
+}

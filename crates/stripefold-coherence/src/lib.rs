@@ -4,6 +4,7 @@
 //! invalidated without a lock. So a revocation only invalidates attributes, and never waits. The names
 //! are purged while the next path walk waits for its GETATTR. See docs/design/kernel-coherence.md.
 
+mod alias_ids;
 mod aliases;
 mod changes;
 mod directory;

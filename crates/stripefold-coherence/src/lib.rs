@@ -18,6 +18,7 @@ mod moved_sources;
 mod repetitions;
 mod replies;
 mod sources;
+mod stalled_locks;
 mod state;
 
 use std::collections::BTreeSet;

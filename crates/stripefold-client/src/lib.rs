@@ -10,6 +10,7 @@ mod kernel;
 mod locks;
 mod metadata;
 mod page_cache;
+mod pauses;
 mod quota;
 mod space;
 mod striped;

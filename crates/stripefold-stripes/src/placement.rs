@@ -32,6 +32,7 @@ pub struct GroupAffinity {
 }
 
 /// The part of the storage nodes' space that a stripe may use.
+#[derive(Clone)]
 pub enum SpaceClass {
     Unreserved,
     /// Includes the write reserve, which only `full_nodes` are known to have used up.

@@ -13,6 +13,7 @@ use stripefold_stripes::{Piece, REFUSAL_TIMEOUT, concatenate, read_piece};
 use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
+use crate::pauses::retry_after_pauses;
 
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Tunable = Tunable::from_secs(1);
@@ -67,7 +68,7 @@ impl File {
         can_extents_change: bool,
     ) -> Result<Bytes> {
         let runtime = &self.context.runtime;
-        let deadline = self.context.compute_deadline();
+        let mut deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
         let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::FOREGROUND);
         let mut view = self.get_extent_view(position).await?;
@@ -76,7 +77,8 @@ impl File {
         loop {
             let size = view.get_inode().size;
             let end = range.end.min(size).min(view.get_range().end).max(position);
-            match self.context.read_extents(&view, position..end, deadline).await {
+            let read = |deadline| self.context.read_extents(&view, position..end, deadline);
+            match retry_after_pauses(runtime, &mut deadline, read).await {
                 Ok(new_parts) => {
                     parts.extend(new_parts);
                     position = end;

@@ -9,6 +9,7 @@ use stripefold_stripes::{SpaceClass, StorageNodes, store_stripes};
 
 use super::Context;
 use crate::metadata::{Session, StripeReservation};
+use crate::pauses::retry_after_pauses;
 
 pub(super) type StoredData = stripefold_stripes::StoredData<StripeReservation>;
 
@@ -27,14 +28,16 @@ pub(super) async fn store_data(
     context: &Context,
     session: &Arc<Session>,
     data: &Bytes,
-    deadline: Instant,
+    mut deadline: Instant,
     class: SpaceClass,
 ) -> Result<StoredData> {
     let reserve_stripe = || {
         let reservation = session.reserve_stripe();
         (reservation.get_id(), reservation)
     };
-    let stored = store_stripes(&context.writer, reserve_stripe, data, deadline, class).await?;
+    let store =
+        |deadline| store_stripes(&context.writer, reserve_stripe, data, deadline, class.clone());
+    let stored = retry_after_pauses(&context.runtime, &mut deadline, store).await?;
     if let Some(cache) = context.disk_cache.get() {
         let chunks = data.chunks(stored.stripes[0].length as usize);
         stored

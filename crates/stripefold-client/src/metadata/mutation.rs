@@ -11,6 +11,7 @@ use stripefold_protocol::{Errno, Error, ExtentData, InodeId, Result, ShardId};
 use super::effects::{find_changed_inode, list_changed_names};
 use super::{Metadata, Session, StripeReservation};
 use crate::continuation::Continuation;
+use crate::pauses::retry_after_pauses;
 use crate::space::{can_space_return, compute_reclamation_deadline};
 
 impl Metadata {
@@ -136,9 +137,10 @@ impl Metadata {
         let (runtime, mut backoff) = (self.get_runtime(), Backoff::FOREGROUND);
         let reclamation_deadline = compute_reclamation_deadline(&self.cluster);
         loop {
-            self.verify_liveness(session, deadline).await?;
+            let verify_liveness = |deadline| self.verify_liveness(session, deadline);
+            retry_after_pauses(runtime, &mut deadline, verify_liveness).await?;
             let start = runtime.now();
-            match self.send_mutation(session, operation, deadline).await {
+            match self.send_mutation(session, operation, &mut deadline).await {
                 Err(Error::Posix(Errno::NoSpace))
                     if can_space_return(runtime.now() - start)
                         && runtime.now() < reclamation_deadline =>
@@ -161,7 +163,7 @@ impl Metadata {
         self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
-        deadline: Instant,
+        deadline: &mut Instant,
     ) -> Result<Effects> {
         let (handle, request_time) = (session.get_handle(), self.get_runtime().now());
         // A full window is retried like a conflict.
@@ -185,7 +187,8 @@ impl Metadata {
             operation: operation.clone(),
             ticket,
         };
-        let result = self.send_after_log(handle, build_request, deadline).await;
+        let send = |deadline| self.send_after_log(handle, build_request, deadline);
+        let result = retry_after_pauses(self.get_runtime(), deadline, send).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
         match result {

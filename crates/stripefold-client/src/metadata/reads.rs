@@ -20,6 +20,7 @@ use stripefold_protocol::{
 use super::Metadata;
 use super::leases::LEASE_WAIT_TIMEOUT;
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
+use crate::pauses::retry_after_pauses;
 
 impl Metadata {
     pub async fn query_shard<R, T>(
@@ -31,8 +32,9 @@ impl Metadata {
         R: Request<Response = Versioned<T>>,
     {
         self.check_not_fenced()?;
-        let (deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
-        let result = self.cluster.call_leader(shard, request, deadline).await;
+        let (mut deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
+        let query = |deadline| self.cluster.call_leader(shard, request, deadline);
+        let result = retry_after_pauses(self.get_runtime(), &mut deadline, query).await;
         // A refusal has no index that would show a rollback.
         if let Err(Error::Posix(_)) = &result {
             self.wait_for_leader(shard, deadline).await?;

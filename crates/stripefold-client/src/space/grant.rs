@@ -5,14 +5,21 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefold_platform::Backoff;
 use stripefold_protocol::space::RenewSpaceGrant;
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Result, ShardId};
 
 use super::can_space_return;
 use super::storage::compute_reclamation_deadline;
 use crate::metadata::{Metadata, Session};
+use crate::pauses::retry_after_pauses;
+
+/// A longer wait means full disks or an outage, where each call needs its own deadline.
+const QUEUE_TIMEOUT: Tunable = Tunable::from_millis(500);
 
 pub(crate) struct Grant {
     state: Mutex<State>,
+    /// Orders the calls that wait for a share. A stream would otherwise keep a small grant in use.
+    queue: tokio::sync::Mutex<()>,
     renewal: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -30,7 +37,7 @@ struct State {
 impl Grant {
     pub fn new(granted_bytes: u64) -> Self {
         let state = State { granted_bytes, limit: granted_bytes, ..State::default() };
-        Self { state: Mutex::new(state), renewal: Arc::default() }
+        Self { state: Mutex::new(state), queue: Default::default(), renewal: Arc::default() }
     }
 
     /// True if only uncommitted changes use the grant, so that a renewal would add nothing.
@@ -106,7 +113,14 @@ pub(super) async fn take_share(
     bytes: u64,
     start_commits: impl Fn(),
 ) -> Result<GrantShare> {
-    let runtime = metadata.get_runtime();
+    let (runtime, session) = (metadata.get_runtime(), metadata.get_session(shard).await?);
+    let queue = &session.grant.queue;
+    if queue.try_lock().is_ok()
+        && let Some(share) = try_take_share(metadata, session.clone(), bytes)
+    {
+        return Ok(share);
+    }
+    let _queue_guard = runtime.run_with_timeout(QUEUE_TIMEOUT.get_value(), queue.lock()).await;
     let (mut deadline, mut backoff) = (None, Backoff::FOREGROUND);
     loop {
         let session = metadata.get_session(shard).await?;
@@ -121,8 +135,9 @@ pub(super) async fn take_share(
                 backoff.wait(runtime).await;
             }
         }
-        let guard = runtime.run_until(metadata.create_deadline(), session.grant.renewal.lock());
-        let _guard = match guard.await {
+        let lock = |deadline| runtime.run_until(deadline, session.grant.renewal.lock());
+        let _guard = match retry_after_pauses(runtime, &mut metadata.create_deadline(), lock).await
+        {
             // The renewals of other calls are waiting for space.
             Err(_) if session.grant.state.lock().granted_bytes == 0 => continue,
             result => result?,
@@ -145,8 +160,9 @@ pub(super) async fn take_share(
 async fn renew_grant(metadata: &Metadata, session: &Session) -> Result<()> {
     let (request, grant) = (RenewSpaceGrant { session: session.get_handle() }, &session.grant);
     let committed_bytes = grant.state.lock().committed_bytes;
-    let (cluster, deadline) = (metadata.get_cluster(), metadata.create_deadline());
-    let result = cluster.call_leader(request.session.shard, &request, deadline).await;
+    let (cluster, mut deadline) = (metadata.get_cluster(), metadata.create_deadline());
+    let renew = |deadline| cluster.call_leader(request.session.shard, &request, deadline);
+    let result = retry_after_pauses(metadata.get_runtime(), &mut deadline, renew).await;
     let mut state = grant.state.lock();
     match result {
         Ok(bytes) => (state.granted_bytes, state.limit) = (bytes, committed_bytes + bytes),

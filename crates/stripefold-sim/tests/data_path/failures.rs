@@ -192,3 +192,40 @@ fn corrupt_fragment_is_decoded_around_and_reported() {
         },
     );
 }
+
+#[test]
+fn pause_of_the_client_beyond_the_request_timeout_fails_no_call() {
+    run_test(
+        4,
+        |_| {},
+        async |fixture| {
+            let (client, is_done) = (&fixture.writer, std::cell::Cell::new(false));
+            let append_records = async |record_length: usize| {
+                let ((inode, handle), mut expected) = (fixture.create_file().await, Vec::new());
+                while !is_done.get() {
+                    let (record, offset) = (fixture.generate_data(record_length), expected.len());
+                    let client = client.clone();
+                    expected.extend(&record);
+                    let append_record = async move {
+                        client.append(handle, &record).await.unwrap();
+                        client.fsync(handle).await.unwrap();
+                        let actual = client.read(handle, offset as u64, 2 * MIB).await.unwrap();
+                        assert!(actual == record);
+                    };
+                    fixture.writer.get_runtime().spawn_scoped(append_record).await;
+                }
+                fixture.assert_content(inode, &expected).await;
+            };
+            let pause_client = async {
+                fixture.sleep_milliseconds(50).await;
+                fixture.writer_machine.pause();
+                fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
+                fixture.sleep_milliseconds(3000).await;
+                fixture.writer_machine.resume();
+                is_done.set(true);
+            };
+            let writers = [100, 100, 100, 100 * KIB, MIB, MIB].map(&append_records);
+            futures::join!(futures::future::join_all(writers), pause_client);
+        },
+    );
+}

@@ -230,3 +230,41 @@ fn grants_and_reclamation_need_no_controller() {
         fill_cluster_from_many_mounts(fixture).await;
     });
 }
+
+#[test]
+fn write_that_waits_for_a_small_grant_is_not_overtaken_by_streams() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+                node.machine.kill();
+                node.machine.get_disk().set_capacity(512 * MIB as u64);
+                node.start();
+            }
+            fixture.sleep_milliseconds(10_000).await;
+            fixture.world.get_network().set_link_rate(&fixture.writer_machine, 20_000_000);
+            let (client, is_done) = (&fixture.writer, std::cell::Cell::new(false));
+            let write_stream = async |_| {
+                let (handle, mut offset) = (fixture.create_file().await.1, 0);
+                while !is_done.get() {
+                    client.write(handle, offset, &[1; 2 * KIB]).await.unwrap();
+                    offset += 4 * KIB as u64;
+                }
+            };
+            let write_small_files = async {
+                for _ in 0..10 {
+                    let handle = fixture.create_file().await.1;
+                    let (result, duration) =
+                        fixture.measure_duration(client.write(handle, 0, &[1; KIB])).await;
+                    assert!(
+                        result.is_ok() && duration < Duration::from_millis(500),
+                        "{duration:?}"
+                    );
+                }
+                is_done.set(true);
+            };
+            futures::join!(join_all((0..2).map(write_stream)), write_small_files);
+        },
+    );
+}

@@ -94,9 +94,13 @@ impl PageCacheVersions {
         })
     }
 
-    /// True if no page of the kernel is older than `data_version`.
+    /// No page of the kernel is older than the returned data version.
+    pub fn find_confirmed_version(&self, id: InodeId) -> Option<u64> {
+        self.update_file(id, |file| file.data_version.filter(|_| file.is_confirmed))
+    }
+
     pub fn has_current_pages(&self, id: InodeId, data_version: u64) -> bool {
-        self.update_file(id, |file| file.is_confirmed && file.data_version >= Some(data_version))
+        self.find_confirmed_version(id) >= Some(data_version)
     }
 
     /// The kernel has completed an open at `data_version`.

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, InodeId, Result};
 use stripefold_rpc::{CapabilityTable, SavedCapabilities};
 
 use super::directories::OpenDirectory;
 use super::files::OpenHandle;
+use super::page_bases::SavedPageBases;
 use super::{Client, Permissions};
 use crate::data::SavedFile;
 use crate::locks::SavedLocks;
@@ -18,6 +20,8 @@ use crate::metadata::SavedMetadata;
 pub struct SavedClient {
     locks: Vec<SavedLocks>,
     files: Vec<SavedHandle>,
+    #[serde(default)]
+    page_bases: SavedPageBases,
     directories: Vec<(u64, InodeId)>,
     /// The handles of those with a pin.
     #[serde(default)]
@@ -79,10 +83,12 @@ impl Client {
             permissions: Permissions::default(),
         };
         let (files, directories) = (&self.0.file_handles, &self.0.directory_handles);
+        let mappable_inodes = FxHashSet::from_iter(self.list_mappable_files());
         // A lock waiter can still add a fence, a session and a capability, so these follow the locks.
         SavedClient {
             locks: self.0.locks.save_state(),
             files: files.list_entries().into_iter().map(save_handle).collect(),
+            page_bases: self.0.page_bases.save_state(|id| mappable_inodes.contains(&id)),
             directories: directories
                 .list_entries()
                 .iter()
@@ -123,6 +129,7 @@ impl Client {
             self.0.directory_handles.values.lock(id).insert(id, open.into());
         }
         saved.files.into_iter().for_each(|handle| self.restore_handle(handle));
+        self.0.page_bases.restore_state(saved.page_bases);
         self.0.locks.restore_state(saved.locks);
         self.0.metadata.pins_outdated.notify_one();
     }
@@ -135,6 +142,9 @@ impl Client {
         inode.pin.is_required.store(true, SeqCst);
         inode.writable_handle_count.fetch_add(saved.is_writable.into(), SeqCst);
         inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
+        // The saved inode can include commits of other clients that the kernel's pages lack.
+        let page_version = self.0.metadata.page_cache.find_confirmed_version(inode.id);
+        inode.mappings.min_page_version.fetch_min(page_version.unwrap_or(0), SeqCst);
         if saved.has_readers {
             inode.padding.record_reader();
         }

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_protocol::{Inode, InodeId, Result};
 use tokio::sync::RwLock;
 
 use super::Client;
-use super::files::OpenInode;
+use super::files::{OpenHandle, OpenInode};
 use crate::FileHandle;
+use crate::data::WriteBase;
 
 /// The mode, owner and group of an inode.
 pub type Permissions = (u16, u32, u32);
@@ -149,6 +151,12 @@ impl Client {
         open.mappings.can_have_dirty_pages(size).then_some(size)
     }
 
+    /// The open files that a handle allows to be mapped writably.
+    pub fn list_mappable_files(&self) -> Vec<InodeId> {
+        let inodes = self.0.open_inodes.list_all();
+        inodes.iter().filter(|open| open.mappings.is_mappable()).map(|open| open.id).collect()
+    }
+
     /// Like [`Self::read`], for whole pages that the kernel caches.
     pub async fn load_pages(
         &self,
@@ -191,7 +199,8 @@ impl Client {
         Ok(())
     }
 
-    /// Like [`Self::write`], for the dirty pages of a mapping.
+    /// Like [`Self::write`], for the dirty pages of a mapping. Each open descriptor reports a failure
+    /// as it does that of a commit. The kernel would report it once, to any `close` of the file.
     pub async fn write_back_pages(
         &self,
         handle: FileHandle,
@@ -199,16 +208,30 @@ impl Client {
         data: &[u8],
     ) -> Result<()> {
         let handle = self.get_writable_handle(handle)?;
+        if let Err(error) = self.buffer_pages(&handle, offset, data).await {
+            handle.file.record_lost_stores(&error);
+        }
+        Ok(())
+    }
+
+    async fn buffer_pages(&self, handle: &OpenHandle, offset: u64, data: &[u8]) -> Result<()> {
         let (inode, bases) = (&handle.inode, &self.0.page_bases);
         let has_conditions = self.get_cluster().get_map().is_version_active(3);
+        let (client, id, length) = (self.clone(), inode.id, data.len() as u64);
+        let claim = async move { client.check_mapped_write(id, offset, length).await };
+        let claim = claim.boxed().shared();
+        // No signal ends the kernel's wait for a write-back, so only the commit waits for the shard.
+        if self.get_runtime().poll_then_spawn(claim.clone().map(drop)) || !has_conditions {
+            claim.clone().await?;
+        }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
         let _ordering = inode.mappings.ordering.read().await;
-        let range = offset..offset.saturating_add(data.len() as u64);
+        let range = offset..offset.saturating_add(length);
         for Range { start, end } in inode.mappings.list_current_parts(range) {
             let bytes = &data[(start - offset) as usize..(end - offset) as usize];
             for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
-                let (offset, base) = (start + part.start as u64, has_conditions.then_some(base));
-                handle.file.write_with_base(offset, &bytes[part], base).await?;
+                let base = has_conditions.then(|| WriteBase { claim: Some(claim.clone()), ..base });
+                handle.file.write_with_base(start + part.start as u64, &bytes[part], base).await?;
             }
             bases.record_write(inode.id, None, start, bytes);
         }

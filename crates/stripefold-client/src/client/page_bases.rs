@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::InodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,6 +36,12 @@ struct Tables {
 }
 
 pub(super) struct PageBases(Mutex<Tables>);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SavedPageBases {
+    copies: Vec<(PageId, u64, Bytes)>,
+    hashes: Vec<(PageId, (u64, u64))>,
+}
 
 impl Default for PageBases {
     fn default() -> Self {
@@ -79,6 +87,27 @@ fn split_into_pages(
 }
 
 impl PageBases {
+    pub fn save_state(&self, is_mappable: impl Fn(InodeId) -> bool) -> SavedPageBases {
+        let tables = self.0.lock();
+        let copies = tables.queue.iter().filter(|id| is_mappable(id.0)).map(|id| {
+            let (data_version, bytes) = &tables.copies[id];
+            (*id, *data_version, Bytes::copy_from_slice(&**bytes))
+        });
+        let hashes = tables.hashes.iter().filter(|(id, _)| is_mappable(id.0));
+        SavedPageBases {
+            copies: copies.collect(),
+            hashes: hashes.map(|(id, hash)| (*id, *hash)).collect(),
+        }
+    }
+
+    pub fn restore_state(&self, saved: SavedPageBases) {
+        let mut tables = self.0.lock();
+        saved.hashes.into_iter().for_each(|(id, hash)| tables.hashes.insert(id, hash));
+        for (id, data_version, bytes) in saved.copies {
+            tables.insert_copy(id, data_version, &bytes);
+        }
+    }
+
     /// The kernel fills its pages from `offset` with `data` and then zeros.
     pub fn record_load(&self, inode: InodeId, data_version: u64, offset: u64, data: &[u8]) {
         for (index, _, data_range) in split_into_pages(offset, data.len()) {
@@ -147,7 +176,10 @@ impl PageBases {
                     hashes.map_or(BaseContent::Unknown, BaseContent::Hashes)
                 }
             };
-            (run[0].2.start..run[run.len() - 1].2.end, WriteBase { data_version, content })
+            (
+                run[0].2.start..run[run.len() - 1].2.end,
+                WriteBase { data_version, content, claim: None },
+            )
         })
         .collect()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
@@ -25,7 +25,7 @@ pub(super) struct Part {
     pub changes: Vec<Change>,
     pub data: Bytes,
     /// `None` if the data is inline.
-    stored: Option<StoredData>,
+    pub stored: Option<StoredData>,
 }
 
 /// The first batches of a file, which stay in its queue for readers until they are committed.
@@ -77,7 +77,10 @@ impl File {
                 }
                 // Later batches are dropped too, because they would leave a gap.
                 Err(error) => {
-                    self.record_failure(&mut state, &error);
+                    // Any other change is reported to the caller that still waits for it.
+                    if state.batches.iter().any(|batch| batch.is_acknowledged) {
+                        self.record_failure(&mut state, &error);
+                    }
                     (state.batches.len(), Err(error))
                 }
             };
@@ -160,7 +163,64 @@ impl File {
         if commit.parts.is_empty() { Poll::Pending } else { Poll::Ready(Ok(commit)) }
     }
 
+    /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
+    /// second refusal on, a doubling number of unconditional commits shortens them.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
+        let changes = commit.parts.iter().flat_map(|part| &part.changes);
+        try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
+        let (mut deadline, mut prefix_count) = (self.context.compute_deadline(), 0_usize);
+        loop {
+            match self.send_parts(commit).await {
+                Err(Error::Posix(Errno::WouldBlock)) => {}
+                result => return result,
+            }
+            for _ in 0..prefix_count {
+                if !Box::pin(self.commit_prefix(commit)).await? {
+                    break;
+                }
+                deadline = self.context.compute_deadline();
+            }
+            if self.context.runtime.now() >= deadline {
+                return Err(Errno::Io.into());
+            }
+            prefix_count = prefix_count.saturating_mul(2).max(1);
+            // The refused stripes cannot be committed, so the next round stores the data again.
+            Box::pin(self.merge_write_backs(&mut commit.parts)).await?;
+        }
+    }
+
+    /// Commits the first changes in the batches of `commit`, and removes them from there. Returns false
+    /// if there are none that need no condition.
+    async fn commit_prefix(&self, commit: &Commit) -> Result<bool> {
+        let (batch_index, (mut part, remainder)) = {
+            let state = self.state.lock();
+            let mut batches = state.batches.iter().take(commit.parts.len()).enumerate();
+            let Some((index, batch)) = batches.find(|(_, batch)| !batch.changes.is_empty()) else {
+                return Ok(false);
+            };
+            let (part, remainder) = batch.split_unconditional_prefix();
+            if part.changes.is_empty() && remainder.len() == batch.changes.len() {
+                return Ok(false);
+            }
+            (index, (part, remainder))
+        };
+        if !part.data.is_empty() {
+            part.stored = Some(self.upload(commit.fence.clone(), part.data.clone()).await?);
+        }
+        // A new mode or owner is for the complete contents.
+        let AttributeChanges { write_time, change_time, should_clear_setid, .. } =
+            commit.attributes;
+        let attributes =
+            AttributeChanges { write_time, change_time, should_clear_setid, ..Default::default() };
+        let mut prefix = Commit { parts: vec![part], attributes, fence: commit.fence.clone() };
+        let effects = self.send_parts(&mut prefix).await?;
+        let mut state = self.state.lock();
+        self.apply_effects(&mut state, &prefix, effects);
+        state.batches[batch_index].changes = remainder;
+        Ok(true)
+    }
+
+    async fn send_parts(&self, commit: &mut Commit) -> Result<Effects> {
         let context = &self.context;
         let deadline = context.compute_deadline();
         loop {
@@ -198,11 +258,6 @@ impl File {
             match context.metadata.mutate_in_session(&session, operation, reservations).await {
                 Err(Error::SessionExpired)
                     if commit.fence.is_none() && context.runtime.now() < deadline => {}
-                // The refused stripes cannot be committed, so the next round stores the data again.
-                Err(Error::Posix(Errno::WouldBlock)) if context.runtime.now() < deadline => {
-                    Box::pin(self.merge_write_backs(&mut commit.parts)).await?;
-                }
-                Err(Error::Posix(Errno::WouldBlock)) => return Err(Errno::Io.into()),
                 result => return result,
             }
         }
@@ -253,15 +308,12 @@ impl File {
         }
     }
 
-    fn record_failure(&self, state: &mut FileState, error: &Error) {
-        // Any other change is reported to the caller that still waits for it.
-        if state.batches.iter().any(|batch| batch.is_acknowledged) {
-            tracing::error!(inode = %self.id, %error, "buffered writes could not be committed");
-            metrics::counter!("stripefold_client_write_failures_total").increment(1);
-            state.failure_count += 1;
-            state.last_failure = Some(error.clone());
-            *self.context.last_failure.lock() = Some(error.clone());
-            self.context.record_lost_write(self.id, error);
-        }
+    pub(super) fn record_failure(&self, state: &mut FileState, error: &Error) {
+        tracing::error!(inode = %self.id, %error, "buffered writes could not be committed");
+        metrics::counter!("stripefold_client_write_failures_total").increment(1);
+        state.failure_count += 1;
+        state.last_failure = Some(error.clone());
+        *self.context.last_failure.lock() = Some(error.clone());
+        self.context.record_lost_write(self.id, error);
     }
 }

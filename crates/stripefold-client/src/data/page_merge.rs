@@ -3,14 +3,18 @@
 //! A write per stored run would fragment most files. So the page is committed whole if the shard finds
 //! its range unchanged, and only otherwise reduced to the stored bytes.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_protocol::{Errno, Result};
+use futures::future::Shared;
+use stripefold_platform::BoxFuture;
+use stripefold_protocol::{Errno, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::batch::Change;
+use super::OpenFile;
+use super::batch::{Batch, Change};
 use super::commit::{MAX_COMMIT_CHANGE_COUNT, Part};
 use super::file::{File, FileState};
 use super::overlay::ChangePosition;
@@ -18,12 +22,17 @@ use super::overlay::ChangePosition;
 /// Divides the page size of every kernel.
 pub(crate) const PAGE_LENGTH: usize = 4096;
 
+/// The request with which a mapping's pages are claimed as shared memory.
+type Claim = Shared<BoxFuture<'static, Result<()>>>;
+
 /// What the bytes of a write-back were before the stores.
 #[derive(Clone, Debug)]
 pub(crate) struct WriteBase {
     /// They include the commits up to this one.
     pub data_version: u64,
     pub content: BaseContent,
+    /// The commit waits for this claim of the pages, and fails with it.
+    pub claim: Option<Claim>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +50,7 @@ impl WriteBase {
             BaseContent::Bytes(bytes) => BaseContent::Bytes(bytes.split_to(length)),
             content => content.clone(),
         };
-        Self { data_version: self.data_version, content }
+        Self { data_version: self.data_version, content, claim: self.claim.clone() }
     }
 }
 
@@ -54,20 +63,20 @@ impl FileState {
         }
     }
 
-    /// Call it before the inode of that commit is adopted.
     pub fn record_own_commit(&mut self, previous_version: u64, data_version: u64) {
-        if self.own_versions.is_empty() && self.inode.size == 0 {
-            // No page is older, and a deferred create has no version yet.
-            self.own_versions.start = 0;
-        } else if self.own_versions.end != previous_version {
+        if self.own_versions.end != previous_version {
             self.own_versions.start = previous_version;
         }
         self.own_versions.end = data_version;
     }
 }
 
-/// The ranges in which `data` differs from `base`, unless there are more than `max_count`.
-fn list_stored_runs(data: &[u8], base: &[u8], max_count: usize) -> Option<Vec<Range<usize>>> {
+/// The first `max_count` ranges in which `data` differs from `base`, and the index of the next such byte.
+fn list_stored_runs(
+    data: &[u8],
+    base: &[u8],
+    max_count: usize,
+) -> (Vec<Range<usize>>, Option<usize>) {
     let mut runs = Vec::<Range<usize>>::new();
     for index in (0..data.len()).filter(|&index| data[index] != base[index]) {
         if let Some(run) = runs.last_mut().filter(|run| run.end == index) {
@@ -75,10 +84,65 @@ fn list_stored_runs(data: &[u8], base: &[u8], max_count: usize) -> Option<Vec<Ra
         } else if runs.len() < max_count {
             runs.push(index..index + 1);
         } else {
-            return None;
+            return (runs, Some(index));
         }
     }
-    Some(runs)
+    (runs, None)
+}
+
+impl Change {
+    pub fn find_claim(&self) -> Option<Claim> {
+        let Self::Write { base: Some(base), .. } = self else { return None };
+        base.claim.clone()
+    }
+}
+
+impl Batch {
+    /// Returns the first changes in a form that the shard cannot refuse, and the remaining ones.
+    pub fn split_unconditional_prefix(&self) -> (Part, Vec<Change>) {
+        let (mut changes, mut data) = (Vec::new(), Vec::new());
+        let mut copy_bytes = |range: Range<usize>| {
+            data.extend_from_slice(&self.get_bytes()[range.clone()]);
+            data.len() - range.len()..data.len()
+        };
+        let mut remainder = VecDeque::from(self.changes.clone());
+        while changes.len() < MAX_COMMIT_CHANGE_COUNT
+            && let Some(change) = remainder.front_mut()
+        {
+            match change {
+                Change::Write { offset, bytes, base: Some(base) } => {
+                    let BaseContent::Bytes(base_bytes) = &base.content else { break };
+                    let max_count = MAX_COMMIT_CHANGE_COUNT - changes.len();
+                    let (runs, next_index) =
+                        list_stored_runs(&self.get_bytes()[bytes.clone()], base_bytes, max_count);
+                    changes.extend(runs.into_iter().map(|run| Change::Write {
+                        offset: *offset + run.start as u64,
+                        bytes: copy_bytes(bytes.start + run.start..bytes.start + run.end),
+                        base: None,
+                    }));
+                    if let Some(index) = next_index {
+                        base.split_to(index);
+                        (*offset, bytes.start) = (*offset + index as u64, bytes.start + index);
+                        break;
+                    }
+                }
+                Change::Write { bytes, .. } | Change::Append { bytes, .. } => {
+                    *bytes = copy_bytes(bytes.clone());
+                    changes.push(change.clone());
+                }
+                _ => changes.push(change.clone()),
+            }
+            remainder.pop_front();
+        }
+        (Part { changes, data: data.into(), stored: None }, remainder.into())
+    }
+}
+
+impl OpenFile {
+    /// Reports `error` like a failed commit, to each descriptor that is open.
+    pub fn record_lost_stores(&self, error: &Error) {
+        self.file.record_failure(&mut self.file.state.lock(), error);
+    }
 }
 
 impl File {
@@ -98,28 +162,32 @@ impl File {
             for (change_index, mut change) in changes.into_iter().enumerate() {
                 let range = change.get_range();
                 if let Change::Write { bytes, base: Some(base), .. } = &mut change {
-                    match &base.content {
-                        BaseContent::Bytes(base_bytes) => {
-                            let data = &mut data[bytes.clone()];
-                            if let Some(runs) = list_stored_runs(data, base_bytes, free_run_count) {
-                                free_run_count -= runs.len();
-                                part.changes.extend(runs.into_iter().map(|run| Change::Write {
-                                    offset: range.start + run.start as u64,
-                                    bytes: bytes.start + run.start..bytes.start + run.end,
-                                    base: None,
-                                }));
-                                continue;
-                            }
-                            data.copy_from_slice(
-                                &self.read_before((batch_index, change_index + 1), range).await?,
-                            );
-                            base.data_version = inode.data_version;
+                    if let BaseContent::Hashes(hashes) = &base.content {
+                        let position = (batch_index, change_index);
+                        base.content =
+                            BaseContent::Bytes(self.read_base(position, &range, hashes).await?);
+                        self.state.lock().batches[batch_index].changes[change_index] =
+                            Change::Write {
+                                offset: range.start,
+                                bytes: bytes.clone(),
+                                base: Some(base.clone()),
+                            };
+                    }
+                    if let BaseContent::Bytes(base_bytes) = &base.content {
+                        let data = &mut data[bytes.clone()];
+                        if let (runs, None) = list_stored_runs(data, base_bytes, free_run_count) {
+                            free_run_count -= runs.len();
+                            part.changes.extend(runs.into_iter().map(|run| Change::Write {
+                                offset: range.start + run.start as u64,
+                                bytes: bytes.start + run.start..bytes.start + run.end,
+                                base: None,
+                            }));
+                            continue;
                         }
-                        BaseContent::Hashes(hashes) => {
-                            self.check_hashes((batch_index, change_index), range, hashes).await?;
-                            base.data_version = inode.data_version;
-                        }
-                        BaseContent::Unknown => {}
+                        data.copy_from_slice(
+                            &self.read_before((batch_index, change_index + 1), range).await?,
+                        );
+                        base.data_version = inode.data_version;
                     }
                 }
                 part.changes.push(change);
@@ -129,13 +197,13 @@ impl File {
         Ok(())
     }
 
-    /// Fails unless the pages of `range` have `hashes` before the change at `position`.
-    async fn check_hashes(
+    /// The bytes of `range` before the change at `position`. Fails unless their pages have `hashes`.
+    async fn read_base(
         &self,
         position: ChangePosition,
-        range: Range<u64>,
+        range: &Range<u64>,
         hashes: &[(u64, u64)],
-    ) -> Result<()> {
+    ) -> Result<Bytes> {
         let page_length = PAGE_LENGTH as u64;
         let indexes = range.start / page_length..range.end.div_ceil(page_length);
         let pages = self
@@ -143,7 +211,8 @@ impl File {
             .await?;
         let mut found = indexes.zip(pages.chunks(PAGE_LENGTH).map(xxh3_64));
         if found.all(|hash| hashes.binary_search(&hash).is_ok()) {
-            return Ok(());
+            let start = (range.start % page_length) as usize;
+            return Ok(Bytes::from(pages).slice(start..start + (range.end - range.start) as usize));
         }
         tracing::error!(inode = %self.id, ?range, "another mount has changed a dirty page that cannot be merged");
         Err(Errno::Io.into())

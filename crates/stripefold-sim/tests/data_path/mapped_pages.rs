@@ -1,8 +1,13 @@
 //! Write-backs of whole pages from two clients.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use futures::future::join;
-use stripefold_client::{Client, FileHandle};
-use stripefold_protocol::{Errno, InodeId};
+use stripefold_client::{Client, FileHandle, OpenOptions};
+use stripefold_protocol::metadata::{FileLock, LockMode};
+use stripefold_protocol::usage::Usage;
+use stripefold_protocol::{Errno, InodeId, NodeKind};
 
 use crate::fixture::*;
 
@@ -99,6 +104,122 @@ fn page_whose_copy_is_evicted_is_refused_only_if_another_client_has_changed_it()
                 client.fsync(sparse_handle).await.unwrap();
                 assert_eq!(client.read(sparse_handle, 0, 3).await.unwrap()[..], [1, 2, byte]);
             }
+        },
+    );
+}
+
+#[test]
+fn write_back_to_a_new_file_keeps_the_commit_that_precedes_its_first_own_commit() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (client, other) = (&fixture.writer, &fixture.reader);
+            let (inode, handle) = fixture.create_file().await;
+            client.allow_mapping(handle).unwrap();
+            client.fsync(handle).await.unwrap();
+            client.write(handle, 3, &[4]).await.unwrap();
+            assert_eq!(client.load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..], [0, 0, 0, 4]);
+            let other_handle = open_file(other, inode).await;
+            other.write(other_handle, 1, &[2]).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            fixture.sleep_milliseconds(2000).await;
+            client.write_back_pages(handle, 0, &[1, 0, 0, 4]).await.unwrap();
+            client.fsync(handle).await.unwrap();
+            fixture.assert_content(inode, &[1, 2, 0, 4]).await;
+        },
+    );
+}
+
+#[test]
+fn refused_write_back_fails_the_close_of_each_writer_and_of_no_reader() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let client = &fixture.writer;
+            client
+                .set_quota(InodeId::ROOT, Usage { bytes: 100, ..Usage::UNLIMITED })
+                .await
+                .unwrap();
+            let (inode, first_handle) = fixture.create_file().await;
+            client.set_attributes(inode, Some(MIB as u64), Default::default()).await.unwrap();
+            let handle = open_mappable_file(client, inode).await;
+            let reader_handle = client.open(inode, OpenOptions::default()).await.unwrap().handle;
+            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            close_file(client, reader_handle).await.unwrap();
+            for handle in [first_handle, handle] {
+                assert_eq!(close_file(client, handle).await, Err(Errno::QuotaExceeded.into()));
+            }
+        },
+    );
+}
+
+#[test]
+fn write_back_of_many_runs_completes_while_another_client_keeps_committing() {
+    const LENGTH: usize = 2 * MIB;
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (client, other) = (&fixture.writer, &fixture.reader);
+            for remote_offset in [LENGTH, LENGTH - 9] {
+                let (inode, _) = fixture.write_file(LENGTH + 1).await;
+                let handle = open_mappable_file(client, inode).await;
+                let original = client.load_pages(0, handle, 0, LENGTH + 1).await.unwrap();
+                let mut expected = fixture.generate_data(LENGTH + 1);
+                expected[LENGTH] = original[LENGTH];
+                expected[remote_offset] = original[remote_offset];
+                let (other_handle, is_saved) = (open_file(other, inode).await, Cell::new(false));
+                let remote_byte = !original[remote_offset];
+                let commit_remotely = async {
+                    while !is_saved.get() {
+                        other
+                            .write(other_handle, remote_offset as u64, &[remote_byte])
+                            .await
+                            .unwrap();
+                        other.fsync(other_handle).await.unwrap();
+                    }
+                };
+                let save_pages = async {
+                    fixture.sleep_milliseconds(100).await;
+                    client.write_back_pages(handle, 0, &expected[..LENGTH]).await.unwrap();
+                    client.fsync(handle).await.unwrap();
+                    is_saved.set(true);
+                };
+                join(commit_remotely, save_pages).await;
+                expected[remote_offset] = remote_byte;
+                fixture.assert_content(inode, &expected).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn write_back_under_a_range_lock_does_not_wait_for_the_shard() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, _)) = (&fixture.writer, fixture.write_file(4 * KIB).await);
+            let handle = open_mappable_file(client, inode).await;
+            client
+                .set_lock(handle, FileLock::for_range(LockMode::Shared, 9999, 9999))
+                .await
+                .unwrap();
+            client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+            let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+            nodes.iter().for_each(|node| node.machine.pause());
+            let page = fixture.generate_data(4 * KIB);
+            let (result, duration) =
+                fixture.measure_duration(client.write_back_pages(handle, 0, &page)).await;
+            assert_eq!((result, duration), (Ok(()), Duration::ZERO));
+            nodes.iter().for_each(|node| node.machine.resume());
+            client.fsync(handle).await.unwrap();
+            fixture.assert_content(inode, &page).await;
+            let (other, lock) = (&fixture.reader, FileLock::for_range(LockMode::Shared, 0, 0));
+            let result = other.set_lock(open_file(other, inode).await, lock).await;
+            assert_eq!(result, Err(Errno::NoLocks.into()), "the pages are not claimed");
         },
     );
 }

@@ -114,3 +114,23 @@ fn locked_increments_and_creates_are_exact_across_restarts() {
         );
     }
 }
+
+#[test]
+fn write_back_after_a_restart_keeps_the_write_of_another_client_to_its_page() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let inode = a.write_file(&create_location(ROOT, "file"), &[0; 4]).await.unwrap();
+        let options = OpenOptions { is_writable: true, should_truncate: false };
+        let handle = a.client.open(inode, options).await.unwrap().handle;
+        a.client.allow_mapping(handle).unwrap();
+        a.client.load_pages(0, handle, 0, 4096).await.unwrap();
+        a.client.write(handle, 4096, &[3]).await.unwrap();
+        let other = b.open_for_writing(inode).await.unwrap();
+        b.client.write(other.handle, 1, &[2]).await.unwrap();
+        b.client.fsync(other.handle).await.unwrap();
+        let next = restart_mount(scenario, a).await;
+        next.client.write_back_pages(handle, 0, &[1, 0, 0, 0]).await.unwrap();
+        next.client.fsync(handle).await.unwrap();
+        assert_eq!(next.client.read(handle, 0, 4).await.unwrap()[..], [1, 2, 0, 0]);
+    });
+}

@@ -22,7 +22,7 @@ Before protocol 7.47, `fuse_sync_fs` sends a request only for virtiofs and, from
 
 | Option | Result |
 |---|---|
-| Commit before each `write` returns | Not built. It costs a round trip and a disk flush per call. It is the only exact option for a container, an older kernel or a mount without root, where `syncfs` therefore still saves nothing |
+| Commit before each `write` returns | Not built. It costs a round trip and a disk flush per call. It is the only exact option for a container without loop devices, an older kernel or a mount without root, where `syncfs` therefore still saves nothing |
 | Keep a hidden inode dirty, so that `syncfs` writes it back | Not built. The mount would need an open file on itself, and would never see its unmount |
 | Mount as `fuseblk` on an empty loop device | Chosen |
 
@@ -31,6 +31,9 @@ the usual source name, so `df`, `mount -a` and systemd see no loop device.
 
 The first version hung in `umount`. A `fuseblk` unmount waits for the reply to DESTROY, and fuser sends that only once all
 handlers have returned, but idle readers are parked inside a handler. They now leave it after 100 ms without a request.
+
+It was also limited to the initial mount namespace, because a killed mount that ends its namespace would wait for its own
+reply to DESTROY. The mount now keeps a descriptor of the namespace, which delays the unmount until `/dev/fuse` is closed.
 
 ## Killed mounts
 

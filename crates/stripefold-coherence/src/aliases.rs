@@ -9,14 +9,15 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{FileKind, Inode, InodeId, Name};
 
+use crate::alias_ids::{FIRST_ALIAS, compute_hashed_alias, decode_inode_id, list_encoded_aliases};
 use crate::directory::Sequence;
 use crate::state::State;
 use crate::{Coherence, KernelId, Location};
 
-/// The upper 16 bits of an inode id are its shard, and no cluster has this one.
-const FIRST_ALIAS: u64 = 0xffff << 48;
 /// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
 const MAX_DEPTH: usize = 4096;
+/// Stands for the name of a directory that the kernel has only from a file handle.
+const DISCONNECTED_NAME: &[u8] = b"\x01stripefold disconnected";
 
 /// What has used an alias. A path walk through it and `chdir` each send a GETATTR.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -62,8 +63,12 @@ pub struct Aliases {
 }
 
 impl Aliases {
+    fn find_inode_id(&self, id: KernelId) -> Option<InodeId> {
+        decode_inode_id(id).or_else(|| self.inodes_by_alias.get(&id).copied())
+    }
+
     fn get_inode_id(&self, id: KernelId) -> InodeId {
-        self.inodes_by_alias.get(&id).copied().unwrap_or(InodeId(id.0))
+        self.find_inode_id(id).unwrap_or(InodeId(id.0))
     }
 
     fn list_dentries(&self, inode: InodeId) -> &[Dentry] {
@@ -248,12 +253,36 @@ impl Aliases {
 }
 
 impl Coherence {
+    /// The kernel must hold `id`.
     pub fn get_inode_id(&self, id: KernelId) -> InodeId {
-        if id.0 < FIRST_ALIAS {
-            InodeId(id.0)
-        } else {
-            self.0.state.lock().aliases.get_inode_id(id)
+        self.find_inode_id(id).unwrap_or(InodeId(id.0))
+    }
+
+    /// Returns `None` for a hashed alias that the kernel does not hold.
+    pub fn find_inode_id(&self, id: KernelId) -> Option<InodeId> {
+        decode_inode_id(id).or_else(|| self.0.state.lock().aliases.find_inode_id(id))
+    }
+
+    /// The id that path walks get for `inode`.
+    pub fn get_kernel_id(&self, inode: InodeId) -> KernelId {
+        self.0.state.lock().aliases.get_kernel_id(inode)
+    }
+
+    /// Counts a reply with `id` that resolves a file handle. The kernel then looks the name of a
+    /// directory up, and fails with `ESTALE` unless it gets `id` again.
+    pub fn record_handle_lookup(&self, id: KernelId, inode: &Inode) {
+        let aliases = &mut self.0.state.lock().aliases;
+        let is_directory_alias = inode.kind == FileKind::Directory && id != inode.id.into();
+        // Replacing a dentry with another id would detach the mounts below it.
+        if !is_directory_alias || aliases.is_directory(inode.id) {
+            return aliases.count_lookup(id);
         }
+        let name = Name::new(DISCONNECTED_NAME).expect("the name is valid");
+        let location = (aliases.get_kernel_id(inode.parent), name);
+        aliases.inodes_by_alias.insert(id, inode.id);
+        aliases.add_dentry(inode.id, id, &location);
+        aliases.clear_location(&location);
+        aliases.find_dentry(id).into_iter().for_each(|dentry| dentry.usage = Usage::Used);
     }
 
     /// Call it for each FORGET.
@@ -266,7 +295,9 @@ impl State {
     /// Counts a reply with the result.
     pub fn create_alias(&mut self, inode: &Inode, location: &Location) -> KernelId {
         self.aliases.alias_count += 1;
-        let id = KernelId(FIRST_ALIAS + self.aliases.alias_count);
+        let id = list_encoded_aliases(inode.id)
+            .find(|id| !self.aliases.inodes_by_alias.contains_key(id))
+            .unwrap_or_else(|| compute_hashed_alias(inode.id, self.aliases.alias_count));
         self.aliases.inodes_by_alias.insert(id, inode.id);
         self.aliases.clear_location(location);
         if inode.kind == FileKind::Directory {

@@ -37,7 +37,7 @@ impl Change {
         [&self.location].into_iter().chain(self.rename_target.iter().map(|(target, _)| target))
     }
 
-    fn list_directories(&self) -> impl Iterator<Item = KernelId> {
+    pub fn list_directories(&self) -> impl Iterator<Item = KernelId> {
         let target = self.rename_target.as_ref().map(|(target, _)| target.0);
         [self.location.0].into_iter().chain(target.filter(|target| *target != self.location.0))
     }

@@ -148,6 +148,8 @@ pub struct Directory {
     pub hazards: BTreeMap<Sequence, Hazard>,
     /// The requests that hold the directory lock for a change. The kernel sends one at a time.
     pub change_count: u32,
+    /// The requests that can hold the directory lock and have waited long for the cluster.
+    pub stalled_count: u32,
     /// The end of the last change.
     pub change_end: Sequence,
     /// A change or an invalidation has held the lock at this event or later.

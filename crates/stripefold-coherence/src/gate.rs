@@ -41,6 +41,7 @@ impl Coherence {
         if request.thread == 0 {
             Box::pin(self.confirm_move(request, id)).await;
         }
+        self.wait_for_stalled_shard(id).await;
         // The mount can have been stopped, and this thread be the first to run again.
         self.0.client.revoke_lapsed_leases();
         let is_open = self.update_state(|state| {

@@ -4,6 +4,7 @@
 //! invalidated without a lock. So a revocation only invalidates attributes, and never waits. The names
 //! are purged while the next path walk waits for its GETATTR. See docs/design/kernel-coherence.md.
 
+mod alias_ids;
 mod aliases;
 mod changes;
 mod directory;
@@ -17,6 +18,7 @@ mod moved_sources;
 mod repetitions;
 mod replies;
 mod sources;
+mod stalled_locks;
 mod state;
 
 use std::collections::BTreeSet;

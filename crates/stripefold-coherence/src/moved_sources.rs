@@ -92,7 +92,9 @@ impl Coherence {
             return Ok(false);
         }
         for (directory, name) in locations {
-            match self.0.client.lookup_uncached(self.get_inode_id(*directory), name).await {
+            // A source outlasts the kernel's inode of its directory.
+            let Some(directory) = self.find_inode_id(*directory) else { return Ok(false) };
+            match self.0.client.lookup_uncached(directory, name).await {
                 Ok(reply)
                     if find_inode(&reply)
                         .is_some_and(|found| found.id == inode.id && found.link_count > 1) => {}

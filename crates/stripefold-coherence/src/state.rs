@@ -454,7 +454,7 @@ impl State {
             || directory.is_purging
             || directory.is_probing
             || !directory.sources.is_empty()
-            || directory.change_count > 0
+            || directory.change_count + directory.stalled_count > 0
             || directory.change_end >= self.previous_period_start
             || directory.attribute_grant >= self.previous_period_start
             || now < directory.uncached_until.max(directory.short_timeouts_until);

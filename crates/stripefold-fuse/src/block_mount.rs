@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode};
 use rustix::mount::MountFlags;
@@ -18,15 +19,14 @@ const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
 const LO_FLAGS_AUTOCLEAR: u32 = 4;
 /// Concurrent mounts are offered the same free device, and one of them gets it.
 const MAX_LOOP_ATTEMPTS: usize = 1000;
-/// `MNT_NS_INIT_INO`, which kernels before 6.17 lack.
-const INITIAL_NAMESPACE_INODE: u64 = 0xEFFF_FFF8;
 
-/// The last unmount of this type waits for a reply. In another mount namespace, a killed mount can be
-/// the process that ends the namespace, and would wait for itself.
-pub fn can_mount_block_device() -> bool {
-    Path::new("/proc/self/ns/mnt")
-        .metadata()
-        .is_ok_and(|file| file.ino() == INITIAL_NAMESPACE_INODE)
+/// The last unmount of this type waits for a reply. So a killed mount that is the last process in its
+/// mount namespace has to close `/dev/fuse` before that ends. The kernel closes all descriptors of a
+/// process before the unmounts that any of them causes, so one that refers to the namespace ensures it.
+pub fn hold_mount_namespace() -> io::Result<()> {
+    static NAMESPACE: OnceLock<File> = OnceLock::new();
+    drop(NAMESPACE.set(File::open("/proc/self/ns/mnt")?));
+    Ok(())
 }
 
 /// Returns an empty device.
@@ -53,6 +53,7 @@ fn create_loop_device() -> io::Result<File> {
 
 /// Returns the connection. It also mounts a `tmpfs` on `mountpoint` first, which stays after a failure.
 pub fn mount_block_device(mountpoint: &Path, options: &MountOptions) -> io::Result<OwnedFd> {
+    hold_mount_namespace()?;
     let loop_device = create_loop_device()?;
     let connection = File::options().read(true).write(true).open("/dev/fuse")?;
     let data = std::ffi::CString::new(format!(

@@ -4,12 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use fuser::Request;
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::RootAccess;
 use stripefold_coherence::{Change, ChangeOutcome, KernelId};
-use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -17,9 +16,6 @@ use crate::adapter::Adapter;
 use crate::admission::{Gate, Permit};
 use crate::response::{ErrorReply, Response};
 use crate::slow_operations::Opcode;
-
-/// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
-const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -210,8 +206,8 @@ impl Call {
                 let termination = pin!(async {
                     is_registered = true;
                     self.adapter.pending_requests.register_call(&self);
-                    select(pin!(self.wait_for_fatal_signal()), pin!(self.report_if_slow(start)))
-                        .await;
+                    let monitors = join(self.report_if_slow(start), self.monitor_locks());
+                    select(pin!(self.wait_for_fatal_signal()), pin!(monitors)).await;
                 });
                 match select(operation.as_mut(), termination).await {
                     Either::Left(((result, permit), _)) => (Some(result), permit),
@@ -255,17 +251,24 @@ impl Call {
         reply.send_error(error.to_errno());
     }
 
+    async fn monitor_locks(&self) {
+        let directories = match (&self.change, self.opcode) {
+            (Some(change), _) => change.list_directories().collect(),
+            (None, Opcode::Lookup | Opcode::Readdir | Opcode::Readdirplus | Opcode::Fsyncdir) => {
+                vec![self.kernel_id]
+            }
+            _ => return,
+        };
+        self.adapter.coherence.monitor_lock_holder(directories).await
+    }
+
     async fn wait_for_fatal_signal(&self) {
         // A process that closes its files as it dies has already taken its signal.
         if !matches!(self.opcode, Opcode::Flush) {
             self.adapter.pending_requests.wait_for_interrupt(self.caller).await;
         }
-        loop {
-            self.adapter.client.get_runtime().sleep(SIGNAL_POLL_INTERVAL.get_value()).await;
-            if self.adapter.processes.has_fatal_signal(self.caller.thread_id) {
-                return;
-            }
-        }
+        let runtime = self.adapter.client.get_runtime();
+        self.adapter.processes.wait_for_fatal_signal(runtime, self.caller.thread_id).await
     }
 
     /// The kernel was told that the request failed, so its caches lack the request's effects.

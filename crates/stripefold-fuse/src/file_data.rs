@@ -12,7 +12,6 @@ use stripefold_protocol::timing::MAX_NOTIFICATION_DELAY;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
-use crate::privileges::is_root;
 use crate::response::OpenedFile;
 
 /// A WRITE request without its bytes.
@@ -227,7 +226,8 @@ impl Adapter {
             length = self.client.copy_range(source, (handle, offset), length).await?;
             Ok(())
         };
-        let copy = self.change_data_as(caller, is_root(caller), (inode, handle), copy);
+        let copy =
+            self.change_data_as(caller, self.can_keep_setid_bits(caller), (inode, handle), copy);
         let change = self.client.change_directly(handle, range, copy).await?;
         if length > 0 {
             self.finish_write(target, length as usize, Some(change)).await?;
@@ -246,7 +246,12 @@ impl Adapter {
         // The kernel zeroes its cached bytes between its old size and the new one.
         self.announce_growth(inode).await;
         let allocation = self.client.allocate(handle, range.start, range.end - range.start, mode);
-        let allocation = self.change_data_as(caller, is_root(caller), (inode, handle), allocation);
+        let allocation = self.change_data_as(
+            caller,
+            self.can_keep_setid_bits(caller),
+            (inode, handle),
+            allocation,
+        );
         if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
             return allocation.await;
         }

@@ -18,17 +18,20 @@ pub struct UnnamedEntry {
 impl Adapter {
     /// The LOOKUP of `.`.
     pub async fn lookup_node(&self, id: KernelId) -> Result<UnnamedEntry> {
-        let inode = self.client.get_attributes(self.coherence.get_inode_id(id)).await?.inode;
+        let inode_id = self.coherence.find_inode_id(id).ok_or(Errno::Stale)?;
+        let inode = self.client.get_attributes(inode_id).await?.inode;
         let node = self.invalidator.to_node(id);
         // A mount of a subdirectory has no node for the root of the file system.
         if inode.link_count == 0 || self.invalidator.to_kernel_id(node) != id {
             return Err(Errno::Stale.into());
         }
+        self.coherence.record_handle_lookup(id, &inode);
         Ok(UnnamedEntry { node, inode })
     }
 
     /// The LOOKUP of `..`.
     pub async fn lookup_parent(&self, directory: InodeId) -> Result<UnnamedEntry> {
-        self.lookup_node(self.client.get_attributes(directory).await?.inode.parent.into()).await
+        let parent = self.client.get_attributes(directory).await?.inode.parent;
+        self.lookup_node(self.coherence.get_kernel_id(parent)).await
     }
 }

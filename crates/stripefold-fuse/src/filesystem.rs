@@ -99,6 +99,14 @@ fn is_xattr_supported(name: &OsStr) -> bool {
     !name.as_bytes().starts_with(b"system.") || SecurityXattr::from_name(name.as_bytes()).is_some()
 }
 
+/// The kernel protects no other namespace. Earlier releases have stored such attributes, which can
+/// still be read and removed.
+fn has_known_namespace(name: &OsStr) -> bool {
+    ["user.", "trusted.", "security.", "system."]
+        .iter()
+        .any(|prefix| name.as_bytes().starts_with(prefix.as_bytes()))
+}
+
 fn is_user_xattr(name: &OsStr) -> bool {
     name.as_bytes().starts_with(b"user.")
 }
@@ -211,7 +219,7 @@ impl RequestHandler {
         should_clear_setgid: bool,
         reply: ReplyEmpty,
     ) {
-        if !is_xattr_supported(name) {
+        if !is_xattr_supported(name) || value.is_some() && !has_known_namespace(name) {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (inode, name) = (call.inode, name.to_owned());

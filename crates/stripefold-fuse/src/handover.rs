@@ -117,6 +117,11 @@ impl Handover {
         self.device.as_fd()
     }
 
+    /// See [`Client::has_sorted_listing`].
+    pub fn has_sorted_listing(&self) -> bool {
+        self.adapter.client.has_sorted_listing()
+    }
+
     /// Returns the channel for the error of a restart that has failed. Cancel-safe.
     pub async fn wait_for_restart_command(&self) -> oneshot::Sender<anyhow::Error> {
         self.adapter.commands.restarts.receive_request().await

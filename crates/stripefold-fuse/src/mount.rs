@@ -14,7 +14,7 @@ use stripefold_client::Client;
 use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
-use crate::block_mount::{can_mount_block_device, mount_block_device};
+use crate::block_mount::{hold_mount_namespace, mount_block_device};
 use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
 use crate::handover::Handover;
 use crate::linux::LinuxHost;
@@ -107,6 +107,8 @@ impl Mount {
     }
 
     pub(crate) fn set_binding(&mut self, binding: RootBinding, has_watchdog: bool) {
+        // For a restarted mount. Without `/proc`, it has not got a block device either.
+        drop(hold_mount_namespace());
         if !has_watchdog && let Err(error) = start_watchdog(binding.device) {
             tracing::warn!(%error, "cannot start the watchdog, so a killed mount can need `umount -f`");
         }
@@ -173,7 +175,7 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
         mountpoint.canonicalize().map_err(|error| explain_mount_error(error, mountpoint))?;
     let handler = create_handler(client, options, root_node)?;
     let adapter = handler.0.clone();
-    let block_connection = (temporary_mountpoint.is_some() && can_mount_block_device())
+    let block_connection = temporary_mountpoint.is_some()
         .then(|| mount_block_device(fuse_mountpoint, options))
         .and_then(|result| {
             result.inspect_err(|error| tracing::warn!(%error, "cannot mount a loop device, so syncfs needs FUSE protocol 7.47")).ok()

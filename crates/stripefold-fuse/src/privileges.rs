@@ -5,7 +5,9 @@
 
 use stripefold_client::{AttributeReply, FileHandle};
 use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Result, SETGID_BIT, SETUID_BIT};
+use stripefold_protocol::{
+    Capability, Errno, Error, FileKind, InodeId, Result, SETGID_BIT, SETUID_BIT, UserCredentials,
+};
 
 use crate::adapter::{Adapter, CallerIds};
 
@@ -13,12 +15,20 @@ const SETID_BITS: u16 = SETUID_BIT | SETGID_BIT;
 const GROUP_EXECUTE_BIT: u16 = 0o010;
 const CAPABILITY_NAME: &[u8] = b"security.capability";
 
-/// For the requests that do not say whether the caller has `CAP_FSETID`.
-pub fn is_root((_, ids): CallerIds) -> bool {
-    matches!(ids, Some((0, _)))
-}
-
 impl Adapter {
+    /// Returns `None` on an id-mapped mount. A hidden caller has all capabilities if it is root.
+    fn find_credentials(&self, (thread_id, ids): CallerIds) -> Option<UserCredentials> {
+        let (uid, gid) = ids?;
+        let user = self.processes.read_credentials(thread_id, uid, gid);
+        let is_hidden_root = uid == 0 && user.groups.is_none();
+        Some(if is_hidden_root { UserCredentials { gid, ..UserCredentials::ROOT } } else { user })
+    }
+
+    /// For the requests that do not say whether the caller has `CAP_FSETID`.
+    pub fn can_keep_setid_bits(&self, caller: CallerIds) -> bool {
+        self.find_credentials(caller).is_some_and(|user| user.has_capability(Capability::Fsetid))
+    }
+
     /// True if the kernel can have a mode of `inode` with the setuid or setgid bit.
     pub fn has_known_setid_bits(&self, inode: InodeId) -> bool {
         self.client.find_file_permissions(inode).is_some_and(|(mode, ..)| mode & SETID_BITS != 0)
@@ -46,14 +56,15 @@ impl Adapter {
     }
 
     /// Without group execute permission, the setgid bit grants nothing and the shard keeps it. Linux
-    /// clears it for a caller outside the group. A request has only the primary group.
+    /// clears it for a caller outside the group.
     async fn clear_inactive_setgid_bit(&self, caller: CallerIds, inode: InodeId) -> Result<()> {
         let should_clear =
             self.client.find_file_permissions(inode).is_some_and(|(mode, _, gid)| {
                 mode & (SETGID_BIT | GROUP_EXECUTE_BIT) == SETGID_BIT
-                    && caller
-                        .1
-                        .is_none_or(|(caller_uid, caller_gid)| caller_uid != 0 && caller_gid != gid)
+                    && self.find_credentials(caller).is_none_or(|user| {
+                        !user.has_capability(Capability::Fsetid)
+                            && user.is_in_group(gid) != Some(true)
+                    })
             });
         if should_clear { self.clear_setgid_bit(inode).await } else { Ok(()) }
     }
@@ -91,8 +102,9 @@ impl Adapter {
         if inode.kind == FileKind::Directory || inode.mode & SETID_BITS == 0 {
             return Ok(false);
         }
-        let is_owner = is_root(caller) || caller.1.is_some_and(|(uid, _)| uid == inode.uid);
-        match self.client.is_open_for_writing(id) {
+        let is_owner = self.find_credentials(caller).is_some_and(|user| user.is_owner(inode.uid));
+        let call = self.processes.find_system_call(self.client.get_runtime(), caller.0).await;
+        match self.client.is_open_for_writing(id) && !call.is_some_and(|call| call.is_chown()) {
             true => Ok(is_owner && !self.client.is_last_change_capability_removal(&inode)),
             false if is_owner => Ok(true),
             false => Err(Errno::NotPermitted.into()),

@@ -11,6 +11,8 @@ use stripefold_protocol::timing::Tunable;
 use crate::kernel::Host;
 
 const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+/// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
+const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 const MAX_YIELD_COUNT: usize = 2;
 
 /// Signals whose default action does not end the process.
@@ -151,6 +153,15 @@ impl ProcessTable {
             > Some(0)
     }
 
+    pub async fn wait_for_fatal_signal(&self, runtime: &Runtime, thread_id: ThreadId) {
+        loop {
+            runtime.sleep(SIGNAL_POLL_INTERVAL.get_value()).await;
+            if self.has_fatal_signal(thread_id) {
+                return;
+            }
+        }
+    }
+
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {
         self.is_usable
             .then(|| self.host.read_proc_file(&format!("{thread_id}/task/{thread_id}/{name}")))?
@@ -213,6 +224,15 @@ impl Registers {
         self.get_open_flags().is_some()
             || WALKING_CALLS.contains(&self.number)
             || classify_call(self) != SystemCall::Other
+    }
+
+    pub fn is_chown(&self) -> bool {
+        match self.number {
+            libc::SYS_fchown | libc::SYS_fchownat => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_chown | libc::SYS_lchown => true,
+            _ => false,
+        }
     }
 
     /// The `RWF_*` flags of a write.

@@ -163,6 +163,10 @@ impl Response<ReplyEntry> for UnnamedEntry {
             FileAttr { ino: self.node, ..call.adapter.export_attributes(id, &self.inode, 1) };
         reply.entry(&Duration::ZERO, &attributes, GENERATION);
     }
+
+    fn discard(self, adapter: &Arc<Adapter>) {
+        adapter.coherence.forget_inode(adapter.invalidator.to_kernel_id(self.node), 1);
+    }
 }
 
 impl Response<ReplyEntry> for Resolution {

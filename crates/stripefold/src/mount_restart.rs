@@ -193,10 +193,23 @@ impl Invocation {
                 "it does not start while the mount is paused; the binary, its configuration and \
              LD_LIBRARY_PATH must be outside the mount",
             )?;
+        ensure!(
+            !handover.has_sorted_listing()
+                || !self.predates_sorted_listings(paused_check_timeout).await?,
+            "its release would repeat the entries of a directory that a program is listing; \
+             try again when that program has closed the directory"
+        );
         let state = self.write_state(handover, identity)?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
         let _suspension = handover.suspend_readers()?;
         self.execute_binary(self.executable.clone(), descriptors, None)
+    }
+
+    async fn predates_sorted_listings(&self, timeout: Duration) -> Result<bool> {
+        let mut command = tokio::process::Command::new(&self.executable);
+        command.arg0(PROGRAM_NAME).arg("--version").kill_on_drop(true);
+        let version = tokio::time::timeout(timeout, command.output()).await??.stdout;
+        Ok([b"stripefold 0.1.", b"stripefold 0.2."].iter().any(|old| version.starts_with(*old)))
     }
 
     fn write_state(&self, handover: &Handover, identity: MountIdentity) -> Result<File> {

@@ -14,6 +14,11 @@ impl Client {
         self.get_needed_attributes(inode, std::future::ready(true)).await
     }
 
+    /// Returns once the shard of `inode` has answered a request, whatever is cached.
+    pub async fn probe_inode(&self, inode: InodeId) -> Result<()> {
+        self.0.metadata.fetch_inode(inode).await.map(drop)
+    }
+
     /// Like [`Self::get_attributes`], but the times and link count of a directory can be outdated
     /// if `needs_times` yields false. It is polled only if that saves a message.
     pub async fn get_needed_attributes(

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{Errno, FileKind, InodeId, Name, Result};
 use stripefold_sim::kernel::{KernelOptions, Path, Thread, Visibility};
-use stripefold_sim::{ClusterOptions, SimulatedCluster};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount};
 use stripefold_sim_platform::{Simulation, World};
 
 const ROUND_COUNT: usize = 24;
@@ -16,6 +16,7 @@ async fn rename_concurrently(
     world: &World,
     threads: &[(Thread, [Path; 2])],
     mode: RenameMode,
+    paused_mount: Option<&SimulatedMount>,
 ) -> Vec<Result<()>> {
     let should_cache_names = world.generate_bool(0.5);
     for _ in (0..4).filter(|_| should_cache_names) {
@@ -28,10 +29,19 @@ async fn rename_concurrently(
         world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(10))).await;
         thread.rename_path(source, target, mode).await
     };
-    join_all(threads.iter().map(rename)).await
+    let pause = join_all(paused_mount.map(|mount| pause_mount(world, mount)));
+    join(join_all(threads.iter().map(rename)), pause).await.0
 }
 
-async fn run_rounds(world: World, visibility: Visibility) {
+/// Stops the process of `mount` during the renames, for longer than its leases and two sweep periods.
+async fn pause_mount(world: &World, mount: &SimulatedMount) {
+    world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(15))).await;
+    mount.machine.pause();
+    world.sleep(Duration::from_secs(6)).await;
+    mount.machine.resume();
+}
+
+async fn run_rounds(world: World, visibility: Visibility, has_pauses: bool) {
     let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
     let (setup, mut mounts, mut directories) =
         (cluster.add_mount("setup").await, Vec::new(), Vec::new());
@@ -61,7 +71,8 @@ async fn run_rounds(world: World, visibility: Visibility) {
             threads.push((thread, paths));
         }
         for mode in [RenameMode::Exchange, RenameMode::Replace] {
-            let results = rename_concurrently(&world, &threads, mode).await;
+            let results =
+                rename_concurrently(&world, &threads, mode, has_pauses.then(|| &mounts[0])).await;
             let success_count = results.iter().flatten().count();
             let is_right = match mode {
                 RenameMode::Exchange => {
@@ -86,7 +97,16 @@ fn rename_has_one_winner_and_no_exchange_is_lost() {
     use Visibility::*;
     for visibility in [Full, UnknownSystemCalls, Hidden, OtherNamespace, Mixed] {
         for seed in 0..crate::get_seed_count(2) {
-            Simulation::new(seed).run(|world| run_rounds(world, visibility));
+            Simulation::new(seed).run(|world| run_rounds(world, visibility, false));
+        }
+    }
+}
+
+#[test]
+fn pause_of_a_mount_loses_no_exchange() {
+    for visibility in [Visibility::Full, Visibility::Mixed] {
+        for seed in 0..crate::get_seed_count(2) {
+            Simulation::new(seed).run(|world| run_rounds(world, visibility, true));
         }
     }
 }

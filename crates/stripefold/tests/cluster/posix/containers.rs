@@ -183,3 +183,35 @@ fn file_handles_open_inodes_that_the_kernel_does_not_have_needs_root() {
         assert_eq!(path, b.join(tree).join("d/e"));
     }
 }
+
+#[test]
+fn file_handle_of_an_alias_opens_its_own_directory_on_each_mount_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_mounts(4).start();
+    let [first, second, mover, unused] = [0, 1, 2, 3].map(|index| cluster.get_mountpoint(index));
+    // The kernel cannot move a dentry below its own child, so `outer` gets an alias.
+    let open_alias = |mount: &Path, name: &str| {
+        run_script(mount, &format!("mkdir -p {name}/outer/inner {name}/outer/in-{name}"));
+        let inner = File::open(mount.join(name).join("outer/inner")).unwrap();
+        run_script(&mover.join(name), "mv outer/inner .; mv outer inner");
+        File::from(rustix::fs::openat(&inner, "outer", OFlags::CLOEXEC, 0.into()).unwrap())
+    };
+    let (alias, _other_alias) = (open_alias(&first, "first"), open_alias(&second, "second"));
+    assert_eq!(cluster.read_metric("mount-0", "stripefold_fuse_directory_aliases_total"), 1.0);
+    for mount in [first, second, unused] {
+        let directory = open_file_handle(&mount, &encode_file_handle(&alias)).unwrap();
+        let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+        assert_eq!(list_names(path), ["in-first"], "{mount:?}");
+    }
+}
+
+#[test]
+fn overlayfs_copies_up_a_directory_with_an_acl_and_an_attribute_needs_root() {
+    require_root();
+    let step = "mkdir -p lower/source/nested upper work merged
+        setfattr -n user.origin -v value lower/source; setfacl -m u:1234:rwx lower/source
+        unshare -m bash -euc 'mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none merged
+        cd merged/source; touch nested/log'";
+    let observation = "getfacl -n upper/source; getfattr -d upper/source; ls upper/source/nested";
+    compare_with_local_directory(&TestCluster::start(), &[step], observation);
+}

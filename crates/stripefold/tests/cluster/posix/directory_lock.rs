@@ -187,3 +187,12 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
     assert!(lookup_count < 600.0, "{lookup_count} lookups ran during the expiry");
     assert!(b.join("header").exists());
 }
+
+#[test]
+#[should_panic(expected = "both mounts hold the lock")]
+fn directory_lock_excludes_other_mounts() {
+    let cluster = TestCluster::start();
+    let [first, second] = cluster.get_mounts().map(|mount| std::fs::File::open(mount).unwrap());
+    first.try_lock().unwrap();
+    assert!(second.try_lock().is_err(), "both mounts hold the lock");
+}

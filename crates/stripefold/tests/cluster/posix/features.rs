@@ -40,7 +40,9 @@ fn extended_attributes_are_shared() {
     removexattr(&b, "user.key").unwrap();
     assert_errno(removexattr(&a, "user.key"), libc::ENODATA);
     assert_eq!(listxattr(&a, &mut buffer[..]).unwrap(), 0);
-    assert_errno(setxattr(&a, "system.other", b"", XattrFlags::empty()), libc::EOPNOTSUPP);
+    for name in ["system.other", "other.key", "key"] {
+        assert_errno(setxattr(&a, name, b"", XattrFlags::empty()), libc::EOPNOTSUPP);
+    }
 }
 
 #[test]

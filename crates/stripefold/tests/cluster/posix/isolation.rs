@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use super::support::*;
-use crate::harness::{EXECUTABLE, TestCluster, get_mount_isolation, run_command, wait_until};
+use crate::harness::{
+    EXECUTABLE, TestCluster, create_directory, get_mount_isolation, run_command, wait_until,
+};
 
 /// The tests of cached names. `STRIPEFOLD_FULL_SIZE=1` runs all of `MODULES`.
 const TESTS: [&str; 11] = [
@@ -70,4 +72,22 @@ fn kernel_caches_names_only_for_visible_threads() {
         }
         Some(_) => assert!(count_kernel_requests() >= 100.0),
     }
+}
+
+#[test]
+fn block_mount_exits_as_the_last_process_of_its_namespace_needs_root_needs_host() {
+    require_root();
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let mountpoint = create_directory();
+    let script = r#"
+        unshare --mount "$STRIPEFOLD" mount --config-dir config "$MOUNTPOINT" >&2 &
+        until grep -q " $MOUNTPOINT .* fuseblk.stripefold " /proc/$!/mountinfo; do kill -0 $!; sleep 0.05; done
+        until watchdog=$(grep -ls "^PPid:.$!$" /proc/[0-9]*/status); [ "$watchdog" ]; do sleep 0.05; done
+        kill -KILL ${watchdog//[^0-9]}
+        until grep -q zombie $watchdog; do sleep 0.05; done
+        kill -KILL $!
+        wait $! || echo $?"#;
+    let mut command = build_shell_command(cluster.get_state_directory(), script);
+    command.env("STRIPEFOLD", EXECUTABLE).env("MOUNTPOINT", mountpoint.path());
+    assert_eq!(capture_output(&mut command), "137");
 }

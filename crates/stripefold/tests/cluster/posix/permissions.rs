@@ -115,3 +115,18 @@ fn chown_by_another_user_keeps_the_setuid_bit_without_proc_needs_root() {
     let output = capture_output(command.env("MOUNTPOINT", mountpoint.path()));
     assert_eq!(output, "1 4755\n0 4755\n0 755");
 }
+
+#[test]
+fn setid_bits_follow_the_groups_and_capabilities_of_the_caller_needs_root() {
+    require_root();
+    let steps = [
+        "install -m 2767 -g 2000 /dev/null group
+        setpriv --reuid 1001 --regid 1001 --groups 2000 sh -c 'echo data >> group'",
+        "install -m 4777 /dev/null capable
+        setpriv --reuid 1001 --inh-caps +fsetid --ambient-caps +fsetid fallocate -l 9 capable",
+        "install -m 4777 /dev/null incapable; setpriv --bounding-set -fsetid fallocate -l 9 incapable",
+        "install -m 4777 /dev/null open
+        setpriv --reuid 1001 chown : open 3>> open 2> /dev/null || echo refused",
+    ];
+    compare_with_local_directory(&TestCluster::start(), &steps, "stat -c '%n %a' *");
+}

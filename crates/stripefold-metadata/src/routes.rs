@@ -575,6 +575,13 @@ fn add_lock_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &ReclaimLocks| request.session.shard,
+        |leader, peer, ReclaimLocks { session, inode }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.change_locks(session.id, inode, LockChange::Reclaim).await
+        },
+    );
+    routes.add(
         |request: &ClaimMappedRange| request.session.shard,
         |leader, peer, ClaimMappedRange { session, inode, start, end }| async move {
             leader.authorize(session.id, peer.certificate_id).await?;

@@ -140,7 +140,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
-        ReturnLocks => vec![Inode(request.inode, Hold)],
+        ReturnLocks | ReclaimLocks => vec![Inode(request.inode, Hold)],
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],

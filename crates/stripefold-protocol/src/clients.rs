@@ -106,7 +106,8 @@ define_request!(681, EvictClient => (), Role::ADMIN);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FenceReason {
     #[error(
-        "changes whose calls had returned are lost; stop its jobs and run `stripefold restart-mount`"
+        "it has lost a lock, or changes whose calls had returned; stop its jobs and run \
+         `stripefold restart-mount`"
     )]
     LostChanges,
     #[error("an operator has evicted it; stop its jobs and run `stripefold restart-mount`")]

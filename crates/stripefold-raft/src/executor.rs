@@ -208,10 +208,12 @@ impl<M: Executable> StateCopy<M> {
                 self.store.record_write_set(|store| self.machine.execute(index, command, store));
             let reply = reply?;
             if write_set.len() > MAX_COMMAND_LENGTH {
-                drop(sender.send(Err(Error::Invalid(format!(
+                let error = Error::Invalid(format!(
                     "a command changes {} bytes, but the limit is {MAX_COMMAND_LENGTH}",
                     write_set.len()
-                )))));
+                ));
+                tracing::error!(group = %core.id, %error, "refused a command");
+                drop(sender.send(Err(error)));
                 is_logged = false;
                 break;
             }

@@ -51,6 +51,7 @@ pub struct GroupStore {
     /// Checkpoints of the original reach the backing store at any time, so no key counts as new.
     is_copy: bool,
     pub(crate) recorded_changes: Option<Vec<RecordedChange>>,
+    pub(crate) recorded_length: usize,
 }
 
 /// The changes of one checkpoint.
@@ -117,6 +118,7 @@ impl GroupStore {
             frozen: Arc::default(),
             is_copy: false,
             recorded_changes: None,
+            recorded_length: 0,
         }
     }
 
@@ -189,6 +191,7 @@ impl GroupStore {
     fn change(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
         let replaced = self.change_overlay(&key, value.clone(), is_new);
         if let Some(changes) = &mut self.recorded_changes {
+            self.recorded_length += key.len() + value.as_ref().map_or(0, Bytes::len);
             changes.push(RecordedChange { key, value, is_new, replaced });
         }
     }

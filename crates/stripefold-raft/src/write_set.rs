@@ -39,7 +39,13 @@ impl GroupStore {
     pub fn record_write_set<T>(&mut self, change_store: impl FnOnce(&mut Self) -> T) -> (T, Bytes) {
         self.recorded_changes = Some(Vec::with_capacity(16));
         let result = change_store(self);
+        self.recorded_length = 0;
         (result, encode_write_set(self.recorded_changes.take().unwrap_or_default()))
+    }
+
+    /// The bytes of the keys and values that the running [`Self::record_write_set`] has changed.
+    pub fn get_recorded_length(&self) -> usize {
+        self.recorded_length
     }
 
     /// Passes each key and its new value to `observe`. The values share the allocation of `write_set`.

@@ -1,7 +1,8 @@
 //! Lease terms, revocation deadlines and session expiry.
 //!
 //! None of the times here is replicated. A leader assumes that each session was renewed when it
-//! first sees that session, which is after any renewal by an earlier leader.
+//! first sees that session, which is after any renewal by an earlier leader. It subtracts the silence
+//! that those have logged, so that failovers do not extend the wait for a dead client without limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +28,8 @@ use crate::state::{Command, Exposure, Reply, ShardState};
 const EXPOSURE_TIMEOUT: Tunable = Tunable::from_millis(20);
 const MAX_SESSION_COUNT: usize = 65_536;
 const MAX_FORGOTTEN_REVOCATION_COUNT: usize = 16_384;
+/// How often the silence of a session that delays others is logged.
+const SILENCE_RECORDS_PER_TERM: u32 = 10;
 
 struct SessionTimer {
     /// The session's own values, with the margin for clock drift.
@@ -35,6 +38,12 @@ struct SessionTimer {
     /// The last renewal with a term, and the last one of any kind.
     renewed_at: Instant,
     contact_time: Instant,
+    /// The silence before `contact_time` that earlier leaders have logged. A renewal ends it.
+    inherited_silence: Duration,
+    /// Nonzero from the proposal of a silence until its reversal is applied.
+    logged_silence: Duration,
+    /// The oldest revocation that could delay a mutation in the previous maintenance round.
+    awaited_revocation: Option<Revocation>,
     /// See [`RenewalReply::has_locks`].
     has_locks: bool,
     /// False if an earlier leader marked the session as lapsed and it has not renewed since.
@@ -55,9 +64,32 @@ struct SessionTimer {
 impl SessionTimer {
     /// Fixes the deadline at the first call, so that a later renewal does not extend it.
     fn get_deadline(&mut self, revocation: Revocation) -> Option<Instant> {
-        let term_end = self.renewed_at + self.lease_term;
-        let deadline = if self.can_have_term { term_end } else { Instant::default() };
+        let deadline = if self.can_have_term { self.get_term_end() } else { Instant::default() };
         *self.deadlines.entry(revocation).or_insert(Some(deadline))
+    }
+
+    fn get_term_end(&self) -> Instant {
+        self.renewed_at + self.lease_term.saturating_sub(self.inherited_silence)
+    }
+
+    /// A live client has half a term to find a new leader, even if it could not reach the last one.
+    fn get_timeout_end(&self) -> Instant {
+        let min_timeout = self.session_timeout.min(self.lease_term / 2);
+        self.contact_time
+            + self.session_timeout.saturating_sub(self.inherited_silence).max(min_timeout)
+    }
+
+    /// Call it once per maintenance round. Returns the silence if it has to be logged.
+    fn update_logged_silence(&mut self, now: Instant) -> Option<Duration> {
+        let silence = now - self.contact_time + self.inherited_silence;
+        let awaited = self.deadlines.iter().find(|(_, deadline)| **deadline > Some(now));
+        let awaited = awaited.map(|(revocation, _)| *revocation);
+        let previous = std::mem::replace(&mut self.awaited_revocation, awaited);
+        // A live client with locks renews at least twice per term.
+        let is_overdue = awaited.is_some() && awaited == previous
+            || self.has_locks && silence > self.lease_term * 3 / 5;
+        let is_due = silence >= self.logged_silence + self.lease_term / SILENCE_RECORDS_PER_TERM;
+        (is_overdue && is_due).then(|| self.logged_silence = silence).map(|()| silence)
     }
 }
 
@@ -80,11 +112,15 @@ impl SessionTimers {
         // Includes an evicted session, whose revocations still delay mutations (I7).
         let session = state.sessions.get(&id).ok_or(Error::SessionExpired)?;
         let (is_lapsed, timeouts) = (session.is_lapsed, session.timeouts);
+        let get_silence = || state.session_silences.get(&id).copied().unwrap_or_default();
         Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
             lease_term: add_drift_margin(timeouts.lease_term),
             session_timeout: add_drift_margin(timeouts.session_timeout),
             renewed_at: now,
             contact_time: now,
+            inherited_silence: get_silence(),
+            logged_silence: get_silence(),
+            awaited_revocation: None,
             has_locks: false,
             can_have_term: !is_lapsed,
             is_lapsed,
@@ -105,7 +141,7 @@ impl SessionTimers {
     ) -> Option<SessionStatus> {
         let max_idle_silence = self.idle_renewal_interval * 3 / 2;
         let (session, timer) = (state.sessions.get(&id)?, self.get_timer(state, id, now).ok()?);
-        let renewal_age = now - timer.contact_time;
+        let renewal_age = now - timer.contact_time + timer.inherited_silence;
         Some(SessionStatus {
             client: state.session_clients.get(&id).cloned().unwrap_or_default(),
             certificate_id: session.owner,
@@ -229,22 +265,34 @@ impl Leader {
         self.authorize(id, certificate_id).await?;
         // Read first, so that the reply has the revocations of all unlinks that the request covers.
         let pin_request = self.record_pins(id, request.pin_request);
-        let (revocations, access_index, lapse, is_lapsed, has_locks) =
-            self.update_timer(id, |timer, state| {
+        let (revocations, access_index, lapse, is_lapsed, has_locks, logged_silence) = self
+            .update_timer(id, |timer, state| {
                 let session = state.authorize_session(id, certificate_id)?;
                 if timer.is_expired {
                     return Err(Error::Busy);
                 }
                 let revocations = self.list_unacknowledged(timer, state, id);
                 (timer.contact_time, timer.traffic) = (self.runtime.now(), traffic);
+                timer.inherited_silence = Duration::ZERO;
                 if needs_term {
                     (timer.renewed_at, timer.can_have_term) = (timer.contact_time, true);
                 }
                 let lapse = (needs_term && timer.is_lapsed).then_some(timer.lapse_count);
                 let is_lapsed = session.is_lapsed && !needs_term;
-                Ok((revocations, timer.access_index, lapse, is_lapsed, timer.has_locks))
+                let SessionTimer { access_index, has_locks, logged_silence, .. } = *timer;
+                Ok((revocations, access_index, lapse, is_lapsed, has_locks, logged_silence))
             })?;
         let index = self.read(|reader| reader.index);
+        if !logged_silence.is_zero() {
+            // The next leader would subtract it from the term and the timeout of this renewal.
+            self.propose(Command::RecordSilences(vec![(id, Duration::ZERO)])).await?;
+            self.update_timer(id, |timer, _| {
+                if timer.logged_silence == logged_silence {
+                    timer.logged_silence = Duration::ZERO;
+                }
+                Ok(())
+            })?;
+        }
         if let Some(lapse_count) = lapse {
             // The next leader would not wait for a session that is marked as lapsed.
             self.propose(Command::SetLapsed { session: id, is_lapsed: false }).await?;
@@ -446,7 +494,8 @@ impl Leader {
         stall: Duration,
     ) -> Vec<Command> {
         let now = self.runtime.now();
-        let (mut commands, mut acknowledged) = (Vec::new(), Vec::new());
+        let (mut commands, mut acknowledged, mut silences) = (Vec::new(), Vec::new(), Vec::new());
+        let is_version_4_active = self.cluster.get_map().is_version_active(4);
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));
         timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
         let idle_interval = compute_idle_renewal_interval(
@@ -467,21 +516,25 @@ impl Leader {
             }
             timer.contact_time = (timer.contact_time + stall).min(now);
             timer.has_locks = lock_counts.get(&session) > Some(&0);
-            let silence = now - timer.renewed_at;
+            if is_version_4_active {
+                silences.extend(timer.update_logged_silence(now).map(|silence| (session, silence)));
+            }
             let expiry_time = match (record.is_evicted, timer.has_locks) {
-                (true, _) => timer.renewed_at + timer.lease_term,
-                (false, true) => timer.contact_time + timer.session_timeout,
+                (true, _) => timer.get_term_end(),
+                (false, true) => timer.get_timeout_end(),
                 // The client can have opened a file just before its next renewal was due.
-                (false, false) => timer.contact_time + timer.session_timeout + idle_interval,
+                (false, false) => timer.get_timeout_end() + idle_interval,
             };
             if timer.is_expired || now > expiry_time {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
                 commands.push(match self.cluster.get_map().is_version_active(3) {
-                    true => Command::ExpireSession(session),
+                    true => {
+                        Command::ExpireSession { session, should_keep_locks: is_version_4_active }
+                    }
                     false => Command::CloseSession { session },
                 });
-            } else if !timer.is_lapsed && silence > timer.lease_term {
+            } else if !timer.is_lapsed && now > timer.get_term_end() {
                 timer.is_lapsed = true;
                 timer.lapse_count += 1;
                 commands.push(Command::SetLapsed { session, is_lapsed: true });
@@ -489,6 +542,7 @@ impl Leader {
         }
         commands
             .extend(state.find_expired_owner().map(|session| Command::CloseSession { session }));
+        commands.extend((!silences.is_empty()).then_some(Command::RecordSilences(silences)));
         if !acknowledged.is_empty() {
             acknowledged.truncate(MAX_FORGOTTEN_REVOCATION_COUNT);
             commands.push(Command::ForgetRevocations(acknowledged));

@@ -24,7 +24,7 @@ impl Applier<'_> {
             if let Ok(mut session) = self.state.get_session(id) {
                 session.is_evicted = true;
                 self.state.sessions.insert(self.store, id, session);
-                self.release_session_locks(id);
+                self.release_session_locks(id, false);
                 self.events.notified_sessions.push(id);
             }
         }

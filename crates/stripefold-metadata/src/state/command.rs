@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
@@ -106,7 +107,13 @@ pub enum Command {
     ChargeHolds(super::ImageCharge),
     CountSnapshotExtents(Vec<(InodeId, stripefold_protocol::Extent)>),
     /// Like `CloseSession`, but the client can still replay its operation log.
-    ExpireSession(SessionId),
+    ExpireSession {
+        session: SessionId,
+        /// The client can also reclaim its locks. Needs version 4.
+        should_keep_locks: bool,
+    },
+    /// How long leaders have waited for a renewal of each session. Needs version 4.
+    RecordSilences(Vec<(SessionId, Duration)>),
     ReplayLog {
         owner: u64,
         request: ReplayLog,

@@ -113,7 +113,7 @@ impl Applier<'_> {
     /// Returns each file to its directory's lease, unless it had a commit after the paired index.
     pub(super) fn clear_volatile(&mut self, inodes: Vec<(InodeId, u64)>) -> Result<()> {
         for (id, commit_index) in inodes {
-            if self.state.volatile_inodes.get(&id) != Some(&commit_index) {
+            if self.state.volatile_inodes.get(&id) != Some(&commit_index) || self.is_entry_full() {
                 continue;
             }
             self.state.volatile_inodes.remove(self.store, id);

@@ -13,10 +13,10 @@ use super::{Applier, ShardState};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SessionLocks {
-    grant: LockGrant,
+    pub(super) grant: LockGrant,
     /// Exclusive ranges. Each lasts, also beyond its session, while any grant overlaps it: the other
     /// holders would continue with shared memory that lacks the last stores.
-    claims: Vec<FileLock>,
+    pub(super) claims: Vec<FileLock>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub enum LockChange {
         start: u64,
         end: u64,
     },
+    Reclaim,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +44,10 @@ pub struct LockConflict {
 }
 
 impl ShardState {
-    fn list_lock_rows(&self, inode: InodeId) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
+    pub(super) fn list_lock_rows(
+        &self,
+        inode: InodeId,
+    ) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
         let rows = self.lock_grants.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX)));
         rows.map(|((_, session), row)| (*session, row))
     }
@@ -143,11 +147,19 @@ impl Applier<'_> {
                 let should_widen = can_widen
                     && lock.class == LockClass::Range
                     && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
-                    && is_free(whole_file);
+                    && is_free(whole_file)
+                    && self.state.list_expired_conflicts(inode, whole_file).is_empty();
                 if !is_free(lock) {
                     return Err(Errno::WouldBlock.into());
                 }
                 add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
+                row.grant.index = self.index;
+                self.remove_expired_conflicts(inode, lock);
+            }
+            // The reply to an earlier attempt was lost.
+            LockChange::Reclaim if !row.grant.locks.is_empty() => return Ok(row.grant),
+            LockChange::Reclaim => {
+                row = self.take_expired_locks(session, inode)?;
                 row.grant.index = self.index;
             }
             LockChange::Return { index, .. } if index != row.grant.index => return Ok(row.grant),
@@ -157,6 +169,7 @@ impl Applier<'_> {
             LockChange::Claim { start, end } => {
                 let claim = FileLock::for_range(LockMode::Exclusive, start, end);
                 add_lock(&mut row.claims, claim)?;
+                self.remove_expired_conflicts(inode, claim);
                 if self.state.find_other_claim(session, inode, claim).is_some() {
                     result = Err(Errno::Io.into());
                 }
@@ -168,12 +181,24 @@ impl Applier<'_> {
         result.map(|()| grant)
     }
 
-    pub(super) fn release_session_locks(&mut self, session: SessionId) {
-        for key in self.state.lock_grants.find_keys(|(_, holder), _| *holder == session) {
-            let claims = self.state.lock_grants[&key].claims.clone();
+    /// Stops when the entry is full. With `should_keep`, the session's client can reclaim the locks.
+    pub(super) fn release_session_locks(&mut self, session: SessionId, should_keep: bool) {
+        let is_granted = |(_, holder): &(InodeId, SessionId), row: &SessionLocks| {
+            *holder == session && !row.grant.locks.is_empty()
+        };
+        for key in self.state.lock_grants.find_keys(is_granted) {
+            if self.is_entry_full() {
+                break;
+            }
+            let row = self.state.lock_grants[&key].clone();
+            let claims = row.claims.clone();
             self.write_lock_row(key.0, session, SessionLocks { claims, ..SessionLocks::default() });
             self.remove_ended_claims(key.0);
+            if should_keep {
+                self.keep_expired_locks(session, key.0, row);
+            }
         }
+        self.limit_expired_locks();
     }
 
     pub(super) fn remove_inode_locks(&mut self, inode: InodeId) {
@@ -193,7 +218,7 @@ impl Applier<'_> {
         rows.into_iter().for_each(|(session, row)| self.write_lock_row(inode, session, row));
     }
 
-    fn write_lock_row(&mut self, inode: InodeId, session: SessionId, row: SessionLocks) {
+    pub(super) fn write_lock_row(&mut self, inode: InodeId, session: SessionId, row: SessionLocks) {
         if row.grant.locks.is_empty() && row.claims.is_empty() {
             self.state.lock_grants.remove(self.store, (inode, session));
         } else {

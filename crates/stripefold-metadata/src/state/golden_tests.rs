@@ -26,6 +26,8 @@ stripefold_golden::define_golden_tests!(
     lease: ((LeaseKey, SessionId), leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),
     lock_grant: ((InodeId, SessionId), file_locks::SessionLocks),
+    expired_locks: ((InodeId, ClientId), expired_locks::ExpiredLocks),
+    session_silence: (SessionId, Duration),
     transaction: (u64, Transaction),
     snapshot: (u64, Snapshot),
     snapshot_schedule: (u64, SnapshotSchedule),

@@ -7,7 +7,7 @@ use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
-    Result, SecurityXattr, encode,
+    Result, SecurityXattr, Timestamp, encode,
 };
 
 use super::extent_generations::ExtentGenerations;
@@ -178,11 +178,16 @@ impl Applier<'_> {
             (false, None) => change_time > inode.ctime,
             _ => false,
         };
+        let previous_ctime = inode.ctime;
         match changes.change_time {
             Some(time) if time <= self.time && is_in_order(time) => changes,
             _ => changes.with_time(self.time, has_data_changes),
         }
         .apply_to(inode);
+        // A replay detects the changes of other clients by the ctime alone.
+        if inode.ctime <= previous_ctime {
+            inode.ctime = self.time.max(Timestamp(previous_ctime.0 + 1));
+        }
         if changes.mtime.is_some() && !inode.partitions.is_empty() {
             inode.mtime_set_time = Some(self.time);
         }

@@ -29,6 +29,8 @@ pub enum Prefix {
     VolatileInodes = 41,
     RecentStripes = 42,
     LockGrants = 50,
+    ExpiredLocks = 51,
+    SessionSilences = 52,
     MiscountedStripeCount = 60,
     IncreaseMarkers = 110,
     Snapshots = 111,

@@ -197,13 +197,19 @@ impl Leases {
         rows.filter_map(|row| Some((row.0, *self.revocations.get(&row)?)))
     }
 
-    pub(super) fn remove_session(&mut self, store: &mut GroupStore, session: SessionId) {
-        for key in self.keys_by_session.remove(&session).unwrap_or_default() {
-            self.holders.remove(store, (key, session));
+    /// Removes one lease or revocation of `session`. Returns false if it has none.
+    pub(super) fn remove_session_row(
+        &mut self,
+        store: &mut GroupStore,
+        session: SessionId,
+    ) -> bool {
+        if let Some(&key) = self.keys_by_session.get(&session).and_then(BTreeSet::first) {
+            self.remove_holder(store, key, session);
+            return true;
         }
-        for revocation in self.list_session_revocations(session).collect::<Vec<_>>() {
-            self.remove_revocation(store, session, revocation);
-        }
+        self.keys_by_session.remove(&session);
+        let revocation = self.list_session_revocations(session).next();
+        revocation.map(|revocation| self.remove_revocation(store, session, revocation)).is_some()
     }
 
     fn insert_holder(

@@ -12,6 +12,7 @@ mod commits;
 mod cycle_checks;
 mod directories;
 mod exclusive;
+mod expired_locks;
 mod extent_generations;
 mod extents;
 mod file_locks;
@@ -69,6 +70,7 @@ mod transaction_tests;
 mod write_lease_tests;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -113,6 +115,9 @@ pub use self::transactions::{Transaction, merge_effects};
 pub use self::usage::{ImageCharge, UsageBatch};
 pub use self::workflows::is_outcome_decided;
 
+/// Far below [`stripefold_raft::MAX_COMMAND_LENGTH`], beyond which the log refuses an entry.
+const FULL_ENTRY_LENGTH: usize = 1 << 20;
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Header {
     configuration: Configuration,
@@ -138,7 +143,10 @@ pub struct ShardState {
     pub sessions: Table<SessionId, Session>,
     /// Separate from `sessions`, whose rows each mutation rewrites.
     pub session_clients: Table<SessionId, ClientIdentity>,
+    /// A lower limit of the time since the last renewal, from which a new leader continues.
+    pub session_silences: Table<SessionId, Duration>,
     expired_logs: Table<SessionId, replay::ExpiredLog>,
+    expired_locks: Table<(InodeId, ClientId), expired_locks::ExpiredLocks>,
     /// The log index of each eviction.
     evicted_clients: Table<ClientId, u64>,
     /// The committed stripe sequences at or above their session's watermark. Refusing a second
@@ -227,7 +235,9 @@ impl ShardState {
             header,
             sessions,
             session_clients,
+            session_silences,
             expired_logs,
+            expired_locks,
             evicted_clients,
             recent_stripes,
             miscounted_stripe_count,
@@ -259,7 +269,9 @@ impl ShardState {
         }
         sessions.observe_change(key, value)?;
         session_clients.observe_change(key, value)?;
+        session_silences.observe_change(key, value)?;
         expired_logs.observe_change(key, value)?;
+        expired_locks.observe_change(key, value)?;
         evicted_clients.observe_change(key, value)?;
         recent_stripes.observe_change(key, value)?;
         miscounted_stripe_count.observe_change(key, value)?;
@@ -330,7 +342,9 @@ impl StateMachine for ShardState {
                 .unwrap_or_default(),
             sessions: Table::load(Prefix::Sessions, store)?,
             session_clients: Table::load(Prefix::SessionClients, store)?,
+            session_silences: Table::load(Prefix::SessionSilences, store)?,
             expired_logs: Table::load(Prefix::ExpiredLogs, store)?,
+            expired_locks: Table::load(Prefix::ExpiredLocks, store)?,
             evicted_clients: Table::load(Prefix::EvictedClients, store)?,
             recent_stripes: Table::load(Prefix::RecentStripes, store)?,
             miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
@@ -424,8 +438,11 @@ impl<'a> Applier<'a> {
                 self.open_session(owner, timeouts, client)?
             }
             Command::EvictClient(client) => self.evict_client(client),
-            Command::CloseSession { session } => self.close_session(session)?,
-            Command::ExpireSession(session) => self.expire_session(session)?,
+            Command::CloseSession { session } => self.close_session(session, false)?,
+            Command::ExpireSession { session, should_keep_locks } => {
+                self.expire_session(session, should_keep_locks)?
+            }
+            Command::RecordSilences(silences) => self.record_silences(silences),
             Command::ReplayLog { owner, request } => return self.replay_log(owner, request),
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,
             Command::GrantLeases { session, cache, keys } => {
@@ -503,6 +520,11 @@ impl<'a> Applier<'a> {
             self.create_root();
         }
         self.advance_backfill()
+    }
+
+    /// A command whose work grows with the state stops at this point, and a later one continues.
+    fn is_entry_full(&self) -> bool {
+        !self.is_format_1 && self.store.get_recorded_length() >= FULL_ENTRY_LENGTH
     }
 
     fn get_reader(&self) -> Reader<'_> {

@@ -1,5 +1,7 @@
 //! Sessions and the results that make retries exactly-once (I6).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
@@ -74,22 +76,52 @@ impl Applier<'_> {
         Ok(())
     }
 
-    pub(super) fn close_session(&mut self, id: SessionId) -> Result<()> {
-        for root in self.state.owned_trees.find_keys(|_, owner| owner.session == id) {
-            self.remove_tree(root);
+    /// If one entry cannot remove all rows of the session, it stays as an evicted one, whose expiry
+    /// the leader repeats.
+    pub(super) fn close_session(&mut self, id: SessionId, should_keep_locks: bool) -> Result<()> {
+        self.events.notified_sessions.push(id);
+        self.release_session_locks(id, should_keep_locks);
+        self.release_session_rows(id)?;
+        if self.is_entry_full() {
+            if let Ok(session) = self.state.get_session(id) {
+                self.state.sessions.insert(self.store, id, Session { is_evicted: true, ..session });
+            }
+            return Ok(());
         }
         let Some(session) = self.state.sessions.remove(self.store, id) else { return Ok(()) };
         self.state.session_clients.remove(self.store, id);
+        self.state.session_silences.remove(self.store, id);
         self.delete_results(id, session, u64::MAX);
         self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
-        self.state.leases.remove_session(self.store, id);
-        self.release_session_locks(id);
-        self.close_session_images(id)?;
-        self.events.notified_sessions.push(id);
+        self.close_session_images(id)
+    }
+
+    /// Stops when the entry is full.
+    fn release_session_rows(&mut self, id: SessionId) -> Result<()> {
+        for root in self.state.owned_trees.find_keys(|_, owner| owner.session == id) {
+            if self.is_entry_full() {
+                return Ok(());
+            }
+            self.remove_tree(root);
+        }
         for (inode, _) in self.state.pins.find_keys(|(_, session), ()| *session == id) {
+            if self.is_entry_full() {
+                return Ok(());
+            }
             self.unpin_inode(inode, id)?;
         }
+        while !self.is_entry_full() && self.state.leases.remove_session_row(self.store, id) {}
         Ok(())
+    }
+
+    pub(super) fn record_silences(&mut self, silences: Vec<(SessionId, Duration)>) {
+        for (id, silence) in silences {
+            if silence.is_zero() {
+                self.state.session_silences.remove(self.store, id);
+            } else if self.state.sessions.contains_key(&id) {
+                self.state.session_silences.insert(self.store, id, silence);
+            }
+        }
     }
 
     pub(super) fn set_lapsed(&mut self, id: SessionId, is_lapsed: bool) -> Result<()> {

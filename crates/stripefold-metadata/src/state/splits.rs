@@ -241,6 +241,10 @@ impl Applier<'_> {
         summaries: Vec<(InodeId, PartitionSummary)>,
     ) -> Result<()> {
         for (directory, summary) in summaries {
+            // The sender repeats the batch, whose merged part then changes nothing.
+            if self.is_entry_full() {
+                return Err(Error::Busy);
+            }
             if let Some(mut record) = self.get_reader().find_inode(directory)?
                 && merge_summary(&mut record, summary)
             {

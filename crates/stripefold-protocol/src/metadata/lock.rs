@@ -145,6 +145,15 @@ pub struct ReturnLocks {
 }
 define_request!(170, ReturnLocks => LockGrant, Role::ANY);
 
+/// Gives `session` the grant that its client had when its previous session expired. Fails with
+/// `Stale` if a conflicting lock can have been granted since. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReclaimLocks {
+    pub session: SessionHandle,
+    pub inode: InodeId,
+}
+define_request!(3100, ReclaimLocks => LockGrant, Role::ANY);
+
 /// Reports stores through a shared mapping that the session's range locks do not protect. No other
 /// session is granted a range lock in `start..=end` until no session has one there. Fails with
 /// `Io` if another session has claimed a part of the range; the new claim is recorded even then.

@@ -32,6 +32,8 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::OwnedTrees,
     Prefix::OwnedLeases,
     Prefix::LockGrants,
+    Prefix::ExpiredLocks,
+    Prefix::SessionSilences,
     Prefix::OpenImages,
     Prefix::Transactions,
     Prefix::StepResults,

@@ -13,6 +13,8 @@ use crate::state::Applier;
 /// One log entry applies changes until it has written about this much.
 const MAX_ENTRY_BYTES: usize = 128 << 10;
 const QUEUED_CHANGE_BYTES: usize = 32;
+/// The batches that one log entry builds for all shards share this count.
+const MAX_BATCHED_CHANGE_COUNT: usize = 32_768;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UsageBatch {
@@ -99,8 +101,11 @@ impl Applier<'_> {
         self.advance_backfill()?;
         self.apply_usage_changes()?;
         let usage = &mut self.state.usage;
-        for shard in usage.list_ready_shards().into_iter().filter(|shard| *shard != self.state.id) {
-            let rows = usage.changes.range(get_key_range(shard)).take(MAX_BATCH_LENGTH);
+        let shards = usage.list_ready_shards();
+        let batch_length =
+            (MAX_BATCHED_CHANGE_COUNT / shards.len().max(1)).clamp(1, MAX_BATCH_LENGTH);
+        for shard in shards.into_iter().filter(|shard| *shard != self.state.id) {
+            let rows = usage.changes.range(get_key_range(shard)).take(batch_length);
             let changes: Vec<_> = rows.map(|(key, change)| (*key, *change)).collect();
             for (key, _) in &changes {
                 usage.changes.remove(self.store, *key);

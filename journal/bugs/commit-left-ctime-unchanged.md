@@ -1,0 +1,12 @@
+# A replayed unlink removed a file that another mount had just saved
+
+**Found by** an independent test of recorded histories, run by a model. It took a paused writer, a `chmod` on another mount, and a
+cut of that mount around its `unlink`. No call failed, and no mount was fenced.
+
+**Cause.** A commit keeps the time of its write. That was before the `chmod`, so the ctime stayed, and a replay compares only ctimes.
+
+**Fix.** A commit that would not raise the ctime gives it the shard's time. The mtime is still that of the write.
+
+**Cost.** If a mount links or renames a file between a write and its commit, the ctime changes once more at the commit.
+
+**Test.** `replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write`.

@@ -40,7 +40,9 @@ impl Procedure {
             });
         }
         if self == Self::Upgrade {
-            plan.versions.newest = plan.versions.oldest;
+            // Either of the releases that can take part in a rolling upgrade.
+            let ProtocolVersions { oldest, newest } = plan.versions;
+            plan.versions.newest = oldest + plan.mount_count as u16 % (newest - oldest);
         }
         if self == Self::LostMajority {
             // The shards need different nodes to lose different changes.
@@ -93,10 +95,11 @@ impl Procedure {
 }
 
 async fn upgrade_nodes(cluster: &SimulatedCluster) {
-    let (world, old_version) = (cluster.get_world(), ProtocolVersions::default().oldest);
+    let (world, new_version) = (cluster.get_world(), ProtocolVersions::default().newest);
     let get_active_version = || cluster.get_admin().get_map().policy.active_version;
     let mut nodes =
         [NodeKind::Metadata, NodeKind::Storage].map(|kind| cluster.get_nodes(kind)).concat();
+    let old_version = nodes[0].node_config.lock().versions.newest;
     while !nodes.is_empty() {
         assert!(
             get_active_version() <= Some(old_version),
@@ -104,13 +107,13 @@ async fn upgrade_nodes(cluster: &SimulatedCluster) {
             nodes.len()
         );
         let node = nodes.swap_remove(world.generate_in_range(0..nodes.len()));
-        node.node_config.lock().versions.newest += 1;
+        node.node_config.lock().versions.newest = new_version;
         node.start();
         world.sleep(Duration::from_secs(1)).await;
         cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
     }
     let check_activation = || async {
-        anyhow::ensure!(get_active_version() == Some(old_version + 1));
+        anyhow::ensure!(get_active_version() == Some(new_version));
         Ok(())
     };
     cluster.wait_until_ok("upgrade", REPAIR_TIMEOUT, check_activation).await;

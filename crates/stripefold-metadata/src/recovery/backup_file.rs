@@ -15,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::state::KeyPage;
 
 const MAGIC_2: &[u8; 20] = b"stripefold-backup-2\n";
-/// For a cluster in which protocol version 3 is active. An older program would ignore its records.
-const MAGIC_3: &[u8; 20] = b"stripefold-backup-3\n";
+/// By the active protocol version, whose records an older program would ignore.
+const LATER_MAGICS: [(u16, &[u8; 20]); 2] =
+    [(4, b"stripefold-backup-4\n"), (3, b"stripefold-backup-3\n")];
 const MAX_VALUE_LENGTH: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,11 +46,12 @@ pub struct BackupFile<F> {
 
 impl<F: Write> BackupFile<F> {
     pub fn create(mut file: F, cluster_id: ClusterId, manifest: &Manifest) -> Result<Self> {
-        let is_format_3 = manifest.map.is_version_active(3);
-        file.write_all(if is_format_3 { MAGIC_3 } else { MAGIC_2 })?;
+        let later_magic =
+            LATER_MAGICS.into_iter().find(|(version, _)| manifest.map.is_version_active(*version));
+        file.write_all(later_magic.map_or(MAGIC_2, |(_, magic)| magic))?;
         let mut writer = Self { file, checksum: 0 };
         writer.write_value(manifest)?;
-        if is_format_3 {
+        if later_magic.is_some() {
             writer.write_value(&cluster_id)?;
         }
         Ok(writer)
@@ -71,15 +73,16 @@ impl<F: Write> BackupFile<F> {
 impl<F: Read> BackupFile<F> {
     pub fn open(file: F, cluster_id: ClusterId) -> Result<(Self, Manifest)> {
         let (mut reader, mut magic) = (Self { file, checksum: 0 }, Vec::new());
-        reader.file.by_ref().take(MAGIC_3.len() as u64).read_to_end(&mut magic)?;
-        if magic != MAGIC_2 && magic != MAGIC_3 {
-            let [actual, expected] = [&magic[..], MAGIC_3].map(<[u8]>::escape_ascii);
+        reader.file.by_ref().take(MAGIC_2.len() as u64).read_to_end(&mut magic)?;
+        let has_cluster_id = LATER_MAGICS.iter().any(|(_, later_magic)| magic == *later_magic);
+        if magic != MAGIC_2 && !has_cluster_id {
+            let [actual, expected] = [&magic[..], LATER_MAGICS[0].1].map(<[u8]>::escape_ascii);
             return Err(Error::Invalid(format!(
                 "the file starts with \"{actual}\", expected \"{expected}\""
             )));
         }
         let manifest = reader.read_value()?;
-        let file_cluster_id = if magic == MAGIC_3 { reader.read_value()? } else { cluster_id };
+        let file_cluster_id = if has_cluster_id { reader.read_value()? } else { cluster_id };
         if file_cluster_id != cluster_id {
             return Err(Error::Invalid(format!(
                 "the backup belongs to cluster {file_cluster_id}, not to cluster {cluster_id}"
@@ -130,7 +133,7 @@ mod tests {
 
     #[test]
     fn format_is_that_of_the_active_version() {
-        for version in [2, 3] {
+        for version in [2, 3, 4] {
             let file = write_file(version);
             assert!(file.starts_with(format!("stripefold-backup-{version}\n").as_bytes()));
             let (mut reader, manifest) = BackupFile::open(&file[..], ClusterId(1)).unwrap();

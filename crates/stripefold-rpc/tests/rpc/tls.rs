@@ -211,5 +211,5 @@ async fn peer_with_further_protocol_versions_is_served() {
     connection.writer.flush().await.unwrap();
     let mut response = vec![0; 18];
     connection.reader.read_exact(&mut response).await.unwrap();
-    assert_eq!(response, [greeting(&[2, 0, 1, 0]), pong_kind].concat());
+    assert_eq!(response, [greeting(&[2, 0, 2, 0]), pong_kind].concat());
 }

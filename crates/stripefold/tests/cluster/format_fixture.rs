@@ -20,11 +20,14 @@ use stripefold_protocol::ProtocolVersions;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
+use crate::operations::{run_stripefold, terminate_process};
 use crate::posix::support::run_cli_script;
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// Lists the directories in `crash` in which a `mkdir` had finished, and then the others.
 const CRASH_REPORT: &str = "crash-report.json";
+/// Of the state before the directory `crash` is written.
+const BACKUP_FILE: &str = "backup";
 const CRASH_DIRECTORY_COUNT: usize = 100;
 const BULK_ROUND_COUNT: u8 = 30;
 const LOCK_PORT: u16 = 19_999;
@@ -231,6 +234,8 @@ fn write_format_fixture() {
     wait_until("the directory is split", || is_split(&cluster));
     check_tree(&cluster.get_mountpoint(0));
     run_cli_script(&cluster.get_mountpoint(0), WRITE_WORKSPACES);
+    let mut command = cluster.create_command(&["admin", "backup", "create", BACKUP_FILE]);
+    run_command(command.current_dir(cluster.get_state_directory()));
     write_bulk_attributes(&cluster.get_mountpoint(0));
     // A `mkdir` crosses shards only in a directory that another client has made.
     cluster.local.stop_all().unwrap();
@@ -241,7 +246,8 @@ fn write_format_fixture() {
     let archive = format!("{ARCHIVE_DIRECTORY}/format-v{version}-crashed.tar.xz");
     let mut tar = Command::new("tar");
     tar.args(["--create", "--xz", "--sparse", "--owner=0", "--group=0", "--file", &archive]);
-    tar.args(["config/cluster.toml", "local.json", CRASH_REPORT]).args(list_node_names(&cluster));
+    tar.args(["config/cluster.toml", "local.json", CRASH_REPORT, BACKUP_FILE]);
+    tar.args(list_node_names(&cluster));
     run_command(tar.env("XZ_OPT", "-9").current_dir(cluster.get_state_directory()));
 }
 
@@ -307,6 +313,27 @@ fn format_version_1_is_readable_after_a_crash_and_a_second_start() {
 fn format_version_2_is_readable_after_a_crash() {
     let restored = RestoredCluster::extract_archive("format-v2-crashed");
     restored.start_and_check();
-    let inode_quota = run_cli_script(&restored.cluster.get_mountpoint(0), CHECK_WORKSPACES);
+    check_workspaces(&restored.cluster);
+}
+
+#[test]
+fn format_version_3_is_readable_after_a_crash_and_from_its_backup() {
+    let restored = RestoredCluster::extract_archive("format-v3-crashed");
+    restored.start_and_check();
+    let cluster = &restored.cluster;
+    check_workspaces(cluster);
+    terminate_process(cluster, "mount-0");
+    let path = cluster.get_state_directory().join(BACKUP_FILE);
+    let path = path.to_str().unwrap();
+    run_stripefold(cluster, &["admin", "backup", "restore", path, "--discard-later-changes"]);
+    run_stripefold(cluster, &["admin", "repair"]);
+    cluster.start_process("mount-0");
+    assert!(!cluster.get_mountpoint(0).join("crash").exists());
+    check_tree(&cluster.get_mountpoint(0));
+    check_workspaces(cluster);
+}
+
+fn check_workspaces(cluster: &TestCluster) {
+    let inode_quota = run_cli_script(&cluster.get_mountpoint(0), CHECK_WORKSPACES);
     assert_eq!(inode_quota.trim(), "1000");
 }

@@ -14,4 +14,4 @@ pub use permissions::PRIVATE_UMASK;
 pub use record_file::{
     overwrite_record_file, read_record_file, read_upgraded_record_file, write_record_file,
 };
-pub use system_disk::SystemDisk;
+pub use system_disk::{ACTIVATED_MARKER_VERSION, SystemDisk};

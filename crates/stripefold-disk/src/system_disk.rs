@@ -21,6 +21,9 @@ use crate::store::{LsmStore, choose_memtable_bytes, remove_store};
 
 /// An empty file with this prefix and the version as its name marks the directory's format.
 const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
+/// The marker's version once this protocol version is active. The files keep [`FORMAT_VERSION`], but
+/// an older program would take their new records for damage.
+pub const ACTIVATED_MARKER_VERSION: u16 = 4;
 
 /// A longer write starts the write-back of each part while it copies the next (journal/streams.md).
 const WRITE_BEHIND_LENGTH: usize = 512 << 10;
@@ -47,6 +50,16 @@ impl SystemDisk {
         }
     }
 
+    /// Makes programs without [`ACTIVATED_MARKER_VERSION`] refuse the directory of `disk`.
+    pub async fn record_activation(disk: &dyn Disk) -> io::Result<()> {
+        let [source, target] = [FORMAT_VERSION, ACTIVATED_MARKER_VERSION.into()]
+            .map(|version| format!("{FORMAT_MARKER_PREFIX}{version}"));
+        match disk.rename_file(&source, &target) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_directory().await,
+        }
+    }
+
     pub(crate) fn lock(path: &Path) -> io::Result<Self> {
         let disk = Self { path: path.canonicalize()?, directory: File::open(path)? };
         disk.directory.try_lock().map_err(|error| match error {
@@ -67,7 +80,7 @@ impl SystemDisk {
         match names.iter().find_map(|name| Some((name, name.strip_prefix(FORMAT_MARKER_PREFIX)?))) {
             Some((name, version)) => {
                 let version = version.parse().unwrap_or(0);
-                check_format_version(name, version, 1..=FORMAT_VERSION)
+                check_format_version(name, version, 1..=ACTIVATED_MARKER_VERSION.into())
                     .map_err(io::Error::other)?;
                 // The older program must refuse the directory before any file is converted.
                 if version < FORMAT_VERSION {

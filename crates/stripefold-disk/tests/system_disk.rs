@@ -28,10 +28,10 @@ fn directory_is_exclusive_and_versioned() {
     let disk = SystemDisk::open(directory.path()).unwrap();
     assert!(disk.list_files().unwrap().is_empty());
     assert_eq!(SystemDisk::open(directory.path()).err().unwrap().kind(), ErrorKind::ResourceBusy);
-    disk.rename_file("stripefold-format-2", "stripefold-format-3").unwrap();
+    disk.rename_file("stripefold-format-2", "stripefold-format-5").unwrap();
     drop(disk);
     let error = SystemDisk::open(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("format version 3"), "{error}");
+    assert!(error.to_string().contains("format version 5"), "{error}");
 }
 
 #[test]

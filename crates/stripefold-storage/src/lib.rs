@@ -30,12 +30,17 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A running storage node. Dropping it stops the node.
 pub struct StorageNode {
     id: NodeId,
+    cluster: ClusterClient,
     _supervisor: Task,
 }
 
 impl StorageNode {
     pub fn get_node_id(&self) -> NodeId {
         self.id
+    }
+
+    pub fn get_cluster(&self) -> &ClusterClient {
+        &self.cluster
     }
 }
 
@@ -47,14 +52,14 @@ pub async fn start_storage_node(
 ) -> Result<StorageNode> {
     let runtime = platform.runtime.clone();
     let cluster = ClusterClient::new(runtime.clone(), platform.network.clone(), cluster);
-    let launcher = Launcher { platform, cluster, config: node };
+    let launcher = Launcher { platform, cluster: cluster.clone(), config: node };
     let instance = launcher.start_instance(false).await?;
     let id = instance.node.id;
     let supervisor = runtime.spawn_scoped(async move {
         let error = launcher.supervise(instance).await;
         launcher.platform.runtime.exit_process(&error.to_string());
     });
-    Ok(StorageNode { id, _supervisor: supervisor })
+    Ok(StorageNode { id, cluster, _supervisor: supervisor })
 }
 
 struct Launcher {

@@ -3,11 +3,15 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rustix::fs::{major, makedev, minor, statfs};
+use stripefold_disk::{ACTIVATED_MARKER_VERSION, SystemDisk};
+use stripefold_platform::Disk;
 use stripefold_protocol::NodeKind;
 use stripefold_protocol::controller::Hardware;
+use stripefold_rpc::ClusterClient;
 
 use crate::status::format_lowercase;
 
@@ -32,6 +36,15 @@ pub fn check_role(directory: &Path, kind: NodeKind) -> Result<()> {
         format_lowercase(kind)
     );
     Ok(())
+}
+
+/// Keeps earlier releases from opening `disk` once the cluster can store records that they lack.
+pub async fn record_activation(cluster: ClusterClient, disk: Arc<dyn Disk>) {
+    cluster.wait_for_map(|map| map.is_version_active(ACTIVATED_MARKER_VERSION)).await;
+    let job = async move { Ok(SystemDisk::record_activation(&*disk).await?) };
+    if let Err(error) = cluster.get_runtime().run_on_thread("format-marker", job).await {
+        tracing::warn!(%error, "cannot rename the format marker of the data directory");
+    }
 }
 
 /// Returns `None` without `/proc`.

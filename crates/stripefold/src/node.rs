@@ -14,7 +14,7 @@ use stripefold_storage::start_storage_node;
 
 use crate::config::{ClusterOptions, parse_address, read_toml};
 use crate::daemon::{DaemonOptions, serve_until_signal};
-use crate::data_directory::{check_role, describe_hardware};
+use crate::data_directory::{check_role, describe_hardware, record_activation};
 use crate::founding_marker::FoundingMarker;
 
 const DEFAULT_METADATA_PORT: u16 = 7400;
@@ -140,13 +140,15 @@ impl NodeArguments {
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(PRIVATE_UMASK));
             let disk = SystemDisk::open(&data_directory)?;
             node.hardware = describe_hardware(&data_directory);
-            let platform = NodePlatform { runtime, network, disk };
+            let platform = NodePlatform { runtime, network, disk: disk.clone() };
             // Everything acknowledged is durable, so the process exits without stopping the node.
             if kind == NodeKind::Storage {
-                std::mem::forget(start_storage_node(platform, cluster, node).await?);
+                let node = ManuallyDrop::new(start_storage_node(platform, cluster, node).await?);
+                tokio::spawn(record_activation(node.get_cluster().clone(), disk));
                 return serve_until_signal().await;
             }
             let node = ManuallyDrop::new(start_metadata_node(platform, cluster, node).await?);
+            tokio::spawn(record_activation(node.get_cluster().clone(), disk));
             tokio::spawn(marker.record_founding(node.get_cluster().clone()));
             serve_until_signal().await?;
             node.hand_over_leadership().await;

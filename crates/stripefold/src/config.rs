@@ -258,9 +258,15 @@ pub fn write_atomically(path: &Path, contents: &[u8]) -> Result<()> {
     let write = || {
         fs::write(&temporary_path, contents)?;
         fs::File::open(&temporary_path)?.sync_all()?;
-        fs::rename(&temporary_path, path)
+        fs::rename(&temporary_path, path)?;
+        sync_parent_directory(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes the name of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
+    fs::File::open(path.with_file_name("."))?.sync_all()
 }
 
 #[cfg(test)]

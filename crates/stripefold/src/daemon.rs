@@ -102,6 +102,8 @@ impl DaemonOptions {
     fn install_logger(&self) {
         let filter = EnvFilter::new(&self.log_level);
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        // The report of a failed write would go to the same descriptor, and panic.
+        let logger = logger.log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),

@@ -12,7 +12,7 @@ use stripefold_rpc::pki::CertificateAuthority;
 use crate::admin::certificates::issue_certificate;
 use crate::config::{
     AUTHORITY_FILE_NAME, CLUSTER_FILE_NAME, ClusterFile, SettingOverride, get_credentials_path,
-    get_role_name,
+    get_role_name, sync_parent_directory,
 };
 
 #[derive(clap::Args)]
@@ -60,7 +60,7 @@ pub fn create_cluster(
 
     let path = directory.join(CLUSTER_FILE_NAME);
     ensure!(!path.exists(), "{} already exists; choose another --config-dir", path.display());
-    fs::create_dir_all(directory)
+    create_durable_directory(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let authority = CertificateAuthority::generate(cluster_id)?;
     write_private_file(&directory.join(AUTHORITY_FILE_NAME), &authority.to_pem())?;
@@ -72,12 +72,20 @@ pub fn create_cluster(
     Ok(cluster_id)
 }
 
+fn create_durable_directory(directory: &Path) -> std::io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let new_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
+    fs::create_dir_all(&directory)?;
+    new_paths.into_iter().try_for_each(sync_parent_directory)
+}
+
 /// Creates a file that only its owner can read. Fails if it exists.
 pub fn write_private_file(path: &Path, contents: &str) -> Result<()> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(contents.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        sync_parent_directory(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }

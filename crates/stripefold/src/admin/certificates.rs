@@ -72,7 +72,7 @@ pub struct IssueArguments {
     #[arg(long = "valid-for", value_name = "DURATION", value_parser = parse_expiry_time)]
     #[arg(default_value = DEFAULT_VALIDITY)]
     expiry_time: SystemTime,
-    /// Restrict a client to this directory: a path on a mount, or from the root of the file system
+    /// Restrict a client to this directory: a path on a mount, or an absolute one in the file system
     #[arg(long, value_name = "PATH")]
     subtree: Option<PathBuf>,
     /// Let a client change nothing

@@ -4,7 +4,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use stripefold_protocol::metadata::Lookup;
 use stripefold_protocol::{
@@ -88,6 +88,12 @@ pub async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Ino
     if let Some(id) = find_mounted_inode(path, reader.cluster.get_config().cluster_id) {
         return get_inode(id).await;
     }
+    // A mount with `--source` is not recognized, and there `.` would mean the whole file system.
+    ensure!(
+        path.is_absolute(),
+        "a relative path must be on a mount of this cluster that was started without --source; \
+         give the path from the root of the file system, starting with /"
+    );
     let mut inode = get_inode(InodeId::ROOT).await?;
     for component in path.components() {
         if inode.kind != FileKind::Directory {

@@ -1,9 +1,9 @@
 //! Mistyped arguments, wrong directories and unmounted disks.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use stripefold_protocol::controller::Health;
 
@@ -40,6 +40,67 @@ fn no_log_level_hides_a_fatal_error() {
     ] {
         let output = run_failing_command(command.env("STRIPEFOLD_LOG", level));
         assert!(output.contains(expected_message), "{level}: {output}");
+    }
+}
+
+#[test]
+fn full_log_disk_ends_no_node() {
+    let cluster = start_small_cluster();
+    for name in ["metadata-0", "storage-0"] {
+        let mut command =
+            create_node_command(&cluster, name, &cluster.get_process(name).data_directory);
+        cluster.kill_process(name);
+        command.stderr(fs::File::create("/dev/full").unwrap()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let first_line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+        let early_status = child.try_wait().unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!((first_line.map(Result::unwrap), early_status), (Some("ready".into()), None));
+        cluster.start_process(name);
+    }
+}
+
+#[test]
+fn relative_subtree_outside_a_recognized_mount_is_refused() {
+    let cluster = TestCluster::configure().with_mounts(1).with_storage_nodes(3).start();
+    let (directory, output) =
+        (cluster.get_mountpoint(0).join("tenant"), cluster.get_state_directory().join("job.pem"));
+    fs::create_dir(&directory).unwrap();
+    let mut command =
+        cluster.create_command(&["admin", "issue-certificate", "job", "--subtree", "."]);
+    command.arg("--output").arg(&output);
+    let message = run_failing_command(command.current_dir(cluster.get_state_directory()));
+    assert!(message.contains("a relative path must be on a mount"), "{message}");
+    assert!(!output.exists());
+    run_command(command.current_dir(directory));
+}
+
+#[test]
+fn directory_is_marked_against_earlier_releases_once_their_version_has_ended() {
+    let cluster = start_small_cluster();
+    for name in ["metadata-0", "storage-0"] {
+        let directory = cluster.get_process(name).data_directory;
+        wait_until("the marker is renamed", || directory.join("stripefold-format-4").exists());
+        cluster.kill_process(name);
+        cluster.start_process(name);
+        assert!(!directory.join("stripefold-format-2").exists());
+    }
+}
+
+#[test]
+fn init_syncs_the_names_of_its_files_and_directories() {
+    let directory = create_directory();
+    let (root, trace_path) = (directory.path(), directory.path().join("trace"));
+    let mut command = Command::new("strace");
+    command.args(["--decode-fds=path", "--trace=fsync,/^rename", "--output"]).arg(&trace_path);
+    command.args([EXECUTABLE, "init", "--metadata", "meta1:7400", "--config-dir", "new/config"]);
+    run_command(command.current_dir(root));
+    let trace = fs::read_to_string(trace_path).unwrap();
+    let (before_rename, after_rename) = trace.rsplit_once("rename").unwrap();
+    assert!(after_rename.contains("/new/config>)"), "{trace}");
+    for parent in [root, &root.join("new")] {
+        assert!(before_rename.contains(&format!("{}>)", parent.display())), "{trace}");
     }
 }
 

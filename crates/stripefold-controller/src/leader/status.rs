@@ -121,6 +121,7 @@ impl StatusBuilder<'_> {
         let map = &self.state.map;
         let (mut leaderless_count, mut degraded_count, mut small_count, mut moving_count) =
             (0, 0, 0, 0);
+        let mut incomplete_count = 0;
         for group in replicas::iterate_group_ids(map).take(usize::from(map.shard_count) + 1) {
             let Some((_, report)) = reports.get(&group) else {
                 leaderless_count += 1;
@@ -130,6 +131,7 @@ impl StatusBuilder<'_> {
             let is_fully_replicated =
                 report.is_fully_replicated && voters.iter().all(|id| self.live_ids.contains(id));
             degraded_count += usize::from(!is_fully_replicated);
+            incomplete_count += usize::from(voters.len() < map.list_target_replicas(group).len());
             small_count +=
                 usize::from(voters.len() < replicas::get_min_replica_count(self.settings));
             moving_count +=
@@ -141,6 +143,11 @@ impl StatusBuilder<'_> {
             Health::Degraded,
             "Raft groups with a replica down or behind",
             degraded_count,
+        );
+        self.add_count(
+            Health::Degraded,
+            "Raft groups that still copy their state to a replica",
+            incomplete_count,
         );
         self.add_count(Health::Ok, "Raft groups with too few metadata nodes", small_count);
         self.add_count(Health::Ok, "Raft groups whose replicas are moving", moving_count);

@@ -274,3 +274,29 @@ fn shard_without_any_replica_is_restored_beside_a_running_controller() {
         fixture.check_recovery(0..10).await;
     });
 }
+
+#[test]
+fn health_is_ok_only_once_a_repaired_shard_has_all_its_replicas() {
+    run_scenario(async |fixture| {
+        let Fixture { world, cluster, metadata, writer, .. } = &fixture;
+        for index in 0..6000 {
+            let location = create_location(InodeId::ROOT, format!("inline-{index}"));
+            writer.write_file(&location, &generate_content(index, 1000)).await.unwrap();
+        }
+        let (_, file) = fixture.create_backup().await;
+        fixture.restore_backup(&file).await.unwrap();
+        cluster.wait_until_ok("replicas", RECOVERY_TIMEOUT, || check_replicas(cluster)).await;
+        for node in metadata {
+            world.get_network().set_link_rate(&node.machine, 3_000_000);
+        }
+        fixture.check_clean_repair().await;
+        cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        check_replicas(cluster).await.unwrap();
+    });
+}
+
+async fn check_replicas(cluster: &SimulatedCluster) -> anyhow::Result<()> {
+    let warnings = cluster.get_status().await?.warnings;
+    anyhow::ensure!(!warnings.concat().contains("too few metadata nodes"), "{warnings:?}");
+    Ok(())
+}

@@ -7,7 +7,7 @@ use stripefold_protocol::controller::Administer;
 use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result, Settings, Timestamp};
 
 use super::nodes::mark_removed;
-use super::replicas::{add_groups, get_min_replica_count};
+use super::replicas::{add_groups, count_required_nodes};
 use crate::state::ClusterState;
 
 const MAX_SHARD_COUNT: u16 = 1024;
@@ -111,8 +111,12 @@ pub fn find_drain_obstacle(
     let others = (state.iterate_nodes(node.kind))
         .filter(|other| other.id != node.id && other.membership == Membership::In)
         .filter(|other| is_live(other.id));
+    let mut alternative = "";
     let (remaining_count, required_count, unit) = match node.kind {
-        NodeKind::Metadata => (others.count(), get_min_replica_count(settings), "metadata nodes"),
+        NodeKind::Metadata => {
+            alternative = ", or set a lower metadata_replica_count";
+            (others.count(), count_required_nodes(&state.map, settings), "metadata nodes")
+        }
         NodeKind::Storage => {
             let domains: BTreeSet<_> = others.map(|other| &other.failure_domain).collect();
             let widths = (state.map.placement_groups.iter())
@@ -123,7 +127,7 @@ pub fn find_drain_obstacle(
     };
     (remaining_count < required_count).then(|| {
         format!(
-            "draining {:?} would leave {remaining_count} live {unit}, but its groups need {required_count}: start or add a node first",
+            "draining {:?} would leave {remaining_count} live {unit}, but its groups need {required_count}: start or add a node first{alternative}",
             node.name
         )
     })

@@ -22,6 +22,15 @@ pub fn get_min_replica_count(settings: &Settings) -> usize {
     settings.metadata_replica_count.map_or(SMALL_REPLICA_COUNT, usize::from)
 }
 
+/// The live nodes that must remain after a drain, so that no group tolerates fewer failures.
+pub fn count_required_nodes(map: &ClusterMap, settings: &Settings) -> usize {
+    let is_large = |group| map.list_target_replicas(group).len() >= LARGE_REPLICA_COUNT;
+    match settings.metadata_replica_count {
+        None if iterate_group_ids(map).any(is_large) => LARGE_REPLICA_COUNT,
+        _ => get_min_replica_count(settings),
+    }
+}
+
 pub fn iterate_group_ids(map: &ClusterMap) -> impl Iterator<Item = RaftGroupId> + use<> {
     (0..map.raft_groups.len() as u32).map(RaftGroupId)
 }
@@ -127,11 +136,11 @@ impl<'a> Planner<'a> {
         matches!(self.nodes[&id].membership, Membership::Out | Membership::Removed)
     }
 
-    /// A group of five does not shrink because a node is out, only after a drain or a removal.
+    /// A group of five does not shrink because a node is out or draining, only after a removal.
     fn choose_replica_count(&self, current_count: usize) -> usize {
         let is_counted = |node: &&Arc<Node>| {
             node.membership == Membership::In
-                || (node.membership == Membership::Out && current_count >= LARGE_REPLICA_COUNT)
+                || (node.membership != Membership::Removed && current_count >= LARGE_REPLICA_COUNT)
         };
         let is_large = self.nodes.values().filter(is_counted).count() >= LARGE_REPLICA_COUNT;
         match self.settings.metadata_replica_count {

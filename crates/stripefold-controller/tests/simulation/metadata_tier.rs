@@ -1,7 +1,7 @@
 //! Replacement, addition and removal of metadata nodes and shards.
 
 use stripefold_protocol::controller::{Administer, ClusterStatus, Health};
-use stripefold_protocol::{Error, NodeKind};
+use stripefold_protocol::{Error, NodeId, NodeKind};
 use stripefold_sim_platform::Machine;
 
 use crate::harness::*;
@@ -161,8 +161,17 @@ fn added_nodes_get_replicas_and_every_founder_can_be_removed() {
         };
         cluster.wait_for_status(30 * SECOND, has_five_replicas).await;
 
-        for founder in &cluster.metadata[..3] {
+        for (index, founder) in cluster.metadata[..3].iter().enumerate() {
             let id = cluster.find_id(founder).await;
+            if index == 1 {
+                check_drain_refusal(&cluster, id).await;
+                cluster.config.settings.metadata_replica_count = Some(3);
+                for machine in &cluster.metadata[1..] {
+                    cluster.start_metadata(machine);
+                    cluster.world.sleep(3 * SECOND).await;
+                    cluster.wait_until_settled(30 * SECOND).await;
+                }
+            }
             cluster.administer(Administer::DrainNode(id)).await.unwrap();
             cluster.wait_for_status(30 * SECOND, |status| count_assignments(status, id) == 0).await;
             cluster.administer(Administer::RemoveNode(id)).await.unwrap();
@@ -171,6 +180,21 @@ fn added_nodes_get_replicas_and_every_founder_can_be_removed() {
         }
         cluster.wait_for_status(30 * SECOND, is_balanced).await;
         cluster.check_and_raise_shards(1).await;
+    });
+}
+
+async fn check_drain_refusal(cluster: &Cluster, id: NodeId) {
+    let error = cluster.administer(Administer::DrainNode(id)).await.unwrap_err().to_string();
+    assert!(error.contains("would leave 4 live metadata nodes, but its groups need 5"), "{error}");
+}
+
+#[test]
+fn drain_that_needs_a_failed_node_is_refused() {
+    run_scenario(6, 6, async |cluster| {
+        cluster.metadata[5].kill();
+        cluster.world.sleep(NODE_OUT_TIMEOUT + 5 * SECOND).await;
+        cluster.wait_until_settled(30 * SECOND).await;
+        check_drain_refusal(&cluster, cluster.find_id(&cluster.metadata[4]).await).await;
     });
 }
 

@@ -13,10 +13,14 @@ impl FaultInjector {
         let width = cluster.get_settings().erasure_code.map_or(6, |code| code.get_width());
         let shard_count = cluster.get_admin().get_map().shard_count;
         let metadata_nodes = self.list_nodes(&[NodeKind::Metadata]);
+        // A drain that would shrink groups of five is refused.
+        let can_drain_metadata_node =
+            metadata_nodes.len() != 5 || cluster.get_settings().metadata_replica_count.is_some();
         match world.generate_in_range(0..7) {
             // The founders stay, because a new client knows only their addresses.
-            6 if metadata_nodes.len()
-                > cluster.get_admin().get_config().metadata_addresses.len() =>
+            6 if can_drain_metadata_node
+                && metadata_nodes.len()
+                    > cluster.get_admin().get_config().metadata_addresses.len() =>
             {
                 self.drain_node(&metadata_nodes[metadata_nodes.len() - 1]).await
             }

@@ -103,6 +103,16 @@ define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
 pub struct ProbeAddress(pub Address);
 define_request!(16, ProbeAddress => ProcessIdentity, Role::NODE);
 
+/// Asks a metadata node whether it can deliver a [`PaddedProbe`] to this address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckReachability(pub Address);
+define_request!(3600, CheckReachability => bool, Role::NODE);
+
+/// Needs packets of the largest size that the link's MTU allows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PaddedProbe(pub bytes::Bytes);
+define_request!(3601, PaddedProbe => (), Role::NODE);
+
 /// A long poll that only the controller's leader answers, so that caches do not follow each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowClusterMap {

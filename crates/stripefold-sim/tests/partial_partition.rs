@@ -1,10 +1,10 @@
-//! Requests keep working while one link to a metadata node is broken.
+//! Requests keep working while some links to metadata nodes are broken.
 
 use std::slice::from_ref;
 use std::time::Duration;
 
-use stripefold_protocol::{InodeId, NodeKind};
-use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
+use stripefold_protocol::{InodeId, NodeKind, RaftGroupId};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::Simulation;
 
 #[test]
@@ -56,6 +56,63 @@ fn client_keeps_its_session_and_coherent_cache_without_a_link_to_one_leader() {
                 }
                 world.sleep(Duration::from_secs(4)).await;
             }
+        });
+    }
+}
+
+/// Changes every shard once per second, with requests that need several packets.
+async fn write_files_for(cluster: &SimulatedCluster, mount: &SimulatedMount, duration: Duration) {
+    let world = cluster.get_world();
+    let end = world.now() + duration;
+    while world.now() < end {
+        for index in 0..12 {
+            let name = format!("{}-{index}", world.now().as_micros());
+            let directory = mount.make_directory(InodeId::ROOT, &name).await.unwrap();
+            mount.write_file(&create_location(directory, "file"), &[1; 3000]).await.unwrap();
+        }
+        world.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+fn check_handover_of_unreachable_node(min_length: usize) {
+    for seed in 0..3 {
+        Simulation::new(seed).run(|world| async move {
+            let mut options = ClusterOptions::default();
+            options.settings.inline_limit = bytesize::ByteSize::kib(64);
+            let cluster = SimulatedCluster::start(&world, options).await;
+            let mount = cluster.add_mount("a").await;
+            write_files_for(&cluster, &mount, Duration::from_secs(2)).await;
+            let node = cluster.find_leader(RaftGroupId::CONTROLLER).unwrap();
+            world.get_network().block_inbound_writes(&node.machine, min_length);
+            write_files_for(&cluster, &mount, 3 * cluster.get_settings().session_timeout).await;
+        });
+    }
+}
+
+#[test]
+fn node_that_only_connects_outward_hands_over_its_groups() {
+    check_handover_of_unreachable_node(0);
+}
+
+#[test]
+fn node_that_drops_large_packets_hands_over_its_groups() {
+    check_handover_of_unreachable_node(1200);
+}
+
+#[test]
+fn only_node_that_reaches_the_others_is_elected() {
+    for seed in 0..3 {
+        Simulation::new(seed).run(|world| async move {
+            let options = ClusterOptions { metadata_node_count: 5, ..ClusterOptions::default() };
+            let cluster = SimulatedCluster::start(&world, options).await;
+            let mount = cluster.add_mount("a").await;
+            let nodes = cluster.get_nodes(NodeKind::Metadata);
+            let machines = Vec::from_iter(nodes.into_iter().map(|node| node.machine));
+            for index in 1..machines.len() {
+                let (left, right) = machines[index..].split_at(1);
+                world.get_network().partition_machines(left, right);
+            }
+            write_files_for(&cluster, &mount, Duration::from_secs(100)).await;
         });
     }
 }

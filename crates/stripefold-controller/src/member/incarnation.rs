@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use super::discovery::Discovery;
 use super::identity::{IdentityDisk, run_disk_job};
 use super::map_cache::{follow_controller, wait_for_map_change, write_map};
+use super::reachability::Reachability;
 use super::replica::{AnyReplica, Replica};
 use super::witnesses::Witnesses;
 use super::{Member, MemberState};
@@ -52,6 +53,7 @@ pub struct Incarnation<S> {
     is_connected: AtomicBool,
     replicas: Mutex<BTreeMap<RaftGroupId, LocalReplica>>,
     report_changed: Arc<Notify>,
+    reachability: Arc<Reachability>,
 }
 
 /// The routes that a node also answers while it has no incarnation.
@@ -93,7 +95,7 @@ impl<S: StateMachine> Incarnation<S> {
         let host = RaftHost::open(platform, rpc, node_id, &config.settings).await?;
         let discovery = Discovery::new(member.cluster.clone(), host.clone());
         let witnesses = Witnesses::new(node_id, member.cluster.clone(), host.clone());
-        let (is_connected, replicas, report_changed) = Default::default();
+        let (is_connected, replicas, report_changed, reachability) = Default::default();
         let incarnation = Arc::new(Self {
             member,
             node_id,
@@ -103,6 +105,7 @@ impl<S: StateMachine> Incarnation<S> {
             is_connected,
             replicas,
             report_changed,
+            reachability,
         });
         for group in incarnation.host.list_groups() {
             incarnation.open_replica(group, &[]).await?;
@@ -196,6 +199,7 @@ impl<S: StateMachine> Incarnation<S> {
             result = self.member.log_refusals() => result,
             result = self.persist_maps() => result,
             result = self.remove_obsolete_data() => result,
+            never = self.reachability.run_checks(cluster, self.node_id, address) => match never {},
             never = follow_controller(cluster) => match never {},
         }
     }
@@ -239,8 +243,11 @@ impl<S: StateMachine> Incarnation<S> {
         let replica = Arc::new(Replica::new(group));
         let (running_replica, cluster) = (replica.clone(), self.member.cluster.clone());
         let (node_id, report_changed) = (self.node_id, self.report_changed.clone());
+        let reachability = self.reachability.clone();
         tasks.push(self.member.platform.runtime.spawn_scoped(async move {
-            running_replica.run(&cluster, node_id, || report_changed.notify_one()).await;
+            running_replica
+                .run(&cluster, node_id, &reachability, || report_changed.notify_one())
+                .await;
         }));
         LocalReplica { replica, _tasks: tasks }
     }

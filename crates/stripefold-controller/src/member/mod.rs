@@ -5,6 +5,7 @@ pub(crate) mod founding;
 mod identity;
 mod incarnation;
 mod map_cache;
+mod reachability;
 mod recovery_routes;
 mod refusals;
 mod replica;
@@ -137,6 +138,7 @@ impl<S: StateMachine> Member<S> {
         self.0.controller.add_routes(&mut router);
         incarnation::add_replica_routes(&self.0, &mut router);
         recovery_routes::add_recovery_routes(&self.0, &mut router);
+        reachability::add_reachability_routes(&self.0.cluster, &mut router);
         let state = self.0.clone();
         map_cache::add_map_route(&self.0.cluster, &mut router, move || state.founding.check_map());
         let state = self.0.clone();

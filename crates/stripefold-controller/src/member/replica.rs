@@ -9,6 +9,7 @@ use stripefold_protocol::{ClusterMap, Error, NodeId, Result};
 use stripefold_raft::{Group, GroupMembers, GroupStatus, MembershipChange, StateMachine};
 use stripefold_rpc::ClusterClient;
 
+use super::reachability::Reachability;
 use crate::messages::LeaderReport;
 
 const CHANGE_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -119,7 +120,13 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Ends when the group is removed. Calls `notify` when the replica's report changes.
-    pub async fn run(&self, cluster: &ClusterClient, node_id: NodeId, notify: impl Fn()) {
+    pub async fn run(
+        &self,
+        cluster: &ClusterClient,
+        node_id: NodeId,
+        reachability: &Reachability,
+        notify: impl Fn(),
+    ) {
         let runtime = cluster.get_runtime();
         let mut leadership = self.group.watch_leadership();
         let mut balancer = LeaderBalancer::default();
@@ -139,7 +146,10 @@ impl<M: StateMachine> Replica<M> {
             }
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());
-            let step = choose_urgent_transfer(&map, &status, &targets, node_id)
+            let step = (reachability.is_unreachable())
+                .then(|| choose_successor(&status, &targets))
+                .flatten()
+                .or_else(|| choose_urgent_transfer(&map, &status, &targets, node_id))
                 .or_else(|| choose_membership_step(&map, &status, &targets, node_id))
                 .or_else(|| {
                     // The controller's leader keeps the failure detector's state, so it is not balanced.
@@ -177,6 +187,18 @@ impl<M: StateMachine> Replica<M> {
             }
         }
     }
+}
+
+/// An unreachable leader gets no request for its vote, so the successor needs a quorum without it.
+fn choose_successor(status: &GroupStatus, targets: &[NodeId]) -> Option<Step> {
+    let voters = &status.members.voters;
+    let followers = status.followers.iter().filter(|(id, _)| voters.contains(id));
+    let active_count = followers.clone().filter(|(_, follower)| follower.is_active).count();
+    let ready_ids = followers.filter(|(_, follower)| follower.is_caught_up).map(|(id, _)| *id);
+    ready_ids
+        .min_by_key(|id| targets.iter().position(|target| target == id).unwrap_or(usize::MAX))
+        .filter(|_| 2 * active_count > voters.len())
+        .map(Step::Transfer)
 }
 
 /// A slow node hands over without delay, to the most preferred replica that is ready.

@@ -36,6 +36,8 @@ pub(super) struct ElectionState {
     /// When the first follower campaigns. `Some` from this replica's announcement until an election.
     first_turn: Option<Instant>,
     is_announcement_due: bool,
+    /// The first pre-vote that this replica has granted since it last followed or campaigned.
+    first_grant_time: Option<Instant>,
     /// The announcements of other voters, with their arrival times.
     candidates: BTreeMap<NodeId, (CandidateLog, Instant)>,
     /// Requests for a vote that have arrived while this replica was still bound to its leader.
@@ -166,7 +168,7 @@ impl Replica {
         let timeout = self.election.get_timeout(node, now);
         self.election.contact_end = now + timeout * 3 / 4;
         self.election.campaign_time = now + timeout + self.get_campaign_delay(node);
-        self.election.election_count = 0;
+        (self.election.election_count, self.election.first_grant_time) = (0, None);
         (self.election.first_turn, self.election.is_announcement_due) = (None, true);
         self.election.deferred_requests.clear();
         true
@@ -250,6 +252,11 @@ impl Replica {
             self.election.election_count += 1;
             if is_new_candidate { timeout * factor / 2 } else { timeout * factor }
         } else if self.raft.msgs.iter().any(is_pre_vote_grant) {
+            // Candidates that reach no quorum keep asking, and this can be the only one that does.
+            let now = node.runtime.now();
+            if now - *self.election.first_grant_time.get_or_insert(now) > timeout {
+                return;
+            }
             timeout / 5
         } else {
             return;
@@ -302,6 +309,7 @@ impl Replica {
         election.campaign_time = election.campaign_time.max(election.lease_end);
         if now >= election.campaign_time {
             election.postpone_campaign(now + node.runtime.add_jitter(timing.heartbeat_interval));
+            election.first_grant_time = None;
             if self.can_campaign(node) && node.log_queue.is_durable(self.get_required_batch()) {
                 counter!("stripefold_raft_campaigns_total").increment(1);
                 self.step_local_message(MessageType::MsgHup, node.id);

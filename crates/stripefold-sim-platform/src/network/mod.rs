@@ -39,6 +39,8 @@ struct NetworkState {
     /// Hosts that exchange nothing with any other host.
     isolated_hosts: BTreeSet<Host>,
     unpowered_hosts: BTreeSet<Host>,
+    /// For each host, the length from which writes do not arrive on the connections that it accepts.
+    inbound_limits: BTreeMap<Host, usize>,
     listeners: BTreeMap<String, (Host, Peer, mpsc::UnboundedSender<IncomingConnection>)>,
     sockets: FxHashMap<SocketId, Socket>,
     connection_count: u64,
@@ -89,6 +91,14 @@ impl NetworkState {
                 || is_isolated(receiver)
                 || !self.blocked_links.is_empty()
                     && self.blocked_links.contains(&(sender.clone(), receiver.clone())))
+    }
+
+    /// The accepting end of a connection has the odd id.
+    fn exceeds_inbound_limit(&self, id: SocketId, socket: &Socket) -> bool {
+        let limit = self.inbound_limits.get(&socket.host);
+        let limit = limit.filter(|_| id % 2 == 1 && socket.host != socket.remote_host);
+        matches!((limit, socket.incoming.front()),
+            (Some(limit), Some((_, Packet::Data(bytes)))) if bytes.len() >= *limit)
     }
 
     fn generate_arrival_time(&self) -> Duration {
@@ -166,6 +176,7 @@ impl SimulatedNetwork {
             blocked_links: BTreeSet::new(),
             isolated_hosts: BTreeSet::new(),
             unpowered_hosts: BTreeSet::new(),
+            inbound_limits: BTreeMap::new(),
             listeners: BTreeMap::new(),
             sockets: FxHashMap::default(),
             connection_count: 0,
@@ -209,6 +220,12 @@ impl SimulatedNetwork {
         self.0.lock().blocked_links.insert((sender.0.name.clone(), receiver.0.name.clone()));
     }
 
+    /// Stalls each connection that `machine` has accepted at its first write of `min_length` bytes or
+    /// more, as a wrong MTU does. With 0 it models a firewall rule for the machine's port.
+    pub fn block_inbound_writes(&self, machine: &Machine, min_length: usize) {
+        self.0.lock().inbound_limits.insert(machine.0.name.clone(), min_length);
+    }
+
     pub fn unblock_link(&self, sender: &Machine, receiver: &Machine) {
         let mut state = self.0.lock();
         state.blocked_links.remove(&(sender.0.name.clone(), receiver.0.name.clone()));
@@ -240,6 +257,7 @@ impl SimulatedNetwork {
         let mut state = self.0.lock();
         state.isolated_hosts.clear();
         state.blocked_links.clear();
+        state.inbound_limits.clear();
         state.wake_sockets();
     }
 

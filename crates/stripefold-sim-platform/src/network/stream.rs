@@ -27,7 +27,8 @@ impl AsyncRead for Stream {
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.network.0.lock();
         let socket = state.sockets.get(&self.id).ok_or(ErrorKind::NetworkDown)?;
-        let is_blocked = state.is_blocked(&socket.remote_host, &socket.host);
+        let is_blocked = state.is_blocked(&socket.remote_host, &socket.host)
+            || state.exceeds_inbound_limit(self.id, socket);
         let socket = state.sockets.get_mut(&self.id).ok_or(ErrorKind::NetworkDown)?;
         match socket.incoming.front_mut().filter(|_| !is_blocked) {
             None => socket.reader = Some(context.waker().clone()),

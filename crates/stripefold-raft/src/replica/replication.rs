@@ -31,6 +31,8 @@ pub(super) struct Follower {
     is_verified: bool,
     is_append_queued: bool,
     is_fetching: bool,
+    /// Stays set while a failed or postponed transfer is repeated.
+    needs_snapshot: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -193,6 +195,8 @@ impl Replica {
             HeartbeatAnswer::HigherTerm(_) | HeartbeatAnswer::Ignored => return outcome,
         };
         follower.answer_time = Some(node.runtime.now());
+        let is_new_request =
+            !std::mem::replace(&mut follower.needs_snapshot, needs_snapshot) && needs_snapshot;
         if needs_snapshot && progress.state != ProgressState::Snapshot {
             progress.become_snapshot(u64::MAX);
             outcome = HeartbeatOutcome::SendSnapshot;
@@ -200,6 +204,9 @@ impl Replica {
             // Repeats an append that may have been lost.
             follower.is_append_queued = false;
             self.step_local_message(MessageType::MsgHeartbeatResponse, id);
+        }
+        if is_new_request {
+            self.trust.restart_verification();
         }
         self.update_confirmation();
         outcome

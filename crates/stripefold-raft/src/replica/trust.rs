@@ -54,7 +54,7 @@ impl Coverage {
 pub(crate) struct Trust {
     standing: Standing,
     coverage: Coverage,
-    /// A majority has confirmed every key since the last start or snapshot.
+    /// A majority has confirmed every key since the last start, snapshot or request for one.
     is_verified: bool,
     is_pass_requested: bool,
     /// The start and end of the rounds that this replica has led in a row without a confirmation.
@@ -98,6 +98,13 @@ impl Trust {
         let is_stalled =
             self.failed_rounds.is_some_and(|(start, end)| end - start >= ANSWER_TIMEOUT);
         self.is_verified || (is_stalled && !self.is_disputed())
+    }
+
+    /// The state can have been damaged since its last pass, so a snapshot needs a new one.
+    pub fn restart_verification(&mut self) {
+        let coverage = &mut self.coverage;
+        (coverage.first_start, coverage.has_wrapped) = (coverage.next_start.clone(), false);
+        self.is_verified = false;
     }
 
     pub fn record_round(&mut self, start: Instant, end: Instant, is_confirmed: bool) {

@@ -169,6 +169,25 @@ fn a_damaged_leader_does_not_copy_its_state_to_a_new_replica() {
     }
 }
 
+#[test]
+fn leader_that_is_damaged_while_it_runs_does_not_copy_its_state() {
+    for seed in 0..4 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = start_cluster(world, create_small_log_settings(), 100).await;
+            let leader = cluster.wait_for_leader(GROUP).await;
+            let [intact_index, lagging_index] = [1, 2].map(|step| (leader + step) % 3);
+            cluster.machines[lagging_index].kill();
+            cluster.write_many(GROUP, 40, LARGE_PAYLOAD_LENGTH).await;
+            cluster.world.sleep(SETTLING_TIME).await;
+            let intact_state = read_state(&cluster, intact_index);
+            cluster.machines[leader].get_disk().edit_stores(drop_last_key);
+            cluster.start_node(lagging_index);
+            cluster.world.sleep(CONVERGENCE_TIMEOUT).await;
+            assert!(read_state(&cluster, intact_index) == intact_state);
+        });
+    }
+}
+
 async fn trust_replica(cluster: &Cluster, trusted_index: usize) -> Result<()> {
     let name = format!("admin-{}", cluster.world.now().as_micros());
     let platform = cluster.world.add_machine(&name).start(Role::Admin);

@@ -11,7 +11,7 @@ use stripefold_rpc::{ClusterClient, ClusterClock};
 
 /// How far the cluster's time or a client's `observed_time` can move a shard's time from the median.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
-/// A slower reply gives no sample.
+/// A slower reply replaces no sample.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Within this distance of the median, the own wall clock is more precise than the samples.
 const MEDIAN_TOLERANCE: Duration = Duration::from_secs(1);
@@ -42,9 +42,15 @@ impl NodeClock {
 
     /// Call when the reply with `time` arrives.
     pub fn record_sample(&self, node: NodeId, time: Timestamp, request_time: Instant) {
-        if self.runtime.now() - request_time <= MAX_ROUND_TRIP {
-            self.peers.write().offsets.insert(node, time.0.saturating_sub(self.read_uptime()));
+        let offsets = &mut self.peers.write().offsets;
+        if self.runtime.now() - request_time <= MAX_ROUND_TRIP || !offsets.contains_key(&node) {
+            offsets.insert(node, time.0.saturating_sub(self.read_uptime()));
         }
+    }
+
+    /// True if the median includes as many clocks as a majority of `voter_count` nodes has.
+    pub fn has_quorum(&self, voter_count: usize) -> bool {
+        self.peers.read().sorted_offsets.len() >= voter_count / 2
     }
 
     /// Puts the recorded samples into effect. A member that is down keeps its last one.
@@ -71,9 +77,11 @@ impl NodeClock {
 
     /// The cluster's time, or just after `observed_time` if that is later.
     pub fn choose_time_after(&self, observed_time: Timestamp) -> Timestamp {
-        let (median, cluster_time) = (self.read_median_time(), self.cluster_clock.read_time());
         // Until its first synchronization, `cluster_clock` shows this node's wall clock.
-        let is_plausible = median.0.abs_diff(cluster_time.0) <= MAX_CLOCK_SKEW.as_nanos();
+        let is_synchronized = self.cluster_clock.is_synchronized();
+        let (median, cluster_time) = (self.read_median_time(), self.cluster_clock.read_time());
+        let is_plausible =
+            is_synchronized && median.0.abs_diff(cluster_time.0) <= MAX_CLOCK_SKEW.as_nanos();
         let time = if is_plausible { cluster_time } else { median };
         let earliest_time = Timestamp(observed_time.0.saturating_add(1));
         time.max(earliest_time).min(median.saturating_add(MAX_CLOCK_SKEW))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -24,6 +25,7 @@ use crate::space::DiskSpaces;
 use crate::state::ShardState;
 
 const MONITOR_INTERVAL: Tunable = Tunable::from_secs(1);
+const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Serves requests until the process ends.
 pub struct MetadataNode {
@@ -117,11 +119,19 @@ impl Shards {
         if !leadership.is_serving || receiver.has_changed().is_err() {
             return Err(Error::NotLeader { leader: leadership.leader });
         }
+        if !self.has_clock_quorum(&group) {
+            return Err(Error::NotLeader { leader: None });
+        }
         let leader = Leader::start(shard, leadership.term, group, self);
         leaders.insert(shard, leader.clone());
         drop(leaders);
         self.leader_started.notify_waiters();
         Ok(leader)
+    }
+
+    /// Without other nodes' clocks, this node's own could move the shard's time ahead for good.
+    fn has_clock_quorum(&self, group: &Group<ShardState>) -> bool {
+        self.clock.has_quorum(group.get_status().members.voters.len())
     }
 
     /// Like [`Self::get_leader`], but first waits for a running election. Callers that were refused
@@ -175,7 +185,17 @@ impl Shards {
 
     async fn follow_leadership(self: Arc<Self>, shard: ShardId, group: Group<ShardState>) {
         let mut leadership = group.watch_leadership();
+        let cluster = self.member.get_cluster();
         loop {
+            let mut timeout = cluster.get_settings().election_timeout;
+            while leadership.borrow().is_serving && !self.has_clock_quorum(&group) {
+                let voters = group.get_status().members.voters.into_iter().collect();
+                self.query_peers(voters, timeout).await;
+                if !self.has_clock_quorum(&group) {
+                    cluster.get_runtime().sleep(CLOCK_RETRY_DELAY).await;
+                    timeout = (2 * timeout).min(cluster.get_settings().request_timeout);
+                }
+            }
             drop(self.get_leader(shard));
             self.leadership_changed.notify_waiters();
             if leadership.changed().await.is_err() {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use futures::future::join_all;
 use metrics::gauge;
@@ -239,11 +240,22 @@ impl Shards {
         }
     }
 
-    async fn query_peer(&self, node: NodeId) -> Result<MetadataSpace> {
+    /// Also samples the clocks of `nodes`.
+    pub async fn query_peers(&self, nodes: Vec<NodeId>, timeout: Duration) -> Vec<MetadataSpace> {
         let (cluster, request_time) = (self.member.get_cluster(), self.disks.runtime.now());
-        let report = cluster.call_node(node, &GetMetadataSpace, QUERY_TIMEOUT.get_value()).await?;
-        self.clock.record_sample(node, report.wall_time, request_time);
-        Ok(report)
+        let query_peer = |node| async move {
+            let report = cluster.call_node(node, &GetMetadataSpace, timeout).await.ok()?;
+            self.clock.record_sample(node, report.wall_time, request_time);
+            Some(report)
+        };
+        let own_id = self.member.get_node_id();
+        let reports =
+            join_all(nodes.into_iter().filter(|node| *node != own_id).map(query_peer)).await;
+        let map = cluster.get_map();
+        self.clock.finish_round(|id| {
+            map.nodes.get(id).is_some_and(|node| node.membership != Membership::Removed)
+        });
+        reports.into_iter().flatten().collect()
     }
 
     /// Returns the number of nodes that have answered, or `None` if this node has no shard.
@@ -262,14 +274,9 @@ impl Shards {
         if self.disks.limits.read().grant_bytes == 0 && reports[0].host.available_bytes > 0 {
             finish_round(&reports);
         }
-        let peers = map.nodes.values().filter(|node| {
-            node.kind == NodeKind::Metadata && node.is_up && node.id != self.member.get_node_id()
-        });
-        let calls = peers.map(|node| self.query_peer(node.id));
-        reports.extend(join_all(calls).await.into_iter().flatten());
-        self.clock.finish_round(|id| {
-            map.nodes.get(id).is_some_and(|node| node.membership != Membership::Removed)
-        });
+        let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
+        let node_ids = Vec::from_iter(nodes.map(|node| node.id));
+        reports.extend(self.query_peers(node_ids, QUERY_TIMEOUT.get_value()).await);
         let limits = finish_round(&reports)?;
         // Less than the reserves is left.
         if limits.available_bytes / reports[0].shard_count <= 4 * limits.grant_bytes {

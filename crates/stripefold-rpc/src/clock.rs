@@ -1,7 +1,10 @@
 //! The cluster's time, from which clients and shards date changes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicI64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::Duration;
 
 use stripefold_platform::{Instant, Runtime, Worker};
@@ -20,6 +23,7 @@ pub struct ClusterClock {
     cluster: ClusterClient,
     /// The cluster's time minus the monotonic clock, in nanoseconds.
     offset: AtomicI64,
+    is_synchronized: AtomicBool,
 }
 
 fn compute_offset(time: Timestamp, instant: Instant) -> i64 {
@@ -34,7 +38,12 @@ fn read_wall_offset(runtime: &Runtime) -> i64 {
 impl ClusterClock {
     /// Shows this machine's wall clock until the first synchronization.
     pub fn new(cluster: ClusterClient) -> Arc<Self> {
-        Arc::new(Self { offset: read_wall_offset(cluster.get_runtime()).into(), cluster })
+        let offset = read_wall_offset(cluster.get_runtime()).into();
+        Arc::new(Self { offset, cluster, is_synchronized: false.into() })
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized.load(Acquire)
     }
 
     /// Can go back at a synchronization.
@@ -58,6 +67,7 @@ impl ClusterClock {
         let offset =
             candidates.into_iter().flatten().filter(|offset| bounds.contains(offset)).max();
         self.offset.store(offset.unwrap_or(*bounds.start()), Relaxed);
+        self.is_synchronized.store(true, Release);
         Ok(())
     }
 

@@ -239,3 +239,28 @@ fn wrong_clock_of_one_metadata_node_changes_no_time() {
         });
     }
 }
+
+#[test]
+fn wrong_clock_at_a_start_of_all_nodes_changes_no_time() {
+    for (node_index, minutes) in (0..3).flat_map(|index| [(index, 480), (index, 5)]) {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, cluster } = scenario;
+            let nodes = cluster.get_nodes(NodeKind::Metadata);
+            nodes.iter().for_each(|node| node.machine.kill());
+            nodes[node_index].machine.shift_wall_clock(minutes * 60_000);
+            // The others are absent from this node's first round of samples.
+            nodes[node_index].start();
+            scenario.sleep(LEASE_TERM / 2).await;
+            nodes.iter().filter(|node| !node.machine.is_running()).for_each(|node| node.start());
+            for index in 0..24 {
+                let directory = a.make_directory(ROOT, format!("{index}")).await.unwrap();
+                let distance =
+                    read_times(b, directory).await.0.0 - b.client.get_runtime().read_wall_clock().0;
+                assert!(
+                    distance < PROPAGATION_DELAY.as_nanos() as i128,
+                    "node {node_index}, skew {minutes} min: ahead by {distance} ns"
+                );
+            }
+        });
+    }
+}

@@ -14,9 +14,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use rustix::io::FdFlags;
 use stripefold_client::Client;
-use stripefold_protocol::{InodeId, Result, UserCredentials};
+use stripefold_protocol::{InodeId, Result, Timestamp, UserCredentials};
 
 use self::connection::Connection;
 pub use self::connection::SavedConnection;
@@ -24,11 +25,15 @@ use self::views::{View, ViewKey};
 use crate::MountOptions;
 use crate::invalidation::Invalidator;
 
+const MAX_INSPECTED_TREE_COUNT: usize = 100_000;
+
 #[derive(Clone)]
 pub struct SnapshotServer {
     context: ServerContext,
     connections: Arc<Mutex<Vec<Arc<Connection>>>>,
     start_lock: Arc<Mutex<()>>,
+    /// By digest, the subtrees that an overlay shows exactly, with a bound of their ctimes.
+    pub inspected_trees: Arc<Cache<u128, Timestamp>>,
 }
 
 #[derive(Clone)]
@@ -44,7 +49,11 @@ impl SnapshotServer {
         let options =
             MountOptions { is_read_only: true, should_update_atime: false, ..options.clone() };
         let (connections, start_lock) = Default::default();
-        Self { context: ServerContext { client, invalidator, options }, connections, start_lock }
+        let (context, inspected_trees) = (
+            ServerContext { client, invalidator, options },
+            Cache::new(MAX_INSPECTED_TREE_COUNT).into(),
+        );
+        Self { context, connections, start_lock, inspected_trees }
     }
 
     /// `directory` must be pinned, and `user` must have opened it.
@@ -103,9 +112,12 @@ impl SnapshotServer {
         connections.clone()
     }
 
-    /// One that someone has unmounted can still serve running jobs.
+    /// Those for new jobs. The others can still serve running ones.
     fn list_attached(&self) -> impl Iterator<Item = Arc<Connection>> {
-        self.list_connections().into_iter().filter(|connection| connection.mountpoint.is_attached())
+        self.list_connections().into_iter().filter(|connection| {
+            let is_current = connection.views.lock().has_current_hashes;
+            is_current && connection.mountpoint.is_attached()
+        })
     }
 
     /// Blocks.

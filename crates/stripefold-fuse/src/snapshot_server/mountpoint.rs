@@ -1,10 +1,13 @@
 //! The temporary mountpoint of a connection. A child process, the *cleaner*, removes it when its
-//! standard input closes, and so also after `SIGKILL` of the mount.
+//! standard input closes, and so also after `SIGKILL` of the mount. It holds a lock file, by which the
+//! next connection finds the mountpoints whose cleaner was killed too.
 
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use parking_lot::Mutex;
@@ -15,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::root_binding::read_device;
 
 /// systemd sends SIGTERM to the remaining processes of a unit.
-const CLEANER_SCRIPT: &str =
-    r#"trap "" TERM HUP; read line; umount -l "$1" || fusermount3 -uz "$1"; rmdir "$1""#;
+const CLEANER_SCRIPT: &str = r#"trap "" TERM HUP; read line; umount -l "$1" || fusermount3 -uz "$1"; rmdir "$1"; rm "$1.lock""#;
+const NAME_PREFIX: &str = "stripefold-snapshots-";
 
 pub struct Mountpoint {
     pub path: PathBuf,
@@ -40,6 +43,30 @@ pub fn take_descriptor(number: RawFd) -> io::Result<OwnedFd> {
     Ok(descriptor)
 }
 
+fn build_cleaner_command(mountpoint: &Path, lock_file: File) -> Command {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", CLEANER_SCRIPT, "stripefold-cleaner"]).arg(mountpoint);
+    command.stdout(lock_file).stderr(Stdio::null()).current_dir("/").process_group(0);
+    command
+}
+
+/// A request would not tell them from those of a paused mount.
+fn remove_abandoned_mountpoints(parent: &Path) {
+    let remove_if_abandoned = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let name =
+            name.to_str()?.strip_suffix(".lock").filter(|name| name.starts_with(NAME_PREFIX))?;
+        entry.metadata().ok().filter(|file| file.is_file() && file.uid() == geteuid().as_raw())?;
+        let lock_file = File::open(entry.path()).ok().filter(|file| file.try_lock().is_ok())?;
+        build_cleaner_command(&parent.join(name), lock_file).stdin(Stdio::null()).status().ok()
+    };
+    fs::read_dir(parent)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .for_each(|entry| _ = remove_if_abandoned(entry));
+}
+
 impl Mountpoint {
     pub fn create_directory() -> io::Result<Self> {
         // Root's TMPDIR can be closed to other users.
@@ -47,12 +74,12 @@ impl Mountpoint {
         if parent.to_str().is_none() {
             return Err(io::Error::other(format!("TMPDIR {parent:?} is not UTF-8")));
         }
-        let directory = tempfile::TempDir::with_prefix_in("stripefold-snapshots-", parent)?;
-        let (reader, writer) = io::pipe()?;
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", CLEANER_SCRIPT, "stripefold-cleaner"]).arg(directory.path());
-        command.stdin(reader).stdout(Stdio::null()).stderr(Stdio::null());
-        let id = command.current_dir("/").process_group(0).spawn()?.id();
+        remove_abandoned_mountpoints(&parent);
+        let directory = tempfile::TempDir::with_prefix_in(NAME_PREFIX, &parent)?;
+        let (lock_file, (reader, writer)) = (tempfile::NamedTempFile::new_in(parent)?, io::pipe()?);
+        lock_file.as_file().lock()?;
+        let lock_file = lock_file.persist_noclobber(directory.path().with_extension("lock"))?;
+        let id = build_cleaner_command(directory.path(), lock_file).stdin(reader).spawn()?.id();
         Ok(Self { path: directory.keep(), cleaner: Some((id as i32, writer.into())).into() })
     }
 

@@ -157,10 +157,24 @@ impl Connection {
     }
 
     /// Omits the atime, which reading the source changes.
-    pub fn compute_hash(&self, node: &Node) -> InodeHash {
+    pub fn compute_hash(&self, directory: &Directory, node: &Node) -> InodeHash {
         let (atime, parent) = Default::default();
-        let bytes = encode(&(Inode { atime, parent, ..node.inode.clone() }, &node.xattrs));
-        self.views.lock().compute_hash(&bytes)
+        let mut inode = Inode { atime, parent, ..node.inode.clone() };
+        let is_link = matches!(node.target, ImageTarget::HardLink { .. });
+        let mut bytes = Vec::new();
+        if is_link && self.views.lock().has_current_hashes {
+            // Each name can have its own copy of the bytes, so the inode number and the ctime identify
+            // them. Without a trailer, that number is unique only within the image.
+            inode.extents = None;
+            bytes = encode(&directory.trailer.is_none().then_some(directory.index.image));
+        }
+        bytes.extend(encode(&(&inode, &node.xattrs)));
+        let views = self.views.lock();
+        let mut hash = views.compute_hash(&bytes);
+        if inode.kind == FileKind::Directory {
+            hash.1 = views.compute_hash(&encode(&inode.get_access_rules())).0;
+        }
+        hash
     }
 
     /// Returns the node id and the inode of an entry that the kernel is about to receive.
@@ -171,7 +185,7 @@ impl Connection {
     ) -> Result<(u64, Inode)> {
         let child = self.read_entry(directory, entry_index).await?;
         let (hash, is_directory) =
-            (self.compute_hash(&child), child.inode.kind == FileKind::Directory);
+            (self.compute_hash(directory, &child), child.inode.kind == FileKind::Directory);
         let entry = (
             Location { parent_node: directory.node, entry_index },
             directory.index.get_name(entry_index),

@@ -29,9 +29,8 @@ impl Connection {
             wire::LSEEK => Box::pin(self.find_offset(node, offset, length as i32)).await,
             wire::STATFS => Ok(wire::encode_statistics().into()),
             wire::GETATTR | wire::READLINK => Box::pin(self.describe_node(request)).await,
-            wire::GETXATTR | wire::LISTXATTR if self.has_xattrs => {
-                Box::pin(self.read_xattrs(request)).await
-            }
+            wire::GETXATTR if !self.has_xattrs => return Err(libc::ENOSYS),
+            wire::GETXATTR | wire::LISTXATTR => Box::pin(self.read_xattrs(request)).await,
             // For OPEN, OPENDIR, FLUSH and FSYNC this means success, and the kernel sends no other.
             _ => return Err(libc::ENOSYS),
         };

@@ -74,7 +74,7 @@ impl Connection {
                 if let Some(ReportedEntry(node, _, previous_hash)) = previous_entries.remove(&name)
                 {
                     let child = self.read_entry(&directory, entry_index).await?;
-                    let hash = self.compute_hash(&child);
+                    let hash = self.compute_hash(&directory, &child);
                     if hash == previous_hash
                         || is_directory_node(node) && child.inode.kind == FileKind::Directory
                     {
@@ -83,8 +83,12 @@ impl Connection {
                         if let ImageTarget::Directory(subdirectory) = child.target {
                             stack.push((node, subdirectory.range));
                         }
-                        reported.entries.insert(name, ReportedEntry(node, entry_index, hash));
-                        continue;
+                        let entry = ReportedEntry(node, entry_index, hash);
+                        reported.entries.insert(name.clone(), entry);
+                        // overlayfs copies the cached permissions at its lookup, without a GETATTR.
+                        if hash.1 == previous_hash.1 {
+                            continue;
+                        }
                     }
                 }
                 // An unreported name can be cached as absent.

@@ -52,6 +52,7 @@ pub struct View {
     pub first_inode_number: Option<u64>,
 }
 
+/// For a directory, the second half covers only its permissions.
 pub type InodeHash = (u64, u64);
 
 /// An entry that the kernel can have cached: its node id, its entry index and its inode's hash.
@@ -110,6 +111,9 @@ impl ViewState {
 pub struct Views {
     /// Secret, so that no user can construct a file with the hash of another.
     hash_key: [u8; 16],
+    /// False in a connection of release 0.3.0, whose hashes of hard links have to keep their extents.
+    #[serde(default)]
+    pub has_current_hashes: bool,
     last_directory_node: u64,
     /// The most recently opened first.
     pub list: Vec<ViewState>,
@@ -119,6 +123,7 @@ impl Views {
     pub fn new() -> Self {
         Self {
             hash_key: rand::random(),
+            has_current_hashes: true,
             last_directory_node: FIRST_DIRECTORY_NODE,
             list: Vec::new(),
         }

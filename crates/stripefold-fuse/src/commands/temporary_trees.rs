@@ -80,12 +80,13 @@ impl Adapter {
         self.client.get_runtime().spawn(async move {
             let (Self { client, commands, .. }, root) = (&*adapter, handle.get_root());
             let runtime = client.get_runtime();
-            let interval = client.get_cluster().get_settings().session_timeout;
-            // A mount that restarts more often than `interval` must still renew the tree.
-            let mut renewal_time = runtime.now() + interval / 8;
+            // A mount that restarts more often than `session_timeout` must still renew the tree.
+            let (mut start, mut divisor) = (runtime.now(), 8);
             while commands.find_directory(token).is_some() {
-                if runtime.now() >= renewal_time {
-                    renewal_time = runtime.now() + interval;
+                // An operator can lower it at any time.
+                let interval = client.get_cluster().get_settings().session_timeout;
+                if runtime.now() >= start + interval / divisor {
+                    (start, divisor) = (runtime.now(), 1);
                     if let Err(error) = client.renew_temporary_tree(&handle).await {
                         tracing::info!(%root, %error, "cannot renew a temporary tree");
                     }

@@ -16,19 +16,17 @@ profile. The machine's load was 70, and the local job's own time varied 2.6-fold
 | First `git status` of 10,000 files | 1.5, 1.8, 1.8 | 0.9, 1.1, 0.9 | 0.01, 0.05, 0.01 |
 
 The overlay saves a third or more where reads dominate, and nothing where writes do. It is not exact: a read-only mapping
-misses the writes after a copy-up, and an ordinary user cannot rename a directory of the base. The default must be exact, so
+misses the writes after a copy-up. The default must be exact, so
 it is the clone. A clone has new inode numbers, so its first `git status` still reads every file.
 
 ## Keeping `--local-writes` right
 
-- Without `index=on`, which needs privileges, a write splits a hard link. Refusing such snapshots would refuse every cargo
-  build, and the upper directory does not show afterwards whether a link was split. So the mount lists the hard links from
-  the image, and the command copies them up together first. That walk costs an ordinary user time per entry and job.
+- Without `index=on`, which needs privileges, a write splits a hard link. Copying the existing links up first covered those, but not
+  [new ones](bugs/local-writes-differ-from-clone.md). So a job without the index gets a plain local copy.
 - The kernel drops the index silently if a layer has no file handles. The command checks for the index directory.
-- A user namespace cannot copy up a file with an unmapped owner or group. The snapshot connection assigns the owner, and a
-  plain local copy covers the remaining cases.
 - A kept upper directory would look like a tree that has lost most files, so `--keep` uses that copy too.
-- The stale mapping remains, because overlayfs offers no way to prevent or detect it.
+- The stale mapping remains, because overlayfs offers no way to prevent or detect it. A seccomp filter could copy the file up at
+  each `mmap`, but that does not help: on Linux 7.3, even a later mapping of an earlier descriptor shows the lower file.
 
 ## Removal after a machine's death
 

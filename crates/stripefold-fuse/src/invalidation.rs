@@ -15,6 +15,7 @@ use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name};
 
 use crate::admission::{Admission, Gate};
+use crate::job_guards::JobGuards;
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::root_binding::BOUND_ROOT_NODE;
 
@@ -29,6 +30,7 @@ struct State {
     device: OnceLock<Arc<dyn Device>>,
     has_short_timeouts: AtomicBool,
     admission: Admission,
+    job_guards: JobGuards,
 }
 
 impl Invalidator {
@@ -40,6 +42,7 @@ impl Invalidator {
             device: OnceLock::new(),
             has_short_timeouts: false.into(),
             admission: Admission::default(),
+            job_guards: JobGuards::default(),
         }))
     }
 
@@ -62,6 +65,10 @@ impl Invalidator {
 
     pub fn get_admission(&self) -> &Admission {
         &self.0.admission
+    }
+
+    pub fn get_job_guards(&self) -> &JobGuards {
+        &self.0.job_guards
     }
 
     pub fn connect(&self, device: Arc<dyn Device>) {
@@ -158,6 +165,9 @@ impl Notifications for Invalidator {
         directory: KernelId,
         names: Vec<(Name, NameInvalidation)>,
     ) -> BoxFuture<'static, io::Result<()>> {
+        for (name, _) in names.iter().filter(|(_, kind)| *kind == NameInvalidation::Remove) {
+            self.0.job_guards.observe_name(InodeId(directory.0), name, None);
+        }
         let (invalidator, directory) = (self.clone(), self.to_node(directory));
         let notifications = (names.into_iter())
             .map(|(name, invalidation)| Notification::InvalidateName {

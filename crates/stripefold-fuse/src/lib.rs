@@ -17,6 +17,7 @@ mod helper_threads;
 mod inline_notifications;
 mod inode_filter;
 mod invalidation;
+mod job_guards;
 mod kernel;
 mod linux;
 mod locks;

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Error;
 use rustix::fs::{Access, AtFlags, CWD};
 use rustix::io::Errno;
+use stripefold_fuse::commands::Refusal;
 use stripefold_protocol::STICKY_BIT;
 use walkdir::{DirEntry, WalkDir};
 
@@ -39,11 +40,11 @@ fn is_protected_by_sticky_bit(entry: &DirEntry) -> bool {
 
 /// `error` is the mount's reply to a command on the tree `root`.
 pub fn add_refused_path(error: Error, root: &Path) -> Error {
-    let is_cause = match error.to_string() {
-        text if text.contains("cannot read all of it") => is_unreadable,
-        text if text.contains("contains a device file") => is_device,
-        text if text.contains("you lack access") => is_unremovable,
-        text if text.contains("a sticky directory") => is_protected_by_sticky_bit,
+    let is_cause = match Refusal::find_in_error(&error) {
+        Some(Refusal::UnreadableSource { .. }) => is_unreadable,
+        Some(Refusal::DeviceFile) => is_device,
+        Some(Refusal::InaccessibleDirectory) => is_unremovable,
+        Some(Refusal::StickyDirectory) => is_protected_by_sticky_bit,
         _ => return error,
     };
     match WalkDir::new(root).into_iter().flatten().find(is_cause) {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use stripefold_fuse::commands::{
     CloneSource, CommandChannel, CreateSnapshot, CreateSnapshotFrom, DeleteSnapshot, FindSnapshot,
-    ListScheduleFailures, ListSnapshots, SetSnapshotSchedule,
+    ListScheduleFailures, ListSnapshots, Refusal, SetSnapshotSchedule,
 };
 use stripefold_protocol::metadata::{
     self, ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, format_snapshot_time,
@@ -278,7 +278,7 @@ fn delete_older_snapshots(
         let name = OsStr::from_bytes(row.key.name.as_bytes());
         match delete_snapshot(source, Some(name)) {
             // A concurrent command has deleted it.
-            Err(error) if error.to_string() == "there is no such snapshot" => {}
+            Err(error) if Refusal::find_in_error(&error) == Some(Refusal::NoSuchSnapshot) => {}
             result => {
                 result.with_context(|| format!("cannot delete snapshot {name:?} of {source:?}"))?
             }

@@ -17,6 +17,9 @@ use crate::{ImageFile, ImageWriter};
 impl Client {
     /// `shard` becomes the image's home, and owns the stripes that the writer stores.
     pub async fn begin_image(&self, shard: ShardId) -> Result<ImageWriter> {
+        if self.get_scope().is_restricted() {
+            return Err(Error::Unauthorized("a restricted certificate cannot build images".into()));
+        }
         let files = self.0.files.clone();
         let begin = async move {
             match files.begin_image(shard).await {

@@ -8,7 +8,7 @@ use stripefold_capture::{HeldStripes, OpenImage};
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
 use stripefold_protocol::metadata::Operation;
-use stripefold_protocol::{ExtentData, Result, ShardId};
+use stripefold_protocol::{Error, ExtentData, Result, ShardId};
 
 use super::stored_data::is_committable;
 use super::{Context, Files};
@@ -117,11 +117,16 @@ impl Drop for ImageWriter {
         let operation = Operation::ChangeImage { image: self.image, change: ImageChange::Release };
         self.context.metadata.spawn_background(async move {
             let mut backoff = Backoff::FOREGROUND;
-            // An abandoned `Begin` must not follow the release.
+            let release_image = || async {
+                // An abandoned `Begin` must not follow the release.
+                metadata.fence_abandoned_mutations(&session).await?;
+                metadata.mutate_in_session(&session, operation.clone(), Vec::new()).await
+            };
+            // After a final error, the end of the session releases the image.
             while !session.is_expired()
-                && (metadata.fence_abandoned_mutations(&session).await.is_err()
-                    || (metadata.mutate_in_session(&session, operation.clone(), Vec::new()).await)
-                        .is_err())
+                && release_image().await.is_err_and(|error| {
+                    !matches!(error, Error::Unauthorized(_) | Error::Invalid(_) | Error::Evicted)
+                })
             {
                 backoff.wait(metadata.get_runtime()).await;
             }

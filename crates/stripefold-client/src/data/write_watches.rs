@@ -8,10 +8,12 @@ use stripefold_protocol::{Error, InodeId, Result};
 use tokio::sync::watch;
 
 use super::{Context, Files};
+use crate::metadata::Metadata;
 
 /// Records whether this client loses acknowledged writes below a directory, until it is dropped.
 pub struct WriteWatch {
     pub(crate) root: InodeId,
+    metadata: Arc<Metadata>,
     state: watch::Sender<WatchState>,
 }
 
@@ -25,10 +27,11 @@ struct WatchState {
 pub(super) struct WriteWatches(Mutex<Vec<Weak<WriteWatch>>>);
 
 impl WriteWatch {
-    /// Also returns a loss that may turn out to be outside the tree.
+    /// Also returns a loss that may turn out to be outside the tree, and a fence, which a restart ends.
     pub fn find_possible_loss(&self) -> Option<Error> {
         let state = self.state.borrow();
-        state.first_loss.as_ref().or(state.pending_losses.first()).cloned()
+        let loss = state.first_loss.as_ref().or(state.pending_losses.first());
+        loss.cloned().or(self.metadata.check_not_fenced().err())
     }
 
     pub(crate) async fn check_no_loss(&self) -> Result<()> {
@@ -40,8 +43,10 @@ impl WriteWatch {
 impl Files {
     pub fn watch_writes(&self, root: InodeId, first_loss: Option<Error>) -> Arc<WriteWatch> {
         let state = watch::Sender::new(WatchState { first_loss, pending_losses: Vec::new() });
-        let (watch, mut watches) =
-            (Arc::new(WriteWatch { root, state }), self.0.write_watches.0.lock());
+        let (watch, mut watches) = (
+            Arc::new(WriteWatch { root, metadata: self.0.metadata.clone(), state }),
+            self.0.write_watches.0.lock(),
+        );
         watches.retain(|watch| watch.strong_count() > 0);
         watches.push(Arc::downgrade(&watch));
         watch

@@ -1,10 +1,10 @@
 //! The caller's end of the command channel.
 
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use rustix::fs::{Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
@@ -13,6 +13,7 @@ use stripefold_protocol::{Name, decode, encode};
 
 use super::MountCommand;
 use super::messages::*;
+use super::refusal::{CommandError, Refusal};
 
 /// An open directory on a mount, on which one command can run. Dropping it, or the end of the
 /// process, cancels that command.
@@ -64,6 +65,11 @@ impl CommandChannel {
         Ok((Self::open_directory(parent.unwrap_or(Path::new(".")))?, name))
     }
 
+    /// Another channel on the same directory.
+    pub fn reopen_directory(&self) -> Result<Self> {
+        Self::open_directory(format!("/proc/self/fd/{}", self.directory.as_raw_fd()).as_ref())
+    }
+
     /// Valid on the same mount while this channel is open.
     pub fn get_token(&self) -> DirectoryToken {
         self.token
@@ -84,7 +90,9 @@ impl CommandChannel {
         command: &C,
     ) -> Result<Option<C::Reply>> {
         match self.run_command(command, drop) {
-            Err(error) if error.to_string().starts_with("the mount has no command") => Ok(None),
+            Err(error) if Refusal::find_in_error(&error) == Some(Refusal::UnknownCommand) => {
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }
@@ -122,15 +130,26 @@ impl CommandChannel {
         let mut output = Vec::new();
         loop {
             match send_message(&self.directory, &Message::Poll)? {
-                Status::Opened(_) => bail!("the mount answered a poll with a token"),
+                Status::Opened(_) | Status::Refused(_) => {
+                    bail!("the mount answered a poll with the status of another message")
+                }
                 Status::Running(progress) => report_progress(progress),
                 Status::Output { chunk, is_last } => {
                     output.extend_from_slice(&chunk);
                     if is_last {
-                        return decode::<Result<_, String>>(&output)?.map_err(|text| anyhow!(text));
+                        return decode::<Result<_, String>>(&output)?
+                            .map_err(|message| self.read_error(message).into());
                     }
                 }
             }
         }
+    }
+
+    fn read_error(&self, message: String) -> CommandError {
+        let refusal = match send_message(&self.directory, &Message::GetRefusal) {
+            Ok(Status::Refused(refusal)) => refusal,
+            _ => Refusal::parse_legacy_message(&message),
+        };
+        CommandError { message, refusal }
     }
 }

@@ -11,7 +11,7 @@ use stripefold_protocol::{
 };
 
 use super::snapshots::{MISSING_SNAPSHOT_MESSAGE, build_snapshot_query, describe_capture_error};
-use super::{CommandContext, DirectoryToken, MountCommand};
+use super::{CommandContext, DirectoryToken, MountCommand, Refusal};
 
 /// Holds a clone in an existing directory until its entries are moved up. Only one clone can have it.
 const STAGING_NAME: &str = ".stripefold-clone";
@@ -166,7 +166,7 @@ pub(super) async fn prepare_clone(
     };
     ensure!(
         !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
-        "the source contains a device file, which only root can create"
+        Refusal::DeviceFile
     );
     let options = AttachOptions {
         is_read_only: false,

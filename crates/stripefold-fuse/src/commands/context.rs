@@ -21,6 +21,8 @@ pub struct CommandContext {
     /// The directory on which the caller has opened the channel.
     pub directory: InodeId,
     pub(super) kernel_id: stripefold_coherence::KernelId,
+    /// The thread id and the uid in the request, before a certificate squashes root.
+    pub(super) caller_ids: (u32, u32),
     pub(super) token: DirectoryToken,
     pub(super) handle: DirectoryHandle,
     pub(super) adapter: Arc<Adapter>,

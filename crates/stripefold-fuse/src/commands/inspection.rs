@@ -1,40 +1,48 @@
 //! Finds the entries of a snapshot for which an overlay would differ from a clone.
 
-use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{ImageDirectory, ImageInode, ImageTarget, ImageTree};
-use stripefold_protocol::{EXECUTE_ACCESS, FileKind, READ_ACCESS};
+use stripefold_protocol::{EXECUTE_ACCESS, FileKind, READ_ACCESS, Timestamp};
 
 use super::{CommandContext, MountCommand};
 
 const CONCURRENT_READ_COUNT: usize = 16;
-const MAX_HARD_LINK_PATH_BYTES: usize = 64 << 20;
 
+/// Fails unless the command's directory can be the lower layer of an overlay with an index.
+#[derive(Serialize, Deserialize)]
+pub struct InspectLayer;
+
+impl MountCommand for InspectLayer {
+    /// No ctime in the directory is later.
+    type Reply = Timestamp;
+    const NAME: &'static str = "inspect-layer";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<Timestamp> {
+        let tree = (context.client.find_image_tree(context.directory).await?)
+            .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
+        context.run_until_cancelled(inspect_tree(context, tree)).await?
+    }
+}
+
+/// The form that the commands of release 0.3.0 send.
 #[derive(Serialize, Deserialize)]
 pub struct InspectSnapshot {
-    /// The overlay can copy up the files of any owner.
-    pub is_privileged: bool,
-    /// The overlay keeps the names of a hard link together.
-    pub has_index: bool,
-    /// The lower directory is from [`super::OpenSnapshot`] with `should_assign_owner`.
-    pub is_owner_assigned: bool,
+    is_privileged: bool,
+    has_index: bool,
+    is_owner_assigned: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum OverlaySupport {
-    /// The relative paths of each file that has to be copied up with all its names first.
-    Supported {
-        hard_links: Vec<Vec<OsString>>,
-    },
-    Unsupported {
-        reason: String,
-    },
+    Supported { hard_links: Vec<Vec<OsString>> },
+    Unsupported { reason: String },
 }
 
 impl MountCommand for InspectSnapshot {
@@ -43,76 +51,63 @@ impl MountCommand for InspectSnapshot {
     const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<OverlaySupport> {
-        let tree = (context.client.find_image_tree(context.directory).await?)
-            .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
-        context.run_until_cancelled(self.inspect_tree(context, tree)).await?
+        let inspection = async {
+            ensure!(self.has_index, "an overlay without an index would split hard links");
+            InspectLayer.execute(context).await
+        };
+        Ok(match inspection.await {
+            Ok(_) => OverlaySupport::Supported { hard_links: Vec::new() },
+            Err(error) => OverlaySupport::Unsupported { reason: format!("{error:#}") },
+        })
     }
 }
 
-impl InspectSnapshot {
-    fn find_conflict(&self, context: &CommandContext, inode: &ImageInode) -> Option<&'static str> {
-        let user = &context.credentials;
-        let owners = match self.is_owner_assigned {
-            true => user.choose_owners(inode.uid, inode.gid, None),
-            false => (inode.uid, inode.gid),
-        };
-        if !self.is_privileged && owners != (user.uid, user.gid) {
-            return Some("belongs to another user or group");
-        }
-        (inode.kind == FileKind::CharacterDevice && inode.device == 0).then_some("is a whiteout")
+fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
+    if inode.xattrs.iter().any(|(name, _)| name.starts_with(b"trusted.overlay.")) {
+        bail!("it has an extended attribute of overlayfs");
     }
-
-    async fn inspect_tree(
-        &self,
-        context: &CommandContext,
-        tree: ImageTree,
-    ) -> Result<OverlaySupport> {
-        let refuse_overlay = |reason| Ok(OverlaySupport::Unsupported { reason });
-        let check_listable = |inode: &ImageInode| {
+    match inode.kind {
+        FileKind::CharacterDevice if inode.device == 0 => bail!("it is a whiteout"),
+        FileKind::Directory => {
             let rules = inode.get_access_rules();
-            context.credentials.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS)
-        };
-        let read_entries = |(path, directory): (PathBuf, ImageDirectory)| async move {
-            let entries =
-                context.client.get_image_reader().read_entries(tree.image, directory.range);
-            entries.await.map(|entries| (path, entries))
-        };
-        check_listable(&tree.root)?;
-        if let Some(conflict) = self.find_conflict(context, &tree.root) {
-            return refuse_overlay(format!("it {conflict}"));
+            Ok(context.credentials.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS)?)
         }
-        let (mut hard_links, mut path_bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        let mut directories = vec![(PathBuf::from("."), tree.directory.clone())];
-        while !directories.is_empty() {
-            if self.is_privileged && self.has_index {
-                directories.retain(|(_, directory)| directory.has_devices);
-            }
-            let level = stream::iter(std::mem::take(&mut directories));
-            let mut listings = level.map(read_entries).buffer_unordered(CONCURRENT_READ_COUNT);
-            while let Some((parent, entries)) = listings.try_next().await? {
-                for entry in entries {
-                    let path = parent.join(OsStr::from_bytes(entry.name.as_bytes()));
-                    if let Some(conflict) = self.find_conflict(context, &entry.inode) {
-                        return refuse_overlay(format!("{path:?} {conflict}"));
-                    }
-                    match entry.target {
-                        ImageTarget::File => {}
-                        ImageTarget::HardLink { id, .. } => {
-                            path_bytes += path.as_os_str().len();
-                            if path_bytes > MAX_HARD_LINK_PATH_BYTES {
-                                return refuse_overlay("it has too many hard links".into());
-                            }
-                            hard_links.entry(id).or_default().push(path.into());
-                        }
-                        ImageTarget::Directory(directory) => {
-                            check_listable(&entry.inode)
-                                .with_context(|| format!("cannot list {path:?}"))?;
-                            directories.push((path, directory));
-                        }
-                    }
+        _ => Ok(()),
+    }
+}
+
+/// An image has no summary of its whiteouts, so this reads each subtree whose digest is new.
+async fn inspect_tree(context: &CommandContext, tree: ImageTree) -> Result<Timestamp> {
+    let (reader, inspected_trees) =
+        (context.client.get_image_reader(), &context.adapter.snapshots.inspected_trees);
+    let read_directory = |(path, directory): (PathBuf, ImageDirectory)| async move {
+        let index = reader.read_index(tree.image, directory.range.clone()).await?;
+        let digest = reader.read_trailer(&index).await?.map(|trailer| trailer.digest);
+        anyhow::Ok(match digest.and_then(|digest| inspected_trees.get(&digest)) {
+            Some(ctime) => (path, Vec::new(), None, Some(ctime)),
+            None => (path, reader.read_entries(tree.image, directory.range).await?, digest, None),
+        })
+    };
+    check_inode(context, &tree.root)?;
+    let (mut newest_ctime, mut digests) = (tree.root.ctime, Vec::new());
+    let mut directories = vec![(PathBuf::from("."), tree.directory.clone())];
+    while !directories.is_empty() {
+        let level = stream::iter(std::mem::take(&mut directories));
+        let mut listings = level.map(read_directory).buffer_unordered(CONCURRENT_READ_COUNT);
+        while let Some((parent, entries, digest, cached_ctime)) = listings.try_next().await? {
+            digests.extend(digest);
+            newest_ctime = newest_ctime.max(cached_ctime.unwrap_or(newest_ctime));
+            for entry in entries {
+                let path = parent.join(OsStr::from_bytes(entry.name.as_bytes()));
+                check_inode(context, &entry.inode).with_context(|| format!("{path:?}"))?;
+                newest_ctime = newest_ctime.max(entry.inode.ctime);
+                if let ImageTarget::Directory(directory) = entry.target {
+                    directories.push((path, directory));
                 }
             }
         }
-        Ok(OverlaySupport::Supported { hard_links: hard_links.into_values().collect() })
     }
+    // The root's digest is first, and the most useful.
+    digests.into_iter().rev().for_each(|digest| inspected_trees.insert(digest, newest_ctime));
+    Ok(newest_ctime)
 }

@@ -38,6 +38,8 @@ pub enum Message {
     Input(Bytes),
     /// Ends the input, and waits briefly for the command.
     Poll,
+    /// After the output of a failed command. Releases before 0.4.0 answer with `EINVAL`.
+    GetRefusal,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub enum Status {
         chunk: Bytes,
         is_last: bool,
     },
+    Refused(Option<super::Refusal>),
 }
 
 pub fn encode_frame(value: &impl Serialize) -> Result<Vec<u8>> {

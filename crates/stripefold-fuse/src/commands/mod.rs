@@ -7,14 +7,17 @@ mod clone;
 mod context;
 mod import;
 mod inspection;
+mod job_guards;
 mod messages;
 mod ownership;
+mod refusal;
 mod removal;
 mod restart;
 mod server;
 mod snapshots;
 mod temporary_trees;
 mod usage;
+mod write_watches;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,9 +27,11 @@ pub use self::channel::CommandChannel;
 pub use self::clone::{CloneSource, CloneTree, CloneTreeWithOptions};
 pub use self::context::CommandContext;
 pub use self::import::{ImportTree, RecordDecoder};
-pub use self::inspection::{InspectSnapshot, OverlaySupport};
+pub use self::inspection::InspectLayer;
+pub use self::job_guards::{EndJobGuard, StartJobGuard};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
+pub use self::refusal::Refusal;
 pub use self::removal::RemoveTree;
 pub use self::restart::RestartMount;
 pub(crate) use self::server::{CommandServer, SavedChannel};
@@ -36,6 +41,7 @@ pub use self::snapshots::{
 };
 pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
+pub use self::write_watches::{CommitWatchedTree, WatchWrites};
 
 /// The mount trusts no field of a command: any local process can send any value.
 pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
@@ -71,7 +77,12 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<FindSnapshot>();
     server.register_command::<CreateTemporaryTree>();
     server.register_command::<RemoveTemporaryTree>();
-    server.register_command::<InspectSnapshot>();
+    server.register_command::<inspection::InspectSnapshot>();
+    server.register_command::<InspectLayer>();
+    server.register_command::<StartJobGuard>();
+    server.register_command::<EndJobGuard>();
+    server.register_command::<WatchWrites>();
+    server.register_command::<CommitWatchedTree>();
     server.register_command::<ReportUsage>();
     server.register_command::<ReportQuotaUsage>();
     server.register_command::<SetQuota>();

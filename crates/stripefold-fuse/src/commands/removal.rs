@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Errno, Error, Name};
 
-use super::{CommandContext, MountCommand};
+use super::{CommandContext, MountCommand, Refusal};
 
 #[derive(Serialize, Deserialize)]
 pub struct RemoveTree(pub Name);
@@ -16,12 +16,12 @@ impl MountCommand for RemoveTree {
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
         match context.client.remove_tree(context.directory, &self.0, &context.credentials).await {
-            result @ Err(Error::Posix(Errno::AccessDenied)) => result.context(
-                "nothing was removed, because you lack access to its parent or to a directory in it",
-            ),
-            result @ Err(Error::Posix(Errno::NotPermitted)) => result.context(
-                "nothing was removed, because a sticky directory protects another user's entry",
-            ),
+            result @ Err(Error::Posix(Errno::AccessDenied)) => {
+                result.context(Refusal::InaccessibleDirectory)
+            }
+            result @ Err(Error::Posix(Errno::NotPermitted)) => {
+                result.context(Refusal::StickyDirectory)
+            }
             Err(Error::Posix(Errno::Busy)) => bail!(
                 "a silent mount owns a part of it; run `stripefold tree take-over` on that directory"
             ),

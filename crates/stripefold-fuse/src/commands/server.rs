@@ -1,7 +1,7 @@
 //! The mount's end of the command channel.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -10,17 +10,20 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_client::DirectoryHandle;
+use stripefold_client::{DirectoryHandle, WriteWatch};
 use stripefold_coherence::KernelId;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::{Capability, Errno, InodeId, Result, UserCredentials, decode, encode};
+use stripefold_protocol::{
+    Capability, Errno, Error, InodeId, Result, UserCredentials, decode, encode,
+};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::messages::*;
 use super::restart::RestartRequests;
 use super::temporary_trees::TemporaryTrees;
-use super::{CommandContext, MountCommand, RestartMount};
+use super::{CommandContext, MountCommand, Refusal, RestartMount};
 use crate::adapter::{Adapter, CallerIds};
+use crate::job_guards::{GuardRegistration, JobGuard};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_RUNNING_COMMANDS: usize = 256;
@@ -50,6 +53,16 @@ pub struct SavedChannel {
     command: Option<SavedCommand>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     temporary_tree: Option<(KernelId, stripefold_client::TemporaryTreeHandle)>,
+    /// With whether the workspace is detached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    job_guard: Option<(JobGuard, bool)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    write_watch: Option<SavedWatch>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedWatch {
+    first_loss: Option<Error>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,12 +77,22 @@ struct Channel {
     is_writable: AtomicBool,
     is_admin: AtomicBool,
     command: tokio::sync::Mutex<Option<RunningCommand>>,
+    job_guard: OnceLock<GuardRegistration>,
+    write_watch: OnceLock<Arc<WriteWatch>>,
+}
+
+impl Channel {
+    fn new(directory: InodeId, token: DirectoryToken) -> Self {
+        let (is_writable, is_admin, command, job_guard, write_watch) = Default::default();
+        Self { directory, token, is_writable, is_admin, command, job_guard, write_watch }
+    }
 }
 
 struct RunningCommand {
     input: Option<mpsc::Sender<Option<Bytes>>>,
     progress: watch::Receiver<Progress>,
     completion: oneshot::Receiver<Bytes>,
+    refusal: Arc<OnceLock<Refusal>>,
     unsent_output: Option<Bytes>,
     is_restart: bool,
 }
@@ -115,6 +138,18 @@ impl CommandServer {
         self.find_channel(&token.0).map(|channel| channel.directory)
     }
 
+    pub(super) fn set_job_guard(&self, token: DirectoryToken, guard: GuardRegistration) {
+        self.find_channel(&token.0).inspect(|channel| drop(channel.job_guard.set(guard)));
+    }
+
+    pub(super) fn set_write_watch(&self, token: DirectoryToken, watch: Arc<WriteWatch>) {
+        self.find_channel(&token.0).inspect(|channel| drop(channel.write_watch.set(watch)));
+    }
+
+    pub(super) fn find_write_watch(&self, token: DirectoryToken) -> Option<Arc<WriteWatch>> {
+        self.find_channel(&token.0)?.write_watch.get().cloned()
+    }
+
     /// The kernel has let the holder of `token` set an attribute of `directory`.
     pub fn record_write_proof(&self, directory: InodeId, token: &[u8]) -> Result<()> {
         let channel = self.find_channel(token).filter(|channel| channel.directory == directory);
@@ -153,6 +188,9 @@ impl CommandServer {
             token: channel.token,
             is_writable: channel.is_writable.load(Relaxed),
             temporary_tree: self.temporary_trees.lock().get(&channel.token).cloned(),
+            job_guard: channel.job_guard.get().and_then(GuardRegistration::save_state),
+            write_watch: (channel.write_watch.get())
+                .map(|watch| SavedWatch { first_loss: watch.find_possible_loss() }),
             command: channel.command.try_lock().ok().and_then(|mut command| {
                 Some(SavedCommand { unsent_output: command.as_mut()?.find_output() })
             }),
@@ -169,26 +207,28 @@ impl CommandServer {
     ) {
         let restart_output =
             Bytes::from(encode(&failure.map_or(Ok(env!("CARGO_PKG_VERSION")), Err)));
-        for SavedChannel { handle, directory, token, is_writable, command, temporary_tree } in
-            channels
-        {
+        for saved in channels {
+            let SavedChannel { handle, directory, token, is_writable, command, .. } = saved;
             let command = command.map(|command| RunningCommand {
                 input: Some(mpsc::channel(1).0),
                 progress: watch::channel(Progress::default()).1,
                 completion: oneshot::channel().1,
+                refusal: Arc::default(),
                 unsent_output: command.unsent_output.or(Some(restart_output.clone())),
                 is_restart: false,
             });
-            let channel = Channel {
-                directory,
-                token,
-                is_writable: is_writable.into(),
-                is_admin: false.into(),
-                command: command.into(),
-            };
+            let (is_writable, command) = (is_writable.into(), command.into());
+            let channel = Channel { is_writable, command, ..Channel::new(directory, token) };
             self.channels.lock().insert(handle, channel.into());
-            if let Some((kernel_id, tree)) = temporary_tree {
+            if let Some((kernel_id, tree)) = saved.temporary_tree {
                 adapter.keep_temporary_tree((token, kernel_id), tree);
+            }
+            if let Some((guard, is_detached)) = saved.job_guard {
+                let guards = adapter.invalidator.get_job_guards();
+                self.set_job_guard(token, guards.insert_guard(token, guard, is_detached));
+            }
+            if let Some(SavedWatch { first_loss }) = saved.write_watch {
+                self.set_write_watch(token, adapter.client.watch_writes(directory, first_loss));
             }
         }
     }
@@ -211,22 +251,19 @@ impl Adapter {
         let (uid, gid) = ids.ok_or(Errno::AccessDenied)?;
         let message = decode_frame(frame)?;
         let directory = self.coherence.get_inode_id(kernel_id);
-        let create_channel = || {
-            let (is_writable, is_admin, command) = Default::default();
-            let token = DirectoryToken(rand::random());
-            Arc::new(Channel { directory, token, is_writable, is_admin, command })
-        };
+        let create_channel = || Arc::new(Channel::new(directory, DirectoryToken(rand::random())));
         let channel =
             self.commands.channels.lock().entry(handle).or_insert_with(create_channel).clone();
         let mut command = channel.command.lock().await;
         let status = match (message, &mut *command) {
             (Message::Open, _) => Status::Opened(channel.token),
+            (Message::GetRefusal, Some(command)) => Status::Refused(command.refusal.get().copied()),
             (Message::Start { name, arguments }, None) => {
                 let credentials = self.processes.read_credentials(thread_id, uid, gid);
                 *command = Some(self.start_command(
                     &channel,
                     (kernel_id, handle),
-                    credentials,
+                    (thread_id, credentials),
                     name,
                     arguments,
                 ));
@@ -246,7 +283,7 @@ impl Adapter {
         self: &Arc<Self>,
         channel: &Channel,
         (kernel_id, handle): (KernelId, u64),
-        credentials: UserCredentials,
+        (thread_id, credentials): (u32, UserCredentials),
         name: String,
         arguments: Bytes,
     ) -> RunningCommand {
@@ -266,6 +303,7 @@ impl Adapter {
             is_operator: credentials.has_capability(Capability::SysAdmin)
                 || !owner.is_root() && credentials.uid == owner.as_raw(),
             client: self.client.clone(),
+            caller_ids: (thread_id, credentials.uid),
             credentials: self.client.get_scope().map_credentials(credentials),
             directory: channel.directory,
             handle: DirectoryHandle(handle),
@@ -278,11 +316,9 @@ impl Adapter {
         let is_writable = channel.is_writable.load(Relaxed);
         let execution = async move {
             let Self { commands, coherence, .. } = &*context.adapter;
-            let (handler, is_mutating) = *commands.handlers.get(&*name).with_context(|| {
-                format!(
-                    "the mount has no command {name:?}; use the binary that it was started with"
-                )
-            })?;
+            let (handler, is_mutating) = *(commands.handlers.get(&*name))
+                .ok_or(Refusal::UnknownCommand)
+                .with_context(|| format!("the mount has no command {name:?}"))?;
             ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
             let _permit = context.run_until_cancelled(commands.command_permits.acquire()).await?;
             let result = handler(arguments, &context).await;
@@ -291,11 +327,23 @@ impl Adapter {
             }
             result
         };
+        let refusal = Arc::new(OnceLock::new());
+        let shared_refusal = refusal.clone();
         self.client.get_runtime().spawn(async move {
-            let encode_error = |error| encode(&Err::<(), _>(format!("{error:#}")));
+            let encode_error = |error| {
+                Refusal::find_in_error(&error).map(|refusal| shared_refusal.set(refusal));
+                encode(&Err::<(), _>(format!("{error:#}")))
+            };
             drop(completion_sender.send(execution.await.unwrap_or_else(encode_error).into()));
         });
-        RunningCommand { input: Some(input), progress, completion, unsent_output: None, is_restart }
+        RunningCommand {
+            input: Some(input),
+            progress,
+            completion,
+            refusal,
+            unsent_output: None,
+            is_restart,
+        }
     }
 
     async fn poll_command(&self, command: &mut RunningCommand) -> Result<Status> {

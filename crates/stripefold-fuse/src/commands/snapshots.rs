@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ScheduleFailure, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery, SnapshotSchedule,
 };
 use stripefold_protocol::{Errno, Error, InodeId, Name};
 
-use super::{CommandContext, DirectoryToken, MountCommand};
+use super::{CommandContext, DirectoryToken, MountCommand, Refusal};
 
 /// The path from the root of the file system. `removed_names` follow the command's directory.
 async fn build_path(context: &CommandContext, removed_names: Vec<Name>) -> Result<Vec<Name>> {
@@ -205,7 +205,7 @@ impl MountCommand for DeleteSnapshot {
         };
         describe_refusal(
             context.client.delete_snapshot(key, &context.credentials).await,
-            "snapshot",
+            Refusal::NoSuchSnapshot.into(),
         )
     }
 }
@@ -226,13 +226,14 @@ impl MountCommand for SetSnapshotSchedule {
         let source = build_path(context, self.removed_names).await?;
         let (key, user) = (SnapshotKey { source, name: self.name }, &context.credentials);
         let result = context.client.set_snapshot_schedule(key, user, self.policy).await;
-        describe_refusal(result, if self.policy.is_some() { "directory" } else { "schedule" })
+        let missing_kind = if self.policy.is_some() { "directory" } else { "schedule" };
+        describe_refusal(result, anyhow!("there is no such {missing_kind}"))
     }
 }
 
-fn describe_refusal(result: Result<(), Error>, missing_kind: &str) -> Result<()> {
+fn describe_refusal(result: Result<(), Error>, not_found_error: anyhow::Error) -> Result<()> {
     match result {
-        Err(Error::Posix(Errno::NotFound)) => bail!("there is no such {missing_kind}"),
+        Err(Error::Posix(Errno::NotFound)) => Err(not_found_error),
         Err(Error::Posix(Errno::NotPermitted)) => bail!("another user has created it"),
         result => Ok(result?),
     }
@@ -247,7 +248,7 @@ pub(super) fn describe_capture_error<T>(
             bail!("Disk quota exceeded: delete files or snapshots of the tree with the quota")
         }
         Err(Error::Posix(Errno::AccessDenied)) => {
-            bail!("Permission denied: uid {} cannot read all of it", context.credentials.uid)
+            bail!(Refusal::UnreadableSource { uid: context.credentials.uid })
         }
         Err(Error::Posix(Errno::Busy)) => {
             bail!("a silent mount owns a part of it; see `stripefold tree take-over`")

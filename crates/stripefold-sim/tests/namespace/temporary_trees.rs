@@ -1,8 +1,9 @@
 //! Temporary trees.
 
 use stripefold_client::TemporaryTreeHandle;
+
 use stripefold_protocol::metadata::{NewInode, RenameMode, TemporaryTree, TreeContent};
-use stripefold_protocol::{Errno, UserCredentials};
+use stripefold_protocol::{Errno, NodeKind, UserCredentials};
 
 use crate::*;
 
@@ -67,5 +68,28 @@ fn removal_spares_renamed_trees_successors_and_other_users_files() {
         for location in [reused, renamed, shared] {
             assert!(b.lookup(&location).await.unwrap().is_some(), "{location:?}");
         }
+    });
+}
+
+#[test]
+fn lost_write_fails_only_the_commit_of_its_own_tree() {
+    run_default_scenario(async |Scenario { a, cluster, .. }| {
+        let (client, network) = (&a.client, cluster.get_world().get_network());
+        let root = a.make_directory(ROOT, "failing").await.unwrap();
+        let other_root = a.make_directory(ROOT, "other").await.unwrap();
+        let [watch, other_watch] = [root, other_root].map(|root| client.watch_writes(root, None));
+        let (inner, name) = create_location(a.make_directory(root, "inner").await.unwrap(), "file");
+        let inode = NewInode::new(FileKind::Regular, 0o644, UID, UID);
+        let (_, file) = client.create(inner, &name, inode).await.unwrap();
+        client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
+        for node in cluster.get_nodes(NodeKind::Storage) {
+            network.isolate_machine(&node.machine);
+        }
+        client.release(file.handle).await.unwrap_err();
+        client.unlink(inner, &name).await.unwrap();
+
+        let skip_mappings = |_| async { Ok(()) };
+        assert_eq!(client.commit_tree(&other_watch, skip_mappings).await, Ok(()));
+        client.commit_tree(&watch, skip_mappings).await.unwrap_err();
     });
 }

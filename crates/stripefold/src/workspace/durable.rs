@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use stripefold_fuse::commands::{CommandChannel, CommitWatchedTree, WatchWrites};
 use stripefold_protocol::metadata::OwnershipChange;
 
 use super::Workspace;
@@ -16,6 +17,8 @@ pub struct DurableWorkspace {
     path: PathBuf,
     root: File,
     root_inode: u64,
+    /// Has run [`WatchWrites`] on the root.
+    watch: CommandChannel,
     /// `None` if the workspace is kept.
     temporary_tree: Option<TemporaryTree>,
 }
@@ -28,8 +31,10 @@ impl DurableWorkspace {
         }?;
         // It only saves round trips, and is refused below a tree that another mount owns.
         drop(change_ownership(path, OwnershipChange::Own));
-        let root = File::open(path)?;
-        Ok(Self { path: path.into(), root_inode: root.metadata()?.ino(), root, temporary_tree })
+        let (root, watch) = (File::open(path)?, CommandChannel::open_directory(path)?);
+        watch.run_command_if_supported(&WatchWrites)?;
+        let root_inode = root.metadata()?.ino();
+        Ok(Self { path: path.into(), root, root_inode, watch, temporary_tree })
     }
 }
 
@@ -43,6 +48,14 @@ impl Workspace for DurableWorkspace {
         let metadata = self.path.metadata().context(message.clone())?;
         ensure!(metadata.ino() == self.root_inode, message);
         Ok(())
+    }
+
+    fn commit_changes(&self) -> Result<()> {
+        // The job can have made the root unreadable.
+        let parent = CommandChannel::open_parent(&self.path);
+        let command = CommitWatchedTree(self.watch.get_token());
+        (parent.and_then(|(parent, _)| parent.run_command_if_supported(&command)).map(drop))
+            .with_context(|| format!("cannot save all that the job wrote in {:?}", self.path))
     }
 
     fn release_resources(self: Box<Self>) -> Result<()> {

@@ -4,7 +4,8 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::Shutdown;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,10 +13,14 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{Pid, getegid, geteuid};
+use rustix::event::{PollFd, PollFlags};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use rustix::mount::MountPropagationFlags;
 use rustix::thread::CapabilitySet;
+use stripefold_fuse::commands::{CommandChannel, EndJobGuard, StartJobGuard};
+use stripefold_protocol::Name;
 
 use super::processes::{Supervisor, execute_command};
 use super::{Workspace, get_descriptor_path};
@@ -52,15 +57,11 @@ impl JobView {
         })
     }
 
-    /// The kernel detaches a mount whose mount point is removed, replaced or fails a lookup. The job's
-    /// absolute paths then lead to the base. This check needs no lookup, so it cannot cause that.
+    /// The kernel detaches a mount whose mount point is removed, replaced or fails a lookup. This
+    /// check needs no lookup, so it cannot cause that.
     pub fn check_mounted(&self) -> Result<()> {
-        ensure!(
-            get_descriptor_path(&self.workspace).read_link()? == self.initial_link,
-            "the workspace is no longer at {:?}, because one of the two was removed, moved or \
-             unreachable",
-            self.mountpoint
-        );
+        let link = get_descriptor_path(&self.workspace).read_link()?;
+        ensure!(link == self.initial_link, describe_detachment(&self.mountpoint));
         Ok(())
     }
 
@@ -73,6 +74,65 @@ impl JobView {
         });
         let result = attempts.find(|result| !matches!(result, Err(Errno::AGAIN)));
         Ok(result.unwrap_or(Err(Errno::AGAIN))?.into())
+    }
+}
+
+fn describe_detachment(mountpoint: &Path) -> String {
+    format!(
+        "the workspace is no longer at {mountpoint:?}, because one of the two was removed, moved or \
+         unreachable"
+    )
+}
+
+/// Stops the job once its absolute paths lead past the workspace.
+enum PathGuard {
+    /// The mount of the path refuses the job's calls.
+    Mount(CommandChannel),
+    /// An inotify instance, which becomes readable when the path is moved. `None` if the user has
+    /// too many. The supervisor then notices the move at its next regular check.
+    Notifications(Option<OwnedFd>),
+}
+
+impl PathGuard {
+    fn start_guard(mountpoint: &Path) -> Result<Self> {
+        let expected_names =
+            mountpoint.iter().flat_map(|name| Name::new(name.as_bytes())).collect();
+        let command = StartJobGuard { expected_names, can_change_uid: can_mount()? };
+        // The user need not be able to read the directory.
+        if let Ok(channel) = CommandChannel::open_directory(mountpoint)
+            && channel.run_command_if_supported(&command)?.is_some()
+        {
+            return Ok(Self::Mount(channel));
+        }
+        let add_watches = |instance: &OwnedFd| {
+            for directory in mountpoint.ancestors() {
+                _ = inotify::add_watch(instance, directory, WatchFlags::MOVE_SELF);
+            }
+        };
+        Ok(Self::Notifications(inotify::init(CreateFlags::CLOEXEC).ok().inspect(add_watches)))
+    }
+
+    fn get_events(&self) -> Option<PollFd<'_>> {
+        let Self::Notifications(Some(instance)) = self else { return None };
+        Some(PollFd::new(instance, PollFlags::IN))
+    }
+
+    /// Also fails if the directory has been moved back.
+    fn check_not_moved(&self, mountpoint: &Path) -> Result<()> {
+        if let Self::Notifications(Some(instance)) = self {
+            ensure!(rustix::io::ioctl_fionread(instance)? == 0, describe_detachment(mountpoint));
+        }
+        Ok(())
+    }
+
+    fn end_guard(self, mountpoint: &Path) -> Result<()> {
+        let Self::Mount(channel) = self else { return self.check_not_moved(mountpoint) };
+        let command = EndJobGuard(channel.get_token());
+        let result =
+            channel.reopen_directory().and_then(|other| other.run_command_if_supported(&command));
+        let is_attached = result.with_context(|| describe_detachment(mountpoint))?;
+        ensure!(is_attached != Some(false), describe_detachment(mountpoint));
+        Ok(())
     }
 }
 
@@ -111,6 +171,7 @@ pub fn run_job(
     mountpoint: &Path,
     command: &[OsString],
 ) -> Result<(i32, JobView)> {
+    let guard = PathGuard::start_guard(mountpoint)?;
     // The job reports the result of its mount, and waits until the supervisor has opened the view.
     let (mut socket, job_socket) = UnixStream::pair()?;
     let job = supervisor.start_child(|| {
@@ -131,10 +192,12 @@ pub fn run_job(
         Ok(view)
     };
     let view = start_command();
-    let events = view.as_ref().ok().map(|view| view.mount_table.as_fd());
+    let mount_events = view.iter().map(|view| PollFd::new(&view.mount_table, PollFlags::PRI));
+    let events = mount_events.chain(guard.get_events()).collect();
     let status = supervisor.wait_for_child(job, events, || match &view {
-        Ok(view) => view.check_mounted(),
+        Ok(view) => view.check_mounted().and_then(|()| guard.check_not_moved(mountpoint)),
         Err(error) => bail!("{error:#}"),
     })?;
-    Ok((status, view?))
+    let view = view?;
+    guard.end_guard(mountpoint).map(|()| (status, view))
 }

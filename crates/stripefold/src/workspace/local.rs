@@ -2,13 +2,20 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::mount::MoveMountFlags;
+use rustix::time::{ClockId, clock_gettime};
 use stripefold_fuse::commands::CommandChannel;
+use stripefold_protocol::Timestamp;
+use walkdir::WalkDir;
 
 use super::Workspace;
 use super::overlay::LowerDirectory;
@@ -16,13 +23,16 @@ use super::processes::{Supervisor, execute_command, print_message};
 
 /// In a workspace that is not kept. It is locked while the workspace is in use.
 const LOCK_FILE_NAME: &str = "stripefold-workspace.lock";
+const MAX_CLOCK_DELAY: Duration = Duration::from_secs(300);
 
 pub struct LocalWorkspace {
     path: PathBuf,
+    /// Keeps its inode number from being reused.
+    directory: File,
     /// `None` if the workspace is kept.
     lock_file: Option<File>,
-    /// `None` if the workspace is a copy.
-    lower_directory: Option<LowerDirectory>,
+    /// The mount and its lower directory. `None` if the workspace is a copy.
+    overlay: Option<(OwnedFd, LowerDirectory)>,
 }
 
 impl LocalWorkspace {
@@ -39,63 +49,138 @@ impl LocalWorkspace {
         let lower_directory = LowerDirectory::open(snapshot)?;
         remove_abandoned_workspaces(&path.with_file_name(""));
         DirBuilder::new().mode(0o700).create(path)?;
-        let mut workspace = Self { path: path.into(), lock_file: None, lower_directory: None };
-        let result = workspace.add_files(supervisor, lower_directory, is_kept);
-        result.map(|()| workspace).inspect_err(|_| drop(remove_workspace(path)))
+        let directory = File::open(path)?;
+        let mut workspace = Self { path: path.into(), directory, lock_file: None, overlay: None };
+        let newest_ctime = workspace.add_files(supervisor, lower_directory, is_kept);
+        match newest_ctime.and_then(|time| wait_for_local_clock(supervisor, time)) {
+            Ok(()) => Ok(workspace),
+            Err(error) => {
+                drop(workspace.remove_directory());
+                Err(error)
+            }
+        }
     }
 
+    /// Returns the newest ctime in the snapshot.
     fn add_files(
         &mut self,
         supervisor: &Supervisor,
         lower_directory: LowerDirectory,
         is_kept: bool,
-    ) -> Result<()> {
+    ) -> Result<Timestamp> {
         if !is_kept {
             let file = self.lock_file.insert(File::create_new(self.path.join(LOCK_FILE_NAME))?);
             file.lock()?;
-            file.write_all(describe_directory(&self.path.metadata()?).as_bytes())?;
-            let Some(reason) = lower_directory.get_conflict() else {
-                self.lower_directory = Some(lower_directory);
-                return Ok(());
-            };
-            print_message(format_args!("note: copying the whole snapshot, because {reason}"));
+            file.write_all(&describe_directory(&self.path, &self.directory.metadata()?))?;
+            let upper = self.get_files_path();
+            match lower_directory.create_overlay(&upper, &self.path.join("overlay")) {
+                Ok(overlay) => {
+                    self.overlay = Some((overlay.mount, lower_directory));
+                    return Ok(overlay.newest_ctime);
+                }
+                Err(error) => {
+                    print_message(format_args!("note: copying the whole snapshot: {error:#}"));
+                    remove_directory_tree(&upper)?;
+                }
+            }
         }
         let mut command = Command::new("cp");
         command.arg("-aT").args([&lower_directory.path, &self.get_files_path()]);
         let status = supervisor.run_child(|| Ok(execute_command(&mut command)))?;
         ensure!(status == 0, "{command:?} ended with status {status}");
-        lower_directory.check_not_deleted()
+        let newest_ctime = find_newest_ctime(&lower_directory.path);
+        lower_directory.check_not_deleted().and(newest_ctime)
     }
 
     /// The copy, or the upper directory.
     fn get_files_path(&self) -> PathBuf {
         if self.lock_file.is_some() { self.path.join("files") } else { self.path.clone() }
     }
+
+    fn has_its_path(&self) -> Result<bool> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let expected = get_identity(self.directory.metadata()?);
+        match self.path.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => Ok(get_identity(result?) == expected),
+        }
+    }
+
+    /// Spares a successor. A renamed workspace loses only its lock file, and so stays for good.
+    fn remove_directory(mut self) -> Result<()> {
+        self.overlay = None;
+        if !self.has_its_path()? {
+            _ = rustix::fs::unlinkat(&self.directory, LOCK_FILE_NAME, AtFlags::empty());
+            return Ok(());
+        }
+        remove_workspace(&self.path).with_context(|| format!("cannot remove {:?}", self.path))
+    }
 }
 
 impl Workspace for LocalWorkspace {
     fn mount_at(&self, mountpoint: &Path) -> Result<()> {
-        let files = self.get_files_path();
-        match &self.lower_directory {
-            Some(lower) => lower.mount_overlay(&files, &self.path.join("overlay"), mountpoint),
-            None => Ok(rustix::mount::mount_bind(&files, mountpoint)?),
-        }
+        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
+        Ok(match &self.overlay {
+            Some((mount, _)) => rustix::mount::move_mount(mount, "", CWD, mountpoint, flags),
+            None => rustix::mount::mount_bind(self.get_files_path(), mountpoint),
+        }?)
     }
 
     fn check_not_removed(&self) -> Result<()> {
-        ensure!(self.get_files_path().try_exists()?, "workspace {:?} was removed", self.path);
-        self.lower_directory.iter().try_for_each(LowerDirectory::check_not_deleted)
+        let is_present = self.get_files_path().try_exists()? && self.has_its_path()?;
+        ensure!(is_present, "workspace {:?} was removed or renamed", self.path);
+        self.overlay.iter().try_for_each(|(_, lower)| lower.check_not_deleted())
+    }
+
+    fn commit_changes(&self) -> Result<()> {
+        Ok(())
     }
 
     fn release_resources(self: Box<Self>) -> Result<()> {
-        let result = self.lock_file.as_ref().map_or(Ok(()), |_| remove_workspace(&self.path));
-        result.with_context(|| format!("cannot remove {:?}", self.path))
+        if self.lock_file.is_some() { self.remove_directory() } else { Ok(()) }
     }
 }
 
-/// The content of the lock file, which is wrong in a copy of the workspace.
-fn describe_directory(metadata: &fs::Metadata) -> String {
-    format!("temporary workspace with inode {}\n", metadata.ino())
+fn to_timestamp(seconds: i64, nanoseconds: i64) -> Timestamp {
+    Timestamp(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds))
+}
+
+fn find_newest_ctime(root: &Path) -> Result<Timestamp> {
+    WalkDir::new(root).into_iter().try_fold(Timestamp(0), |newest, entry| {
+        let metadata = entry?.metadata()?;
+        Ok(newest.max(to_timestamp(metadata.ctime(), metadata.ctime_nsec())))
+    })
+}
+
+/// This machine dates the job's files, and the cluster has dated the snapshot's. Before `time`, `make`
+/// would take a changed source for older than its outputs.
+fn wait_for_local_clock(supervisor: &Supervisor, time: Timestamp) -> Result<()> {
+    let compute_delay = || {
+        let now = clock_gettime(ClockId::RealtimeCoarse);
+        let nanoseconds = time.0 - to_timestamp(now.tv_sec, now.tv_nsec).0;
+        (nanoseconds >= 0).then(|| Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX)))
+    };
+    let Some(delay) = compute_delay() else { return Ok(()) };
+    let message = format!("this machine's clock is {delay:.1?} behind the snapshot's newest file");
+    ensure!(delay <= MAX_CLOCK_DELAY, "{message}; set the clock, or omit --local-writes");
+    if delay.as_secs() > 0 {
+        print_message(format_args!("note: waiting, because {message}"));
+    }
+    // Unlike the supervisor, its child ends at a signal.
+    let status = supervisor.run_child(|| {
+        while let Some(delay) = compute_delay() {
+            std::thread::sleep(delay + Duration::from_millis(1));
+        }
+        Ok(0)
+    })?;
+    ensure!(status == 0, "a signal has ended the job before its start");
+    Ok(())
+}
+
+/// The content of the lock file, which is wrong in a copied or renamed workspace.
+fn describe_directory(path: &Path, metadata: &fs::Metadata) -> Vec<u8> {
+    let suffix = format!("/ is a temporary workspace with inode {}\n", metadata.ino());
+    [path.file_name().unwrap_or_default().as_bytes(), suffix.as_bytes()].concat()
 }
 
 /// Removes this user's workspaces whose supervisor has died, as after a power loss.
@@ -104,7 +189,7 @@ fn remove_abandoned_workspaces(parent: &Path) {
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let file = rustix::fs::open(entry.path().join(LOCK_FILE_NAME), flags, Mode::empty())?;
         let (mut file, directory) = (File::from(file), entry.metadata()?);
-        let expected = describe_directory(&directory).into_bytes();
+        let expected = describe_directory(&entry.path(), &directory);
         // The content is written under the lock, so a workspace that is being created has none.
         let mut content = vec![0; expected.len()];
         file.read_exact(&mut content)?;
@@ -125,17 +210,18 @@ fn remove_abandoned_workspaces(parent: &Path) {
 
 /// The lock file is last, so that a later job finishes an interrupted removal.
 fn remove_workspace(path: &Path) -> Result<()> {
-    // The kernel gives it mode 0.
-    drop(fs::set_permissions(path.join("overlay/work"), PermissionsExt::from_mode(0o700)));
-    for directory in [&path.join("files"), &path.join("overlay"), path] {
-        match fs::remove_dir_all(directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                Command::new("chmod").args(["-R", "u+rwX"]).arg(directory).output()?;
-                fs::remove_dir_all(directory)?;
-            }
-            result => result?,
+    [&path.join("files"), &path.join("overlay"), path]
+        .into_iter()
+        .try_for_each(remove_directory_tree)
+}
+
+fn remove_directory_tree(directory: &Path) -> Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Command::new("chmod").args(["-R", "u+rwX"]).arg(directory).output()?;
+            Ok(fs::remove_dir_all(directory)?)
         }
+        result => Ok(result?),
     }
-    Ok(())
 }

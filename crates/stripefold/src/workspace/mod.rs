@@ -63,6 +63,8 @@ trait Workspace {
     fn mount_at(&self, mountpoint: &Path) -> Result<()>;
     /// Fails if the workspace has lost its name, and so perhaps some of its files.
     fn check_not_removed(&self) -> Result<()>;
+    /// Fails if any of the job's writes has been lost.
+    fn commit_changes(&self) -> Result<()>;
     /// Removes the workspace, unless it is kept.
     fn release_resources(self: Box<Self>) -> Result<()>;
 }
@@ -133,6 +135,15 @@ impl RunArguments {
         let (status, view) = job::run_job(supervisor, workspace, mountpoint, &self.command)?;
         let check_workspace = || workspace.check_not_removed().and_then(|()| view.check_mounted());
         check_workspace()?;
+        if status != 0 && !self.keep {
+            return Ok(status);
+        }
+        match workspace.commit_changes() {
+            Err(error) if status != 0 => {
+                processes::print_message(format_args!("warning: {error:#}"))
+            }
+            result => result?,
+        }
         if status != 0 || self.publications.is_empty() {
             return Ok(status);
         }

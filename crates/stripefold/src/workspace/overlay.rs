@@ -1,13 +1,14 @@
 //! An overlay of a snapshot that behaves like a clone.
 
-use std::collections::BTreeMap;
-use std::ffi::{CString, OsString};
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
-use rustix::mount::MountFlags;
-use stripefold_fuse::commands::{CommandChannel, InspectSnapshot, OpenSnapshot, OverlaySupport};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::StatVfsMountFlags;
+use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
+use stripefold_fuse::commands::{CommandChannel, InspectLayer, OpenSnapshot};
+use stripefold_protocol::Timestamp;
 
 use super::get_descriptor_path;
 use super::job::can_mount;
@@ -15,36 +16,24 @@ use super::publication::copy_attributes;
 
 pub struct LowerDirectory {
     pub path: PathBuf,
-    /// Keeps the snapshot usable after its deletion.
+    /// Keeps a view usable after the deletion of its snapshot.
     channel: CommandChannel,
-    is_privileged: bool,
-    support: OverlaySupport,
+    is_view: bool,
 }
 
-fn inspect_snapshot(snapshot: &CommandChannel, command: InspectSnapshot) -> Result<OverlaySupport> {
-    CommandChannel::open_directory(&get_descriptor_path(snapshot))?.run_command(&command, drop)
+pub struct Overlay {
+    /// It is not attached anywhere yet.
+    pub mount: OwnedFd,
+    pub newest_ctime: Timestamp,
 }
 
 impl LowerDirectory {
     pub fn open(snapshot: &Path) -> Result<Self> {
-        let (channel, is_privileged) = (CommandChannel::open_directory(snapshot)?, can_mount()?);
-        let view =
-            channel.run_command(&OpenSnapshot { should_assign_owner: !is_privileged }, drop)?;
+        let channel = CommandChannel::open_directory(snapshot)?;
+        let view = channel.run_command(&OpenSnapshot { should_assign_owner: false }, drop)?;
         // A container can lack the mount of the read-only connection.
         let view = view.filter(|path| path.exists());
-        let is_owner_assigned = !is_privileged && view.is_some();
-        let command =
-            InspectSnapshot { is_privileged, has_index: is_privileged, is_owner_assigned };
-        let path = view.unwrap_or(snapshot.into());
-        Ok(Self { path, support: inspect_snapshot(&channel, command)?, channel, is_privileged })
-    }
-
-    /// Why this user cannot use an overlay of it.
-    pub fn get_conflict(&self) -> Option<&str> {
-        match &self.support {
-            OverlaySupport::Supported { .. } => None,
-            OverlaySupport::Unsupported { reason } => Some(reason),
-        }
+        Ok(Self { is_view: view.is_some(), path: view.unwrap_or(snapshot.into()), channel })
     }
 
     /// The files at a snapshot's ordinary path disappear after its deletion.
@@ -53,58 +42,39 @@ impl LowerDirectory {
         result.with_context(|| format!("snapshot {:?} was deleted or is unreachable", self.path))
     }
 
-    /// Creates the directories `upper` and `work`.
-    pub fn mount_overlay(&self, upper: &Path, work: &Path, mountpoint: &Path) -> Result<()> {
+    /// Creates the directories `upper` and `work`. Fails if an overlay would differ from a clone.
+    pub fn create_overlay(&self, upper: &Path, work: &Path) -> Result<Overlay> {
+        ensure!(can_mount()?, "an overlay keeps hard links only with CAP_SYS_ADMIN");
+        ensure!(self.is_view, "no snapshot connection serves it here");
+        let newest_ctime = self.channel.reopen_directory()?.run_command(&InspectLayer, drop)?;
         let create_directory = |path| fs::create_dir(path).and_then(|()| File::open(path));
         let layers = [File::open(&self.path)?, create_directory(upper)?, create_directory(work)?];
         // The overlay's root has the attributes of the upper directory.
         copy_attributes(&layers[0], &layers[1])?;
-        let [lower, upper, work] = layers.each_ref().map(get_descriptor_path);
-        // Without `volatile`, the unmount would sync the whole local file system.
-        let options = format!(
-            "lowerdir={},upperdir={},workdir={},volatile,xino=on,{}",
-            lower.display(),
-            upper.display(),
-            work.display(),
-            if self.is_privileged { "redirect_dir=on,index=on" } else { "userxattr,index=off" }
-        );
-        let lower_flags = rustix::fs::fstatvfs(&layers[0])?.f_flag.bits() as u32;
-        let flags = MountFlags::from_bits_retain(lower_flags)
-            & (MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC);
-        rustix::mount::mount("workspace", mountpoint, "overlay", flags, &*CString::new(options)?)
-            .context("the kernel has refused an overlay on this local file system")?;
-        // The kernel silently mounts without an index if a layer has no file handles.
-        if self.is_privileged && !work.join("index").try_exists()? {
-            let command =
-                InspectSnapshot { is_privileged: true, has_index: false, is_owner_assigned: false };
-            return copy_up_hard_links(mountpoint, &inspect_snapshot(&self.channel, command)?);
-        }
-        copy_up_hard_links(mountpoint, &self.support)
+        let mount = mount_layers(&layers).context("the kernel has refused an overlay")?;
+        // The kernel silently omits the index if it cannot use the layers' file handles.
+        ensure!(work.join("index").try_exists()?, "the kernel has refused an overlay's index");
+        Ok(Overlay { mount, newest_ctime })
     }
 }
 
-/// Without an index, a write would copy up one name of a file, and its other names would miss it.
-fn copy_up_hard_links(root: &Path, support: &OverlaySupport) -> Result<()> {
-    let hard_links = match support {
-        OverlaySupport::Supported { hard_links } => hard_links,
-        OverlaySupport::Unsupported { reason } => bail!("an overlay would be wrong: {reason}"),
-    };
-    let mut directory_mtimes = BTreeMap::new();
-    for path in hard_links.iter().flatten() {
-        let directory = root.join(path).with_file_name("");
-        let mtime = directory.metadata()?.modified()?;
-        directory_mtimes.insert(directory, mtime);
+/// `layers` are the lower, the upper and the work directory.
+fn mount_layers(layers: &[File; 3]) -> rustix::io::Result<OwnedFd> {
+    let context = mount::fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (key, layer) in ["lowerdir", "upperdir", "workdir"].into_iter().zip(layers) {
+        mount::fsconfig_set_string(&context, key, get_descriptor_path(layer))?;
     }
-    for (first_path, other_paths) in hard_links.iter().filter_map(|paths| paths.split_first()) {
-        let relink_name = |path: &OsString| {
-            fs::remove_file(root.join(path))?;
-            fs::hard_link(root.join(first_path), root.join(path))
-        };
-        let result = other_paths.iter().try_for_each(relink_name);
-        result.with_context(|| format!("cannot copy up the hard links of {first_path:?}"))?;
+    mount::fsconfig_set_string(&context, "source", "workspace")?;
+    for key in ["xino", "redirect_dir", "index"] {
+        mount::fsconfig_set_string(&context, key, "on")?;
     }
-    for (directory, mtime) in directory_mtimes {
-        File::open(directory)?.set_modified(mtime)?;
-    }
-    Ok(())
+    // Otherwise the unmount would sync the whole local file system.
+    mount::fsconfig_set_flag(&context, "volatile")?;
+    mount::fsconfig_create(&context)?;
+    let (lower_flags, mut flags) =
+        (rustix::fs::fstatvfs(&layers[0])?.f_flag, MountAttrFlags::empty());
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, lower_flags.contains(StatVfsMountFlags::NOSUID));
+    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, lower_flags.contains(StatVfsMountFlags::NODEV));
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, lower_flags.contains(StatVfsMountFlags::NOEXEC));
+    mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)
 }

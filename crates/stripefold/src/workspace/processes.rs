@@ -1,7 +1,6 @@
 //! The supervisor process, its children, and the signals that they get.
 
 use std::io::Write;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -12,9 +11,9 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal::{self, *};
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::{ForkResult, Pid, getpgrp, setpgid};
+use nix::unistd::{ForkResult, Pid, getpgrp, getsid, setpgid};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::process::WaitOptions;
+use rustix::process::{WaitId, WaitIdOptions, WaitOptions};
 
 /// These three are as in `env` and `timeout`.
 const INTERNAL_FAILURE_STATUS: i32 = 125;
@@ -23,11 +22,11 @@ const NOT_FOUND_STATUS: i32 = 127;
 const FORWARDED_SIGNALS: [Signal; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
 const CHECK_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// It has its own process group, so that it outlives a SIGKILL of the caller's. Its children return
-/// to the caller's group, and so keep the terminal.
+/// It has its own process group, so that it outlives a SIGKILL of the caller's.
 pub struct Supervisor {
     caller: Pid,
-    caller_group: Pid,
+    /// See [`choose_child_group`].
+    child_group: Option<Pid>,
     caller_mask: SigSet,
     signals: SignalFd,
 }
@@ -77,25 +76,43 @@ pub fn run_supervisor(action: impl FnOnce(&Supervisor) -> Result<i32>) -> ! {
     exit_with_status(forward_signals(action))
 }
 
+/// The process group for the supervisor's children: 0 for a new one, or `None` if all stay in the caller's.
+///
+/// They need the caller's group only for its terminal. If that group is orphaned, the exit of a member
+/// whose parent is in another group sends SIGHUP to all of it, provided that any member is stopped.
+fn choose_child_group() -> Option<Pid> {
+    let group = getpgrp();
+    if std::fs::File::open("/dev/tty").is_err() {
+        return Some(Pid::from_raw(0));
+    }
+    // A group in an outer PID namespace has no id, and that of a session leader is orphaned.
+    (group.as_raw() != 0 && getsid(None) != Ok(group)).then_some(group)
+}
+
 fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i32> {
     // SAFETY: it installs no handler. An inherited `SIG_IGN` would discard the exit statuses.
     unsafe { nix::sys::signal::signal(SIGCHLD, SigHandler::SigDfl) }?;
     let mask = SigSet::from_iter(FORWARDED_SIGNALS) | SIGCHLD;
     let caller_mask = (mask | SIGTTOU).thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let (caller, caller_group) = (Pid::this(), getpgrp());
+    let (caller, child_group) = (Pid::this(), choose_child_group());
+    // The job's processes must not outlive a killed supervisor. Inherited children are not the job's.
+    let is_subreaper = !has_children();
+    prctl::set_child_subreaper(is_subreaper)?;
     let supervisor = fork_process(|| {
-        // A group in an outer PID namespace has no id by which a child could return to it.
-        if caller_group.as_raw() != 0 {
+        if child_group.is_some() {
             setpgid(Pid::this(), Pid::this())?;
         }
         prctl::set_child_subreaper(true)?;
         prctl::set_pdeathsig(SIGCHLD)?;
         let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
-        action(&Supervisor { caller, caller_group, caller_mask, signals })
+        action(&Supervisor { caller, child_group, caller_mask, signals })
     })?;
     let signals = SignalFd::new(&mask)?;
     loop {
         if let Some(status) = reap_children(supervisor)? {
+            if is_subreaper {
+                kill_descendants().context("cannot end the job's remaining processes")?;
+            }
             return Ok(status);
         }
         let Some(info) = signals.read_signal()? else { continue };
@@ -118,8 +135,8 @@ impl Supervisor {
     /// The child also gets the signals that have arrived while the supervisor had none.
     pub fn start_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
         let child = fork_process(|| {
-            if self.caller_group.as_raw() != 0 {
-                setpgid(Pid::this(), self.caller_group).context("the caller has exited")?;
+            if let Some(group) = self.child_group {
+                setpgid(Pid::this(), group).context("the caller has exited")?;
             }
             prctl::set_pdeathsig(SIGKILL)?;
             self.caller_mask.thread_set_mask()?;
@@ -129,28 +146,25 @@ impl Supervisor {
     }
 
     pub fn run_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<i32> {
-        self.wait_for_child(self.start_child(action)?, None, || Ok(()))
+        self.wait_for_child(self.start_child(action)?, Vec::new(), || Ok(()))
     }
 
-    /// Calls `check_child` regularly and after each `POLLPRI` of `events`. Kills all descendants when
+    /// Calls `check_child` regularly and after each of `events`. Kills all descendants when
     /// that fails or `child` has ended.
-    pub fn wait_for_child(
-        &self,
+    pub fn wait_for_child<'a>(
+        &'a self,
         child: Pid,
-        events: Option<BorrowedFd>,
+        mut events: Vec<PollFd<'a>>,
         check_child: impl Fn() -> Result<()>,
     ) -> Result<i32> {
-        let mut descriptors = vec![PollFd::from_borrowed_fd(self.signals.as_fd(), PollFlags::IN)];
-        descriptors.extend(events.map(|events| PollFd::from_borrowed_fd(events, PollFlags::PRI)));
+        events.push(PollFd::new(&self.signals, PollFlags::IN));
         let mut wait_for_status = || loop {
             self.forward_pending_signals(child, false)?;
             if let Some(status) = reap_children(child)? {
                 return Ok(status);
             }
             check_child()?;
-            rustix::io::retry_on_intr(|| {
-                rustix::event::poll(&mut descriptors, Some(&CHECK_INTERVAL))
-            })?;
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, Some(&CHECK_INTERVAL)))?;
         };
         let result = wait_for_status();
         kill_descendants().context("cannot end the job's remaining processes").and(result)
@@ -171,7 +185,12 @@ impl Supervisor {
     }
 }
 
-/// The supervisor adopts each orphan, so all descendants become its children in turn.
+fn has_children() -> bool {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    rustix::process::waitid(WaitId::All, options).is_ok()
+}
+
+/// A subreaper adopts each orphan, so all descendants become its children in turn.
 fn kill_descendants() -> Result<()> {
     loop {
         match rustix::process::wait(WaitOptions::NOHANG) {

@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit};
 use stripefold_client::MIN_SHARED_LENGTH;
-use stripefold_fuse::commands::CommandChannel;
+use stripefold_fuse::commands::{CommandChannel, Refusal};
 
 use super::job::JobView;
 use super::processes::print_message;
@@ -110,7 +110,7 @@ impl Publication {
                 false => import_tree(&path, &copy),
             };
             match result {
-                Err(error) if error.root_cause().to_string().contains("restricted certificate") => {
+                Err(error) if Refusal::find_in_error(&error) == Some(Refusal::Unauthorized) => {
                     copy_directory(source, &copy)
                 }
                 result => result,

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use stripefold_fuse::commands::{CommandChannel, CreateTemporaryTree, RemoveTemporaryTree};
 
-use super::get_descriptor_path;
 use crate::snapshot::TreeReference;
 
 pub struct TemporaryTree {
@@ -25,7 +24,7 @@ impl TemporaryTree {
 
     pub fn remove_now(self) -> Result<()> {
         let command = RemoveTemporaryTree(self.channel.get_token());
-        CommandChannel::open_directory(&get_descriptor_path(&self.channel))
+        (self.channel.reopen_directory())
             .and_then(|parent| parent.run_command(&command, drop))
             .with_context(|| format!("cannot remove {:?}", self.path))
     }

@@ -69,3 +69,38 @@ fn entry_of_another_user_does_not_override_a_snapshot_reference_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "references", "");
 }
+
+#[test]
+fn job_publishes_all_its_mapped_stores_or_fails_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "mapped_stores", "");
+}
+
+#[test]
+fn local_writes_give_the_results_of_a_clone_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "local_writes", "");
+}
+
+#[test]
+fn cleanup_spares_renamed_workspaces_and_successors() {
+    run_fixture(&TestCluster::start(), "identity", "");
+}
+
+#[test]
+fn local_job_waits_for_the_time_of_its_snapshot() {
+    let directory = create_directory();
+    let script = r#"cc -shared -fPIC -x c -o offset.so - <<<'#include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 3;
+            return result;
+        }'
+        printf '#!/bin/sh\nLD_PRELOAD=%s exec %s/stripefold "$@"' $PWD/offset.so $BUILD_DIRECTORY >launcher
+        chmod +x launcher"#;
+    run_cli_script(directory.path(), script);
+    let cluster = TestCluster::configure().with_executable(&directory.path().join("launcher"));
+    run_fixture(&cluster.start(), "clock", "");
+}

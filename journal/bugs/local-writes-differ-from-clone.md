@@ -1,0 +1,29 @@
+# `--local-writes` gave other results than a clone
+
+Independent tests, run by a model, compared jobs in both modes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An ordinary user's new hard link had two inode numbers, so `cp` emptied the file | overlayfs finds a copied-up file's origin by a file handle, which `ovl_decode_real_fh` decodes only with `CAP_DAC_READ_SEARCH` | Such a job gets a copy |
+| A user's job failed with an ACL on the top directory, on a restricted mount, and as root of a user namespace | The overlay was prepared in the user namespace, and the inspection reads the image | The same |
+| Renaming a snapshot's directory gave `EXDEV`, and in a container the snapshot's deletion failed a running job | No `redirect_dir` without privileges, and no view | The same |
+| A hard link of 1 to 64 KiB was split | A capture packs staged bytes once per name, and a view's node id covered the extents | The id of a hard link omits them, which also covers existing snapshots |
+| Whiteouts and `trusted.overlay.*` attributes disappeared | The inspection skipped directories without device nodes | It reads each subtree once per digest |
+| A directory kept the previous snapshot's mode | overlayfs copies the cached mode without a GETATTR | An update also invalidates the name if the permissions differ |
+| `listxattr` gave `EOPNOTSUPP` | The view answered `ENOSYS` | It answers with the list |
+| `make` skipped a patch | The local clock was behind the cluster's | The job waits for the snapshot's newest ctime, for up to 5 minutes |
+
+For the first row, these options were rejected after reading overlayfs:
+
+- `xino=off`. The old name keeps the lower number because of `OVL_CONST_INO`, whatever `xino` is.
+- A view that reports two links for each file avoids that flag, but `stat` would be wrong for all files.
+- An overlay that the mount creates for the user would work, but would run with root's capabilities on a directory that the user controls.
+
+Cost: without `CAP_SYS_ADMIN`, on a restricted mount and in a container without the view, each `--local-writes` job copies its whole
+snapshot, and its files get new inode numbers. The default mode is unchanged. Root's first job on a mount reads all of the snapshot's
+directories. After `restart-mount` from 0.3.0, new jobs start with a cold view.
+
+One difference remains for root: a mapping of a descriptor that was opened before a file's first change shows the snapshot's data.
+[workspace-run.md](../workspace-run.md) says why.
+
+Tests: `local_writes_give_the_results_of_a_clone_needs_root`, `local_job_waits_for_the_time_of_its_snapshot`.

@@ -223,6 +223,10 @@ impl Call {
             match result {
                 Some(Ok(response)) => response.send(reply, &self),
                 Some(Err(error)) => self.send_error(reply, &error),
+                // A lock that is taken after the exit of its process would never be released.
+                None if matches!(self.opcode, Opcode::Setlk | Opcode::Flock) => {
+                    reply.send_error(Errno::Interrupted)
+                }
                 None => {
                     reply.send_error(Errno::Interrupted);
                     if let (Ok(response), _permit) = operation.await {

@@ -31,6 +31,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_millis(800);
 const FUSE_INIT_OPCODE: u32 = 26;
+const REMAINING_FENCE_MESSAGE: &str = "the new process stays fenced, because a process holds a lock or \
+    a `stripefold` command runs on the mount; stop those and repeat the restart";
 
 /// The result of INIT, which the kernel sends only once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -94,6 +96,8 @@ pub struct SavedMount {
     has_watchdog: bool,
     #[serde(default)]
     permissions: PermissionRecords,
+    #[serde(default)]
+    is_fenced: bool,
 }
 
 /// The steps of a restart in the running process.
@@ -196,6 +200,7 @@ impl Handover {
             overlay_filter: adapter.overlay_directories.save_state(),
             snapshot_connections: adapter.snapshots.save_state(),
             has_watchdog: true,
+            is_fenced: adapter.client.find_fence().is_some(),
             permissions: adapter.kernel_permissions.0.lock().clone(),
         }
     }
@@ -245,6 +250,12 @@ impl Resumption {
         }
         adapter.connect_notifier(&session)?;
         adapter.client.restore_state(saved.client);
+        // One channel is that of the restart. A job with another can have seen the lost changes.
+        let is_still_fenced = saved.is_fenced && saved.channels.len() > 1;
+        if is_still_fenced {
+            adapter.client.restore_fence();
+        }
+        let failure = failure.or_else(|| is_still_fenced.then(|| REMAINING_FENCE_MESSAGE.into()));
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;

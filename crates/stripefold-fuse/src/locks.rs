@@ -101,14 +101,20 @@ impl MountFiles {
 }
 
 impl KernelFiles for MountFiles {
-    fn write_back_pages(&self, inode: InodeId) -> BoxFuture<'static, ()> {
+    fn write_back_pages(&self) -> BoxFuture<'static, ()> {
         let adapter = self.0.upgrade();
         Box::pin(async move {
             let Some(adapter) = adapter else { return };
-            if let Err(error) = adapter.write_back_mappings(inode).await {
-                tracing::debug!(%inode, %error, "cannot write back mapped pages");
+            for inode in adapter.client.list_mapped_files() {
+                if let Err(error) = adapter.write_back_mappings(inode).await {
+                    tracing::debug!(%inode, %error, "cannot write back mapped pages");
+                }
             }
         })
+    }
+
+    fn can_have_dirty_pages(&self) -> bool {
+        self.0.upgrade().is_some_and(|adapter| !adapter.client.list_mapped_files().is_empty())
     }
 
     fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()> {

@@ -349,7 +349,8 @@ impl Response<ReplyLock> for Option<FileLock> {
         let Some(lock) = self else { return reply.locked(0, 0, LockType::Unlock, 0) };
         let lock_type =
             if lock.mode == LockMode::Shared { LockType::Read } else { LockType::Write };
-        reply.locked(lock.start, lock.end, lock_type, lock.pid);
+        // A grant for the whole file ends at `u64::MAX`, which the kernel refuses with `EIO`.
+        reply.locked(lock.start, lock.end.min(i64::MAX as u64), lock_type, lock.pid);
     }
 }
 

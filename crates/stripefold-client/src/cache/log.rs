@@ -66,6 +66,8 @@ pub(super) struct OperationLog {
     ordered_end: u64,
     /// Like `ordered_end`, and includes the creates that exclude other clients.
     pub barrier_end: u64,
+    /// The end of the last operation that excludes other clients.
+    pub claim_end: u64,
     /// The end of the last operation whose lease can time out.
     pub unowned_end: u64,
     /// The requests in flight without a mutation.
@@ -155,6 +157,11 @@ impl ShardCache {
                 .list_directories()
                 .all(|id| self.has_lease(LeaseKey::Exclusive(id)));
         self.create_mark(if is_leased { self.log.barrier_end } else { self.log.get_end() })
+    }
+
+    /// The end of the unconfirmed operations that exclude other clients.
+    pub fn find_claim_mark(&self) -> Option<LogMark> {
+        self.create_mark(self.log.claim_end)
     }
 
     /// The end of the operations that are being replayed.

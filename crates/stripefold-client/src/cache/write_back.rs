@@ -30,7 +30,7 @@ impl ShardCache {
         }
         let end = Some(self.log.get_end() + 1).filter(|_| self.log.can_append())?;
         if is_excluding {
-            self.log.barrier_end = end;
+            (self.log.barrier_end, self.log.claim_end) = (end, end);
         }
         if !is_owned {
             self.log.unowned_end = end;

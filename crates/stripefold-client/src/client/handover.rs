@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::{Error, InodeId, Result};
 use stripefold_rpc::{CapabilityTable, SavedCapabilities};
 
@@ -132,6 +133,11 @@ impl Client {
         self.0.page_bases.restore_state(saved.page_bases);
         self.0.locks.restore_state(saved.locks);
         self.0.metadata.pins_outdated.notify_one();
+    }
+
+    /// Call it after [`Self::restore_state`] if the previous process was fenced while a job ran.
+    pub fn restore_fence(&self) {
+        self.0.metadata.fence_client(FenceReason::LostChanges);
     }
 
     fn restore_handle(&self, saved: SavedHandle) {

@@ -16,6 +16,12 @@ impl Client {
         self.0.locks.kernel.get_or_init(|| kernel);
     }
 
+    /// The files of which the kernel can have pages that it has not written back.
+    pub fn list_mapped_files(&self) -> Vec<InodeId> {
+        let ids = self.0.open_inodes.list_all().into_iter().map(|inode| inode.id);
+        ids.filter(|id| self.find_mapped_size(*id).is_some()).collect()
+    }
+
     /// Fails with `WouldBlock` on a conflict.
     pub async fn set_lock(&self, id: FileHandle, lock: FileLock) -> Result<()> {
         let result = self.change_lock(id, lock, LockRequestKind::Try).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::{AttributeChanges, FileChange};
-use stripefold_protocol::{ExtentData, Result};
+use stripefold_protocol::{ExtentData, Result, Timestamp};
 use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
@@ -14,7 +14,6 @@ use super::budget::Charge;
 use super::stored_data::StoredData;
 use super::{BaseContent, WriteBase};
 use crate::QuotaCharge;
-use crate::metadata::Session;
 use crate::space::Reservation;
 
 /// Keeps linear searches of a batch short.
@@ -77,8 +76,8 @@ pub(super) struct Batch {
     pub charge: Charge,
     pub reservation: Reservation,
     pub quota_charge: QuotaCharge,
-    /// The session that holds the file's locks. No other session may commit the batch.
-    pub fence: Option<Arc<Session>>,
+    /// Set for the permissions of a failed commit, which must not replace a change after this time.
+    pub max_ctime: Option<Timestamp>,
     pub start_time: Instant,
     /// True if a call has returned success for a change in the batch.
     pub is_acknowledged: bool,
@@ -88,7 +87,7 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub fn new(fence: Option<Arc<Session>>, start_time: Instant) -> Self {
+    pub fn new(start_time: Instant) -> Self {
         Self {
             changes: Vec::new(),
             attributes: AttributeChanges::default(),
@@ -96,7 +95,7 @@ impl Batch {
             charge: Charge::default(),
             reservation: Reservation::default(),
             quota_charge: QuotaCharge::default(),
-            fence,
+            max_ctime: None,
             start_time,
             is_acknowledged: false,
             upload: None,

@@ -6,11 +6,12 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use stripefold_platform::Instant;
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
-use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT};
+use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT, Timestamp};
 
 use super::batch::{Batch, Change, convert_changes};
 use super::file::{File, FileState};
@@ -33,7 +34,8 @@ pub(super) struct Part {
 struct Commit {
     parts: Vec<Part>,
     attributes: AttributeChanges,
-    fence: Option<Arc<Session>>,
+    /// See [`Batch::max_ctime`].
+    max_ctime: Option<Timestamp>,
 }
 
 impl File {
@@ -100,22 +102,14 @@ impl File {
         }
     }
 
-    pub(super) async fn upload(
-        &self,
-        fence: Option<Arc<Session>>,
-        data: Bytes,
-    ) -> Result<StoredData> {
+    pub(super) async fn upload(&self, data: Bytes) -> Result<StoredData> {
         let deadline = self.context.compute_deadline();
-        let session = self.get_session(&fence).await?;
+        let session = self.get_session().await?;
         self.context.store_in_any_space(&session, &data, deadline, true).await
     }
 
-    pub(super) async fn get_session(&self, fence: &Option<Arc<Session>>) -> Result<Arc<Session>> {
-        match fence {
-            Some(session) if session.is_expired() => Err(Error::SessionExpired),
-            Some(session) => Ok(session.clone()),
-            None => self.context.metadata.get_session(self.id.get_shard()).await,
-        }
+    pub(super) async fn get_session(&self) -> Result<Arc<Session>> {
+        self.context.metadata.get_session(self.id.get_shard()).await
     }
 
     /// Returns the time at which the first batch is due if it is still open.
@@ -134,14 +128,14 @@ impl File {
     fn poll_commit(&self, task: &mut std::task::Context<'_>) -> Poll<Result<Commit>> {
         let mut state = self.state.lock();
         let mut size = state.inode.size;
-        let mut commit = Commit { fence: state.batches[0].fence.clone(), ..Commit::default() };
+        let mut commit = Commit { max_ctime: state.batches[0].max_ctime, ..Commit::default() };
         let (mut change_count, mut inline_length) = (0, 0);
         for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
             change_count += batch.changes.len();
             inline_length += if batch.upload.is_none() { batch.get_bytes().len() } else { 0 };
             if change_count > MAX_COMMIT_CHANGE_COUNT
                 || inline_length as u64 > MAX_COMMIT_INLINE_BYTES
-                || batch.fence.as_ref().map(Arc::as_ptr) != commit.fence.as_ref().map(Arc::as_ptr)
+                || batch.max_ctime != commit.max_ctime
             {
                 break;
             }
@@ -166,6 +160,9 @@ impl File {
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
     /// second refusal on, a doubling number of unconditional commits shortens them.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
+        if let Some(max_ctime) = commit.max_ctime {
+            Box::pin(self.check_no_later_change(commit.attributes, max_ctime)).await?;
+        }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
         let (mut deadline, mut prefix_count) = (self.context.compute_deadline(), 0_usize);
@@ -205,14 +202,14 @@ impl File {
             (index, (part, remainder))
         };
         if !part.data.is_empty() {
-            part.stored = Some(self.upload(commit.fence.clone(), part.data.clone()).await?);
+            part.stored = Some(self.upload(part.data.clone()).await?);
         }
         // A new mode or owner is for the complete contents.
         let AttributeChanges { write_time, change_time, should_clear_setid, .. } =
             commit.attributes;
         let attributes =
             AttributeChanges { write_time, change_time, should_clear_setid, ..Default::default() };
-        let mut prefix = Commit { parts: vec![part], attributes, fence: commit.fence.clone() };
+        let mut prefix = Commit { parts: vec![part], attributes, max_ctime: None };
         let effects = self.send_parts(&mut prefix).await?;
         let mut state = self.state.lock();
         self.apply_effects(&mut state, &prefix, effects);
@@ -224,7 +221,7 @@ impl File {
         let context = &self.context;
         let deadline = context.compute_deadline();
         loop {
-            let session = self.get_session(&commit.fence).await?;
+            let session = self.get_session().await?;
             let rewrites = commit.parts.iter_mut().filter_map(|part| {
                 let stored = part.stored.as_mut()?;
                 let (session, data) = (&session, &part.data);
@@ -256,8 +253,7 @@ impl File {
             let operation =
                 Operation::Commit { inode: self.id, changes, attributes: commit.attributes };
             match context.metadata.mutate_in_session(&session, operation, reservations).await {
-                Err(Error::SessionExpired)
-                    if commit.fence.is_none() && context.runtime.now() < deadline => {}
+                Err(Error::SessionExpired) if context.runtime.now() < deadline => {}
                 result => return result,
             }
         }
@@ -284,6 +280,25 @@ impl File {
         self.context.record_commit(&state.inode, previous_extent_count, changes);
     }
 
+    /// Like a replay, fences the client if `attributes` would replace a change after `max_ctime`.
+    async fn check_no_later_change(
+        &self,
+        attributes: AttributeChanges,
+        max_ctime: Timestamp,
+    ) -> Result<()> {
+        let metadata = &self.context.metadata;
+        let mut inode = Arc::unwrap_or_clone(metadata.fetch_inode(self.id).await?);
+        // The failed commit can have been applied, with these bits.
+        inode.mode &= !(SETUID_BIT | SETGID_BIT);
+        let mut changed = inode.clone();
+        attributes.apply_to(&mut changed);
+        if inode.ctime > max_ctime && inode.link_count > 0 && changed != inode {
+            tracing::error!(inode = %self.id, "cannot save a change of permissions that has returned");
+            metadata.fence_client(FenceReason::LostChanges);
+        }
+        metadata.check_not_fenced()
+    }
+
     /// A `chmod` or `chown` that has returned outlasts the data that it had joined. Otherwise later
     /// data would be saved with the previous permissions.
     fn requeue_permissions(&self, state: &mut FileState, failed_batches: &[Batch], error: &Error) {
@@ -300,7 +315,9 @@ impl File {
             || matches!(error, Error::Posix(_))
                 && failed_batches.iter().all(|batch| batch.changes.is_empty());
         if attributes != AttributeChanges::default() && !is_final {
-            let mut batch = Batch::new(None, self.context.runtime.now());
+            let mut batch = Batch::new(self.context.runtime.now());
+            batch.max_ctime =
+                failed_batches[0].max_ctime.or(changes.change_time.max(Some(state.inode.ctime)));
             batch.attributes = AttributeChanges { should_clear_setid: true, ..attributes };
             batch.is_acknowledged = true;
             batch.seal();

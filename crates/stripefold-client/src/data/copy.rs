@@ -70,11 +70,7 @@ impl OpenFile {
         let attributes = metadata.clock.date_changes(file.get_write_attributes(), true);
         let request = SharedExtents { inode: file.id, range, extents, attributes };
         let operation = Operation::ShareExtents(Box::new(request));
-        let fence = file.state.lock().fence.clone();
-        let effects = match fence {
-            Some(session) => metadata.mutate_in_session(&session, operation, Vec::new()).await?,
-            None => metadata.mutate(file.id.get_shard(), operation).await?,
-        };
+        let effects = metadata.mutate(file.id.get_shard(), operation).await?;
         for inode in effects.inodes.into_iter().filter(|inode| inode.id == file.id) {
             file.revalidate(&Arc::new(inode));
         }

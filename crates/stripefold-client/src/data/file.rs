@@ -15,7 +15,6 @@ use super::Context;
 use super::batch::Batch;
 use super::extents::ExtentCache;
 use super::readahead::StreamDetector;
-use crate::metadata::Session;
 
 /// Encoding and sending this much on the caller's thread is faster than waking another thread.
 const MAX_EAGER_UPLOAD_LENGTH: usize = 64 << 10;
@@ -39,7 +38,6 @@ pub(super) struct FileState {
     pub own_versions: Range<u64>,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
     pub batches: VecDeque<Batch>,
-    pub fence: Option<Arc<Session>>,
     /// How often acknowledged changes were lost, and the latest cause.
     pub failure_count: u64,
     pub last_failure: Option<Error>,
@@ -69,7 +67,6 @@ impl File {
                 validation_time: context.runtime.now(),
                 own_versions: 0..0,
                 batches: VecDeque::new(),
-                fence: None,
                 failure_count: 0,
                 last_failure: None,
                 pages: ExtentCache::default(),
@@ -119,7 +116,7 @@ impl File {
             self.start_commit_task();
         }
         if !state.batches.back().is_some_and(Batch::is_open) {
-            state.batches.push_back(Batch::new(state.fence.clone(), runtime.now()));
+            state.batches.push_back(Batch::new(runtime.now()));
         }
         let batch = state.batches.back_mut().expect("an open batch exists");
         let attributes = self.context.metadata.clock.date_changes(attributes, has_data_changes);
@@ -134,9 +131,9 @@ impl File {
         if self.context.space.try_reserve_inline(&state.inode, data.len(), &mut batch.reservation) {
             return self.batch_ready.notify_one();
         }
-        let (file, fence, length) = (self.clone(), batch.fence.clone(), data.len());
+        let (file, length) = (self.clone(), data.len());
         let upload = async move {
-            let result = file.upload(fence, data).await;
+            let result = file.upload(data).await;
             file.batch_ready.notify_one();
             result
         };

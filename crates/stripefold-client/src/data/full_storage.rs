@@ -95,8 +95,8 @@ impl File {
     /// Stores the bytes of a write that the mount's window does not cover.
     pub(super) async fn store_before_acknowledging(&self, data: &[u8]) -> Result<StoredData> {
         metrics::counter!("stripefold_client_unbuffered_writes_total").increment(1);
-        let (fence, deadline) = (self.state.lock().fence.clone(), self.context.compute_deadline());
-        let (session, data) = (self.get_session(&fence).await?, Bytes::copy_from_slice(data));
+        let deadline = self.context.compute_deadline();
+        let (session, data) = (self.get_session().await?, Bytes::copy_from_slice(data));
         self.context.store_in_any_space(&session, &data, deadline, false).await
     }
 

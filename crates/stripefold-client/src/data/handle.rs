@@ -10,7 +10,6 @@ use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 use super::WriteBase;
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
-use crate::metadata::Session;
 use crate::space::Demand;
 use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
 
@@ -37,15 +36,6 @@ impl OpenFile {
     /// Later reads see at least the committed state `inode`.
     pub fn revalidate(&self, inode: Arc<Inode>) {
         self.file.revalidate(&inode);
-    }
-
-    /// Only `session`, which holds a lock on the file, may commit the changes that follow.
-    pub fn bind_session(&self, session: Option<Arc<Session>>) {
-        let mut state = self.file.state.lock();
-        if state.fence.as_ref().map(Arc::as_ptr) != session.as_ref().map(Arc::as_ptr) {
-            self.file.seal_batch(&mut state);
-            state.fence = session;
-        }
     }
 
     pub fn get_data_version(&self) -> u64 {

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::SessionTerms;
 use stripefold_protocol::{Error, Inode, ShardId};
 
 use super::{Files, OpenFile};
@@ -14,7 +13,6 @@ use super::{Files, OpenFile};
 pub(crate) struct SavedFile {
     inode: Arc<Inode>,
     validation_time: Instant,
-    fence: Option<SessionTerms>,
     failure_count: u64,
     seen_failure_count: u64,
     last_failure: Option<Error>,
@@ -37,7 +35,6 @@ impl OpenFile {
         SavedFile {
             inode: state.inode.clone(),
             validation_time: state.validation_time,
-            fence: state.fence.as_ref().map(|session| *session.get_terms()),
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
@@ -50,7 +47,6 @@ impl Files {
     pub fn restore_file(&self, saved: SavedFile) -> OpenFile {
         let handle = self.open(saved.inode);
         handle.seen_failure_count.store(saved.seen_failure_count, Ordering::Relaxed);
-        handle.bind_session(saved.fence.map(|terms| self.0.metadata.resolve_saved_session(terms)));
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
         state.failure_count = saved.failure_count + u64::from(saved.create_failure.is_some());

@@ -45,10 +45,12 @@ impl QueuedRequest<'_> {
                 Stage::Requesting => tokio::select! {
                     biased;
                     () = stage_changed.notified() => {}
-                    reply = inode.send_request(*lock, *kind, ticket) => match reply? {
-                        LockReply::Conflict(_) => return Err(Errno::WouldBlock.into()),
-                        LockReply::Queued { ticket: new_ticket } => ticket = Some(new_ticket),
-                        _ => {}
+                    reply = inode.send_request(*lock, *kind, ticket) => match reply {
+                        Ok(LockReply::Conflict(_)) => return Err(Errno::WouldBlock.into()),
+                        Ok(LockReply::Queued { ticket: new_ticket }) => ticket = Some(new_ticket),
+                        // Each failover restarts the long poll, although the shard keeps answering.
+                        Err(Error::Timeout) if *kind == LockRequestKind::Wait && inode.has_term() => {}
+                        reply => _ = reply?,
                     },
                 },
                 Stage::Queued if *kind != LockRequestKind::Wait => {
@@ -102,8 +104,8 @@ impl InodeLocks {
                 } else if !is_open() {
                     return Err(Errno::BadFileHandle.into());
                 }
-                file.bind_session(Some(session));
-                state.is_fenced = true;
+                let metadata = &self.locks.metadata;
+                state.dependency.get_or_insert_with(|| metadata.add_lock_dependency(session));
                 replace_range(&mut state.held, HeldLock { lock, handle, is_flushed: false });
                 Ok(())
             })
@@ -138,21 +140,23 @@ impl InodeLocks {
         self.run_in_live_session(LockRequestKind::Test, attempt).await
     }
 
-    /// Repeats `attempt` after its session has expired, unless locks have ended with that session.
+    /// Repeats `attempt` after its session has expired, unless the client has lost a lock with it.
     async fn run_in_live_session<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         kind: LockRequestKind,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
+        let metadata = &self.locks.metadata;
         let attempts = async {
             loop {
                 match attempt().await {
-                    Err(Error::SessionExpired) if self.update(|state| state.held.is_empty()) => {}
+                    Err(Error::SessionExpired) => {
+                        Box::pin(metadata.verify_locks(metadata.create_deadline())).await?
+                    }
                     result => return result,
                 }
             }
         };
-        let metadata = &self.locks.metadata;
         match kind {
             LockRequestKind::Wait => attempts.await,
             _ => {
@@ -162,6 +166,11 @@ impl InodeLocks {
                     .await?
             }
         }
+    }
+
+    fn has_term(&self) -> bool {
+        let now = self.locks.metadata.get_runtime().now();
+        self.state.lock().session.as_ref().is_some_and(|session| now < session.get_term_end())
     }
 
     async fn find_local_conflict(&self, lock: &FileLock) -> Option<FileLock> {
@@ -201,7 +210,7 @@ impl InodeLocks {
         let request = async move {
             let (locks, inode) = (&this.locks, this.id);
             if kind != LockRequestKind::Test {
-                // Reads under the lock must not see buffered writes that a lost session will refuse.
+                // Earlier buffered writes must not hide or replace those of the lock's previous holder.
                 locks.files.commit(inode).await?;
             }
             locks.metadata.drain_inode_log(inode.get_shard(), &[inode]).await?;

@@ -1,6 +1,6 @@
 //! The locks that pass to the next process of a mount. The kernel sends waiting requests again.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::InodeId;
@@ -15,15 +15,13 @@ pub(crate) struct SavedLocks {
     grant: LockGrant,
     held: Vec<HeldLock>,
     claims: Vec<FileLock>,
+    /// Changes depend on the locks.
     is_fenced: bool,
 }
 
 impl Locks {
     pub fn save_state(&self) -> Vec<SavedLocks> {
-        let mut inodes = Vec::new();
-        for part in self.inodes.lock_each() {
-            inodes.extend(part.values().filter_map(Weak::upgrade));
-        }
+        let inodes = self.list_inodes();
         let saved = inodes.iter().map(|inode| {
             let state = inode.state.lock();
             SavedLocks {
@@ -32,7 +30,7 @@ impl Locks {
                 grant: state.grant.clone(),
                 held: state.held.clone(),
                 claims: state.claims.clone(),
-                is_fenced: state.is_fenced,
+                is_fenced: state.dependency.is_some(),
             }
         });
         saved.collect()
@@ -42,8 +40,10 @@ impl Locks {
         for saved in inodes {
             let session = saved.session.map(|terms| self.metadata.resolve_saved_session(terms));
             self.get_inode(saved.inode).update(|state| {
+                state.dependency = (session.clone().filter(|_| saved.is_fenced))
+                    .map(|session| self.metadata.add_lock_dependency(session));
                 (state.session, state.grant, state.held) = (session, saved.grant, saved.held);
-                (state.claims, state.is_fenced) = (saved.claims, saved.is_fenced);
+                state.claims = saved.claims;
             });
         }
         // A waiter of the previous process can have received a grant in any session.

@@ -1,15 +1,14 @@
 //! File locks from cached grants. See docs/design/locks.md.
-//!
-//! Only the session of a grant commits the file's changes while that grant lasts. A client that has
-//! lost its locks therefore cannot write (fencing).
 
 mod acquisition;
 mod handover;
 mod held;
 mod recalls;
+mod reclaim;
 mod state;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -32,8 +31,11 @@ use crate::striped::Striped;
 
 /// What locks need from the layer above the client, which is the kernel in a mount.
 pub trait KernelFiles: Send + Sync + 'static {
-    /// Completes once the client has received the earlier stores to shared mappings of `inode`.
-    fn write_back_pages(&self, inode: InodeId) -> BoxFuture<'static, ()>;
+    /// Completes once the client has received the earlier stores to all shared mappings.
+    fn write_back_pages(&self) -> BoxFuture<'static, ()>;
+
+    /// True if a shared mapping can have stores that the client has not received.
+    fn can_have_dirty_pages(&self) -> bool;
 
     /// Completes once the client has received the release of each handle of `inode` whose last
     /// descriptor is closed by now.
@@ -47,6 +49,10 @@ pub(crate) struct Locks {
     /// An entry lasts while a request or its reply can refer to it, so its grant never goes back.
     inodes: Striped<FxHashMap<InodeId, Weak<InodeLocks>>>,
     polled_sessions: Mutex<BTreeSet<SessionHandle>>,
+    /// Held while the client's changes are saved for a return. It has the number of the last
+    /// completed save, and that of the last one with the stores to mappings.
+    last_saves: tokio::sync::Mutex<[u64; 2]>,
+    started_save_count: AtomicU64,
     /// No grant shrinks while this is held for writing.
     pub return_gate: Arc<tokio::sync::RwLock<()>>,
 }
@@ -62,7 +68,27 @@ pub(crate) struct InodeLocks {
 impl Locks {
     pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
         let (kernel, inodes, polled_sessions, return_gate) = Default::default();
-        Arc::new(Self { metadata, files, kernel, inodes, polled_sessions, return_gate })
+        let (last_saves, started_save_count) = Default::default();
+        let locks = Arc::new(Self {
+            metadata,
+            files,
+            kernel,
+            inodes,
+            polled_sessions,
+            last_saves,
+            started_save_count,
+            return_gate,
+        });
+        locks.metadata.spawn_background(locks.clone().reclaim_expired_locks());
+        locks
+    }
+
+    fn list_inodes(&self) -> Vec<Arc<InodeLocks>> {
+        let mut inodes = Vec::new();
+        for part in self.inodes.lock_each() {
+            inodes.extend(part.values().filter_map(Weak::upgrade));
+        }
+        inodes
     }
 
     /// `None` if the inode has no locks and no grant.
@@ -104,16 +130,17 @@ impl Locks {
 impl InodeLocks {
     /// Every change of the state goes through here.
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut LockState) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = change(&mut state);
-        if state.advance(self.locks.metadata.get_runtime().now()) {
-            self.locks.metadata.spawn_background(self.clone().run_return());
+        let (metadata, mut state) = (&self.locks.metadata, self.state.lock());
+        let now = metadata.get_runtime().now();
+        if !state.held.is_empty() {
+            state.hold_time = now;
         }
-        if state.is_unused()
-            && std::mem::take(&mut state.is_fenced)
-            && let Some(file) = self.locks.files.reopen(self.id)
-        {
-            file.bind_session(None);
+        let result = change(&mut state);
+        if state.is_unused() || state.held.is_empty() && metadata.find_fence().is_some() {
+            state.dependency = None;
+        }
+        if state.advance(now) {
+            metadata.spawn_background(self.clone().run_return());
         }
         result
     }

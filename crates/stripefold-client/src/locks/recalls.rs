@@ -1,6 +1,7 @@
 //! Returns the unused part of a grant when another client asks for it, or when it is idle.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use stripefold_platform::{Backoff, Worker};
@@ -44,6 +45,28 @@ impl Locks {
             }
         }
         self.polled_sessions.lock().remove(&session);
+    }
+
+    /// Returns once each earlier change is saved, or can no longer take effect. Concurrent calls
+    /// share a save, because it visits all open files.
+    async fn save_changes(&self, includes_mappings: bool) -> Result<()> {
+        let previous_count = self.started_save_count.load(SeqCst);
+        let mut last_saves = self.last_saves.lock().await;
+        if last_saves[usize::from(includes_mappings)] > previous_count {
+            return Ok(());
+        }
+        let number = self.started_save_count.fetch_add(1, SeqCst) + 1;
+        if let Some(kernel) = self.kernel.get().filter(|_| includes_mappings) {
+            kernel.write_back_pages().await;
+        }
+        // The handles of a file report its failure.
+        drop(self.files.flush_all().await);
+        self.metadata.sync_logs().await?;
+        for session in Vec::from_iter(self.metadata.iterate_sessions()) {
+            self.metadata.fence_abandoned_mutations(&session).await.map_err(|_| Error::Busy)?;
+        }
+        last_saves[..=usize::from(includes_mappings)].fill(number);
+        Ok(())
     }
 }
 
@@ -119,7 +142,7 @@ impl InodeLocks {
         // The shard can have applied a failed attempt, so the known grant is no longer usable.
         let mut is_in_doubt = false;
         loop {
-            let (session, request, has_exclusive_lock) = {
+            let (session, request, needs_save) = {
                 let state = self.state.lock();
                 let Some(session) = state.session.clone().filter(|s| !s.is_expired()) else {
                     return;
@@ -135,9 +158,9 @@ impl InodeLocks {
                     index: *index,
                     kept,
                 };
-                (session, request, locks.iter().any(FileLock::is_exclusive))
+                (session, request, state.dependency.is_some())
             };
-            match self.send_return(&session, &request, has_exclusive_lock).await {
+            match self.send_return(&session, &request, needs_save).await {
                 Ok(grant) => {
                     let is_applied = grant.locks == request.kept;
                     self.adopt_grant(&session, grant);
@@ -155,20 +178,26 @@ impl InodeLocks {
         }
     }
 
-    /// The next holder sees all writes so far, and none that this client sends later.
+    /// With `needs_save`, the next holder sees this client's changes so far in all files.
     async fn send_return(
-        &self,
+        self: &Arc<Self>,
         session: &Arc<Session>,
         request: &ReturnLocks,
-        has_exclusive_lock: bool,
+        needs_save: bool,
     ) -> Result<LockGrant> {
         let locks = &self.locks;
-        if let Some(kernel) = locks.kernel.get().filter(|_| has_exclusive_lock) {
-            kernel.write_back_pages(self.id).await;
+        if needs_save {
+            let has_exclusive_lock =
+                self.state.lock().grant.locks.iter().any(FileLock::is_exclusive);
+            locks.save_changes(has_exclusive_lock).await?;
+            // A reclaim would fail if the shard applies this request and its reply is lost.
+            self.update(|state| {
+                let is_unchanged = state.has_session(session) && state.grant.index == request.index;
+                if is_unchanged && request.kept.is_empty() && state.is_unlocked_before_expiry() {
+                    state.dependency = None;
+                }
+            });
         }
-        // The handles of the file report a failure.
-        drop(locks.files.commit(self.id).await);
-        locks.metadata.fence_abandoned_mutations(session).await?;
         locks.call_shard(request.session, request, Duration::ZERO).await
     }
 }

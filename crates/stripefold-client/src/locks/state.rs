@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
 use tokio::sync::Notify;
 
 use super::held::{HeldLock, are_conflicting, has_same_owner};
-use crate::metadata::Session;
+use crate::metadata::{LockDependency, Session};
 
 /// A waiter on another client repeats its demand with each long poll.
 const DEMAND_LIFETIME: Duration = LONG_POLL_DURATION.saturating_mul(2);
@@ -38,8 +38,7 @@ pub(super) struct Request {
 
 #[derive(Default)]
 pub(super) struct LockState {
-    /// The session of `grant`. After its expiry it stays until the last unlock, so that the
-    /// owners' writes are refused.
+    /// The session of `grant`. After its expiry it stays while there is a `dependency`.
     pub session: Option<Arc<Session>>,
     pub grant: LockGrant,
     pub grant_time: Instant,
@@ -53,8 +52,10 @@ pub(super) struct LockState {
     demands: Vec<(FileLock, Instant)>,
     /// While a return runs, only a newer grant admits requests, since it makes that return fail.
     pub return_count: usize,
-    /// The file's writes are bound to `session`.
-    pub is_fenced: bool,
+    /// Lasts from a lock until the changes before the last unlock are saved.
+    pub dependency: Option<LockDependency>,
+    /// The last time at which an owner has held a lock.
+    pub hold_time: Instant,
 }
 
 impl LockState {
@@ -73,7 +74,7 @@ impl LockState {
     }
 
     fn leave_expired_session(&mut self) {
-        if self.has_expired_session() && self.held.is_empty() {
+        if self.has_expired_session() && self.held.is_empty() && self.dependency.is_none() {
             (self.session, self.grant) = (None, LockGrant::default());
             self.claims.clear();
             let reserved =
@@ -88,6 +89,15 @@ impl LockState {
 
     pub fn is_unused(&self) -> bool {
         self.held.is_empty() && self.grant.locks.is_empty()
+    }
+
+    /// True if no owner can have held a lock after the end of the session.
+    pub fn is_unlocked_before_expiry(&self) -> bool {
+        self.held.is_empty()
+            && self
+                .session
+                .iter()
+                .all(|session| self.hold_time < session.get_earliest_expiry_time())
     }
 
     fn list_requests(&self, stage: Stage) -> impl Iterator<Item = &FileLock> {

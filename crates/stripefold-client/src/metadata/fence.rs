@@ -33,11 +33,12 @@ impl Metadata {
         }
     }
 
-    pub(super) fn fence_client(self: &Arc<Self>, reason: FenceReason) {
+    pub fn fence_client(self: &Arc<Self>, reason: FenceReason) {
         if self.fence.set(reason).is_err() {
             return;
         }
         tracing::error!("the mount is fenced: {reason}");
+        self.lock_sessions.changed.notify_waiters();
         for shard in self.iterate_shards() {
             self.access_cache(shard.id, ShardCache::discard_log);
             // After a rollback, the id can belong to a session of another client.

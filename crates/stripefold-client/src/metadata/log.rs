@@ -39,7 +39,8 @@ impl Metadata {
                 Ok(Some(request)) => request,
                 Ok(None) => {
                     let rank = self.get_session_rank(session);
-                    return self.cluster.call_quorum(shard, rank, build_mutation, deadline).await;
+                    let send = || self.cluster.call_quorum(shard, rank, &build_mutation, deadline);
+                    return self.send_under_locks(deadline, send).await;
                 }
                 Err(mark) => {
                     self.get_runtime().run_until(deadline, self.wait_for_mark(mark)).await??;
@@ -88,18 +89,18 @@ impl Metadata {
     async fn send_log(
         self: &Arc<Self>,
         request: ApplyLog,
-        build_mutation: impl FnOnce(Option<Ticket>) -> Option<Mutate>,
+        build_mutation: impl Fn(Option<Ticket>) -> Option<Mutate>,
         deadline: Instant,
     ) -> Result<LogReply> {
         let ApplyLog { session, epoch, .. } = request;
         let build_request = |ticket| {
-            let mutation = build_mutation(ticket);
-            ApplyLog { mutation, ticket, observed_time: self.clock.get_latest_time(), ..request }
+            let (mutation, observed_time) = (build_mutation(ticket), self.clock.get_latest_time());
+            ApplyLog { mutation, ticket, observed_time, ..request.clone() }
         };
-        let result = self
-            .cluster
-            .call_quorum(session.shard, self.get_session_rank(session), build_request, deadline)
-            .await;
+        self.wait_for_other_claims(session.shard).await?;
+        let rank = self.get_session_rank(session);
+        let send = || self.cluster.call_quorum(session.shard, rank, &build_request, deadline);
+        let result = self.send_under_locks(deadline, send).await;
         match &result {
             Err(Error::SessionExpired) => self.record_session_expiry(session),
             Err(error) if is_refusal(error) => {
@@ -121,8 +122,10 @@ impl Metadata {
         let request = ReplayLog { log, cache: self.get_cache_id(), preconditions };
         // Detects a rollback, whose fence a restart must not end.
         self.wait_for_leader(shard, deadline).await?;
+        self.wait_for_other_claims(shard).await?;
+        let send = || self.cluster.call_leader(shard, &request, deadline);
         let result = match self.cluster.get_map().is_version_active(3) {
-            true => self.cluster.call_leader(shard, &request, deadline).await,
+            true => self.send_under_locks(deadline, send).await,
             false => Err(Error::Invalid("a replay needs the upgrade of all nodes".into())),
         };
         let end = RequestMarks::new(&request.log).end;
@@ -140,6 +143,13 @@ impl Metadata {
             _ => {}
         }
         result
+    }
+
+    /// Any operation in `shard` can depend on a name that was claimed in another shard, and that
+    /// this client can still lose. A failure is a `Timeout`, so that the operations stay in the log.
+    async fn wait_for_other_claims(self: &Arc<Self>, shard: ShardId) -> Result<()> {
+        let marks = self.list_marks(Some(shard), ShardCache::find_claim_mark);
+        self.wait_for_marks(&marks).await.map_err(|_| Error::Timeout)
     }
 
     /// Caches the reports in log order, since the overlay of an earlier operation hides later results.

@@ -6,6 +6,7 @@ mod directory_attributes;
 mod effects;
 mod exposure;
 mod fence;
+mod held_locks;
 mod history;
 mod leases;
 mod log;
@@ -35,6 +36,7 @@ use stripefold_protocol::{CacheId, ClientId, Request, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
+pub(crate) use self::held_locks::LockDependency;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;
 use self::session::SessionSlot;
@@ -69,7 +71,12 @@ pub(crate) struct Metadata {
     walks: Walks,
     pub quotas: crate::quota::Quotas,
     fence: OnceLock<FenceReason>,
+    lock_sessions: held_locks::LockSessions,
+    /// Held while an operation that excludes other clients is checked and logged, so that only one
+    /// shard has unconfirmed ones.
+    claim_lock: Mutex<()>,
     pub pins_outdated: Notify,
+    session_expired: Notify,
     /// The start times of the running mutations that remove a name, in ascending order.
     pub removal_times: Mutex<Vec<Instant>>,
     /// Held while restored sessions have pins whose files are not open yet.
@@ -136,7 +143,10 @@ impl Metadata {
             walks: Walks::default(),
             quotas: Default::default(),
             fence: OnceLock::new(),
+            lock_sessions: Default::default(),
+            claim_lock: Mutex::new(()),
             pins_outdated: Notify::new(),
+            session_expired: Notify::new(),
             removal_times: Mutex::default(),
             restoration: Mutex::new(()),
             stop_sender: Mutex::new(Some(stop_sender)),

@@ -175,8 +175,17 @@ impl Session {
         self.is_expired.load(Ordering::Acquire)
     }
 
-    pub(super) fn get_term_end(&self) -> Instant {
+    pub fn get_term_end(&self) -> Instant {
         self.state.lock().term_end
+    }
+
+    pub(super) fn end_term(&self) {
+        self.state.lock().term_end = Instant::default();
+    }
+
+    /// The shard cannot have ended the session before this time.
+    pub fn get_earliest_expiry_time(&self) -> Instant {
+        self.state.lock().contact_time + compute_usable_term(self.terms.session_timeout)
     }
 
     pub(super) fn get_renewal_interval(&self) -> Duration {
@@ -341,7 +350,9 @@ impl Metadata {
                     drop(self.get_session(shard).await);
                 }
             }
-            runtime.sleep(self.cluster.get_settings().session_timeout).await;
+            // Only the refusal of a new session reveals an eviction.
+            let timeout = self.cluster.get_settings().session_timeout;
+            drop(runtime.run_with_timeout(timeout, self.session_expired.notified()).await);
         }
     }
 
@@ -380,6 +391,7 @@ impl Metadata {
             let session = current.take_if(|session| should_end(session, cache.has_leases()))?;
             session.is_expired.store(true, Ordering::Release);
             cache.set_session(None, Instant::default());
+            self.lock_sessions.changed.notify_waiters();
             Some(session.get_handle())
         })
     }
@@ -387,6 +399,8 @@ impl Metadata {
     pub fn record_session_expiry(self: &Arc<Self>, handle: SessionHandle) {
         if self.end_session(handle.shard, |session, _| session.get_handle() == handle).is_some() {
             tracing::warn!(shard = %handle.shard, session = %handle.id, "session expired");
+            self.end_lock_terms();
+            self.session_expired.notify_one();
             metrics::counter!("stripefold_client_expired_sessions_total").increment(1);
         }
     }

@@ -9,8 +9,10 @@ use super::Metadata;
 use crate::cache::{Partition, ShardCache};
 
 impl Metadata {
+    /// A change of any ancestor can end a restricted client's access, and recalls no lease below it.
     pub fn is_write_back_enabled(&self) -> bool {
         self.cluster.get_settings().exclusive_leases
+            && !self.cluster.get_rpc().get_scope().needs_capabilities()
     }
 
     /// A new name can announce that the preceding changes are done, so it must not outlive them.
@@ -32,6 +34,7 @@ impl Metadata {
         is_excluding: bool,
     ) -> Option<Arc<Inode>> {
         let partition = self.locate_name(directory, name);
+        let claim_guard = is_excluding.then(|| self.claim_lock.lock());
         let can_log = inode.kind != FileKind::Directory
             && inode.validate().is_ok()
             && self.can_log_new_name(partition, is_excluding)
@@ -40,6 +43,7 @@ impl Metadata {
             cache.log_create((partition, name), inode, is_excluding, self.clock.choose_time())
         };
         let create = can_log.then(|| self.access_cache(partition.shard, log))??;
+        drop(claim_guard);
         self.refresh_directory_times(directory);
         metrics::counter!("stripefold_client_deferred_creates_total").increment(1);
         Some(create)
@@ -57,8 +61,11 @@ impl Metadata {
         let log = |cache: &mut ShardCache| {
             cache.log_rename([source, target], mode, self.clock.choose_time())
         };
+        let claim_guard = self.claim_lock.lock();
         let can_log = target.0.shard == shard && self.can_log_new_name(target.0, true);
-        if can_log.then(|| self.access_cache(shard, log)).flatten().is_none() {
+        let is_logged = can_log && self.access_cache(shard, log).is_some();
+        drop(claim_guard);
+        if !is_logged {
             [source, target]
                 .iter()
                 .for_each(|(part, _)| self.request_owned_lease(part.shard, part.directory));

@@ -1,7 +1,7 @@
 //! Listing and evicting clients.
 
 use stripefold_client::Inspector;
-use stripefold_protocol::clients::ClientIdentity;
+use stripefold_protocol::clients::{ClientIdentity, FenceReason};
 use stripefold_protocol::metadata::{LockClass, LockMode, OpenSession, OwnershipChange};
 use stripefold_protocol::{ClientId, Errno, Error, NodeKind};
 
@@ -92,5 +92,16 @@ fn listing_has_all_sessions_of_2000_clients_and_refuses_long_identities() {
         let (clients, errors) = create_inspector(cluster).list_clients().await;
         assert_eq!(errors, []);
         assert!((1..=2000).all(|id| clients[&ClientId(id)].len() == 2));
+    });
+}
+
+#[test]
+fn idle_client_learns_of_its_eviction_within_a_term() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        a.client.keep_sessions_open();
+        scenario.sleep(2 * LEASE_TERM).await;
+        assert_eq!(create_inspector(cluster).evict_client(a.client.get_id()).await, []);
+        scenario.sleep(LEASE_TERM).await;
+        assert_eq!(a.client.find_fence(), Some(FenceReason::Eviction));
     });
 }

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use stripefold_protocol::metadata::{LockClass, LockMode};
 use stripefold_protocol::{Name, NodeKind};
 use stripefold_sim_platform::Machine;
 
+use crate::locks::{open_on_both, set_lock};
 use crate::*;
 
 /// Asserts that no create takes longer than `max_stall` after `inject_fault`.
@@ -132,5 +134,58 @@ fn a_call_sends_few_requests_during_an_election() {
         let sent_bytes = network.get_sent_bytes(machine) - initial_bytes;
         println!("sent {sent_bytes} bytes");
         assert!(sent_bytes < 2500, "sent {sent_bytes} bytes");
+    });
+}
+
+/// Returns how long `call` takes while the root's shard loses its leader every `period`.
+async fn measure_during_failovers(
+    scenario: &Scenario,
+    period: Duration,
+    call: impl Future<Output = ()>,
+) -> Duration {
+    let failovers = async {
+        for _ in 0..30 {
+            scenario.sleep(period).await;
+            let leader = scenario.cluster.find_leader(ROOT.get_shard()).unwrap();
+            leader.machine.kill();
+            scenario.sleep(Duration::from_millis(500)).await;
+            leader.start();
+        }
+    };
+    tokio::select! {
+        biased;
+        ((), duration) = scenario.measure_duration(call) => duration,
+        () = failovers => panic!("[bounded time] the call has outlasted all failovers"),
+    }
+}
+
+#[test]
+fn failovers_do_not_restart_the_lease_term_of_a_dead_mount() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let location = create_location(ROOT, "file");
+        scenario.warm_name(&a.client, &location).await;
+        a.machine.kill();
+        let create = async { _ = b.write_file(&location, b"b").await.unwrap() };
+        let duration = measure_during_failovers(scenario, LEASE_TERM / 2, create).await;
+        assert!((LEASE_TERM / 2..2 * LEASE_TERM).contains(&duration), "{duration:?}");
+    });
+}
+
+#[test]
+fn failovers_do_not_restart_the_session_timeout_of_a_dead_mount() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (holder, waiter) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        // The silence before a renewal must not shorten the timeout after it.
+        a.machine.pause();
+        scenario.sleep(4 * LEASE_TERM).await;
+        a.machine.resume();
+        scenario.sleep(LEASE_TERM).await;
+        a.machine.kill();
+        let lock =
+            async { set_lock(b, &waiter, LockClass::Flock, LockMode::Exclusive).await.unwrap() };
+        let duration = measure_during_failovers(scenario, 2 * LEASE_TERM, lock).await;
+        let timeout = cluster.get_settings().session_timeout;
+        assert!(duration.abs_diff(timeout) < LEASE_TERM, "{duration:?}");
     });
 }

@@ -5,7 +5,8 @@ use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_sim::OpenHandle;
 
 use crate::evictions::create_inspector;
-use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced, create_directory_outside_shard};
+use crate::write_back::unlink_locally;
 use crate::*;
 
 /// Returns a tree that `a` owns, and a name in a subdirectory of it.
@@ -161,6 +162,23 @@ fn change_in_another_shard_waits_for_a_logged_claim() {
             Ok(Some(file.inode)),
             "[exactly once] a claim is lost"
         );
+    });
+}
+
+#[test]
+fn loser_of_a_name_saves_no_removal_in_another_shard() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (tree, location) = own_tree(scenario).await;
+        let top = create_directory_outside_shard(a, tree.get_shard()).await;
+        let files = create_files(a, a.make_directory(top, "cache").await.unwrap(), "file", 3).await;
+        let _claim = create_while_cut_off(scenario, &location);
+        unlink_locally(a, &files[0]);
+        b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+        b.write_file(&location, b"b").await.unwrap();
+        let inode = b.lookup(&files[0]).await.unwrap().unwrap();
+        heal_network(scenario).await;
+        assert_fenced(a.client.sync_all().await);
+        assert_eq!(b.lookup(&files[0]).await, Ok(Some(inode)));
     });
 }
 

@@ -2,7 +2,7 @@
 
 use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Errno, NodeKind, Result};
+use stripefold_protocol::{Errno, NodeKind, Result, Scope};
 
 use crate::evictions::create_inspector;
 use crate::write_back::{create_leased_directory, create_mode_change, unlink_locally};
@@ -13,6 +13,16 @@ pub const AFTER_SESSION_TIMEOUT: Duration = Duration::from_secs(40);
 fn restrict_mode_locally(mount: &SimulatedMount, inode: InodeId) {
     let change = mount.client.set_attributes(inode, None, create_mode_change(0o600));
     change.now_or_never().expect("a chmod without a message").unwrap();
+}
+
+pub async fn create_directory_outside_shard(mount: &SimulatedMount, shard: ShardId) -> InodeId {
+    for index in 0..100 {
+        let directory = mount.make_directory(ROOT, format!("outside-{index}")).await.unwrap();
+        if directory.get_shard() != shard {
+            return directory;
+        }
+    }
+    panic!("all directories are in shard {shard}");
 }
 
 #[track_caller]
@@ -142,5 +152,68 @@ fn chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
         a.client.write(next_file.handle, 0, b"secret").await.unwrap();
         next_file.close().await.unwrap();
         assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
+    });
+}
+
+#[test]
+fn replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (directory, files) = create_leased_directory(a, "tree").await;
+        let inode = a.lookup(&files[0]).await.unwrap().unwrap();
+        let file = b.open_for_writing(inode).await.unwrap();
+        b.client.write(file.handle, 0, b"saved").await.unwrap();
+        b.machine.pause();
+        a.client.set_attributes(inode, None, create_mode_change(0o600)).await.unwrap();
+        scenario.sleep(2 * LEASE_TERM).await;
+        a.list_directory(directory).await.unwrap();
+        for index in 0..8 {
+            a.write_file(&create_location(directory, index.to_string()), b"a").await.unwrap();
+        }
+        a.client.get_attributes(inode).await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        unlink_locally(a, &files[0]);
+        b.machine.resume();
+        file.close().await.unwrap();
+        // A replay fails anyway while the file is volatile.
+        scenario.sleep(LEASE_TERM).await;
+        cluster.get_world().get_network().heal_partitions();
+        assert_fenced(a.client.sync_directory(directory).await);
+        assert_eq!(b.lookup(&files[0]).await, Ok(Some(inode)));
+    });
+}
+
+#[test]
+fn directory_that_leaves_the_subtree_fences_no_restricted_mount() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let root = a.make_directory(ROOT, "tenant").await.unwrap();
+        let (machine, scope) =
+            (cluster.add_machine("tenant"), Scope { root, ..Scope::UNRESTRICTED });
+        let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+        let job = tenant.make_directory(root, "job").await.unwrap();
+        let build = tenant.make_directory(job, "build").await.unwrap();
+        let files = create_files(&tenant, build, "file", 3).await;
+        let [source, target] = [root, ROOT].map(|id| create_location(id, "job"));
+        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        let removal = tenant.remove_without_sync(&files[0], FileKind::Regular).await;
+        scenario.sleep(LEASE_TERM).await;
+        tenant.write_file(&create_location(root, "other"), b"saved").await.unwrap();
+        assert_eq!(removal, Err(Errno::AccessDenied.into()));
+    });
+}
+
+#[test]
+fn chmod_of_a_failed_commit_replaces_no_later_one() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
+        a.client.write(file.handle, 0, b"data").await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        restrict_mode_locally(a, file.inode);
+        a.client.fsync(file.handle).await.unwrap_err();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        b.client.set_attributes(file.inode, None, create_mode_change(0o400)).await.unwrap();
+        cluster.get_world().get_network().heal_partitions();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o400);
+        assert_eq!(a.client.find_fence(), Some(FenceReason::LostChanges));
     });
 }

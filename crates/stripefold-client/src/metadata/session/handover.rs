@@ -31,7 +31,8 @@ pub(crate) struct SavedMetadata {
     kernel_files: Vec<(InodeId, KernelFile)>,
 }
 
-/// The lost changes that a process of release 0.2.0, which has no fence, has yet to report.
+/// A fence that outlasts the restart, or the lost changes that a process of release 0.2.0, which has
+/// no fence, has yet to report.
 #[derive(Default, Serialize, Deserialize)]
 struct SavedLosses {
     records: LossRecords,
@@ -109,6 +110,7 @@ impl Metadata {
         Ok(MutationPause { sessions: sessions.collect(), _session_gate })
     }
 
+    /// The next process ends a fence, unless a process still relies on a lost lock.
     pub fn save_state(self: &Arc<Self>) -> SavedMetadata {
         let shards = self.iterate_shards().map(|shard| {
             self.access_cache(shard.id, |cache| SavedShard {
@@ -124,8 +126,11 @@ impl Metadata {
                 && mutations.pending.is_empty()
                 && mutations.logged_watermark >= mutations.abandoned_end
         };
-        // A restart ends a fence, and the shards refuse the id of an evicted client.
-        let (client, cache) = match self.find_fence() {
+        let fence = self.find_fence();
+        let is_unreported = fence.is_some() && self.find_lock_session(|_| true).is_some();
+        let records = LossRecords { is_unreported, ids: Vec::new() };
+        // The shards refuse the id of an evicted client.
+        let (client, cache) = match fence {
             Some(_) => (ClientId(self.get_runtime().generate_u64()), None),
             None => {
                 let cache = self.iterate_sessions().all(is_settled).then(|| self.get_cache_id());
@@ -137,7 +142,7 @@ impl Metadata {
             cache,
             shards: shards.collect(),
             latest_time: self.clock.get_latest_time(),
-            losses: SavedLosses::default(),
+            losses: SavedLosses { records, ..SavedLosses::default() },
             kernel_files: self.page_cache.save_state(),
         }
     }
@@ -169,7 +174,7 @@ impl Metadata {
         }
     }
 
-    /// The restored session with `terms`, or else an expired one, which refuses what it fences.
+    /// The restored session with `terms`, or else an expired one.
     pub fn resolve_saved_session(&self, terms: SessionTerms) -> Arc<Session> {
         self.find_session(terms.session).unwrap_or_else(|| {
             let session = Session::new(terms, SessionState::default());

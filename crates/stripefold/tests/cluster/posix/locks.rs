@@ -1,19 +1,22 @@
 //! flock, POSIX and open file description locks.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use libc::{F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::mount::UnmountFlags;
 
+use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, wait_until};
+use crate::harness::{
+    EXECUTABLE, TestCluster, create_directory, run_command, run_failing_command, wait_until,
+};
 
 /// Returns the structure as `fcntl` left it.
 pub fn control_lock(
@@ -212,4 +215,111 @@ fn close_in_another_process_keeps_a_posix_lock() {
     child.kill().unwrap();
     child.wait().unwrap();
     assert_errno(control_lock(&other, F_SETLK, F_WRLCK, 0..1).map(drop), libc::EAGAIN);
+}
+
+#[test]
+fn conflict_with_the_whole_file_grant_of_a_silent_mount_is_reported() {
+    let cluster = TestCluster::configure().with_setting("lease_term=2s").start();
+    let [first, second] = cluster.get_mounts().map(|mount| open_read_write(mount.join("file")));
+    // The second range widens the grant, until the mount finds the rest unused.
+    for start in [0, 10] {
+        control_lock(&first, F_SETLK, F_WRLCK, start..start + 1).unwrap();
+    }
+    cluster.pause_process("mount-0");
+    let conflict = control_lock(&second, F_OFD_GETLK, F_WRLCK, 0..1);
+    cluster.resume_process("mount-0");
+    assert_eq!(i32::from(conflict.unwrap().l_type), F_WRLCK);
+}
+
+#[test]
+fn process_that_is_killed_during_its_request_gets_no_lock() {
+    let cluster = TestCluster::start();
+    let [first, second] = cluster.get_mounts().map(|mount| open_read_write(mount.join("file")));
+    let nodes = ["metadata-0", "metadata-1", "metadata-2"];
+    nodes.iter().for_each(|node| cluster.pause_process(node));
+    // SAFETY: the child makes only system calls, which are async-signal-safe.
+    let process_id = unsafe { libc::fork() };
+    if process_id == 0 {
+        drop(control_lock(&first, F_SETLK, F_WRLCK, 0..1));
+        // SAFETY: as above.
+        unsafe { libc::_exit(0) };
+    }
+    wait_until("the child waits in `fcntl`", || {
+        let call = fs::read_to_string(format!("/proc/{process_id}/syscall")).unwrap();
+        call.starts_with(&format!("{} ", libc::SYS_fcntl))
+    });
+    // The kernel itself withdraws a request that the mount has not read.
+    thread::sleep(Duration::from_millis(200));
+    let child = rustix::process::Pid::from_raw(process_id).unwrap();
+    rustix::process::kill_process(child, rustix::process::Signal::KILL).unwrap();
+    rustix::process::waitpid(Some(child), rustix::process::WaitOptions::empty()).unwrap();
+    nodes.iter().for_each(|node| cluster.resume_process(node));
+    // A request that had continued would precede this one.
+    control_lock(&first, F_OFD_SETLKW, F_WRLCK, 1..2).unwrap();
+    control_lock(&second, F_OFD_SETLK, F_WRLCK, 0..1).unwrap();
+}
+
+#[test]
+fn store_to_a_mapping_does_not_bypass_a_lost_lock() {
+    let cluster = TestCluster::configure()
+        .with_setting("session_timeout=3s")
+        .with_setting("lease_term=1s")
+        .start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&a, "......").unwrap();
+    let stale = open_read_write(&a);
+    let mapping = SharedMapping::new(&stale, 6, true).unwrap();
+    stale.lock().unwrap();
+    mapping.store_bytes(0, b"former");
+    cluster.pause_process("mount-0");
+    let successor = open_read_write(&b);
+    successor.lock().unwrap();
+    successor.write_all_at(b"second", 0).unwrap();
+    successor.sync_all().unwrap();
+    cluster.resume_process("mount-0");
+    stale.unlock().unwrap();
+    assert_errno(stale.sync_all(), libc::EIO);
+    assert_eq!(fs::read_to_string(b).unwrap(), "second");
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
+    let cluster = TestCluster::configure()
+        .with_setting("session_timeout=3s")
+        .with_setting("lease_term=1s")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    let script =
+        format!("mkdir base; echo old > base/output; {EXECUTABLE} snapshot create base main");
+    run_script(&a, &script);
+    let mut job = Command::new(EXECUTABLE);
+    job.args([
+        "workspace",
+        "run",
+        "base@main",
+        "job",
+        "--publish",
+        "output=result",
+        "--",
+        "sh",
+        "-c",
+        "echo; cat",
+    ]);
+    let mut job = job.current_dir(&a).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let lock = open_read_write(a.join("lock"));
+    lock.lock().unwrap();
+    cluster.pause_process("mount-0");
+    open_read_write(b.join("lock")).lock().unwrap();
+    cluster.resume_process("mount-0");
+    assert_errno(save_file(a.join("done"), ""), libc::EIO);
+    drop(lock);
+
+    let mut restart = Command::new(EXECUTABLE);
+    restart.arg("restart-mount").arg(&a);
+    assert!(run_failing_command(&mut restart).contains("stays fenced"));
+    assert_eq!(job.wait().unwrap().code(), Some(125));
+    assert!(!b.join("result").exists());
+    run_command(&mut restart);
+    save_file(a.join("done"), "").unwrap();
 }

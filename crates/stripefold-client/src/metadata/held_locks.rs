@@ -1,0 +1,131 @@
+//! Any change can depend on a lock, as a journal does on that of its database. So the client sends
+//! none while one of its locks can have passed to another client.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use parking_lot::RwLock;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::SessionHandle;
+use stripefold_protocol::{Error, Result};
+use tokio::sync::Notify;
+
+use super::{Metadata, Session};
+
+#[derive(Default)]
+pub(super) struct LockSessions {
+    /// Each session with the number of its [`LockDependency`] values.
+    sessions: RwLock<BTreeMap<SessionHandle, (Arc<Session>, usize)>>,
+    /// Signals that one of them has expired or was removed, and a fence.
+    pub changed: Notify,
+}
+
+/// Until this is dropped, changes are sent only during a term of `session`.
+pub(crate) struct LockDependency {
+    metadata: Arc<Metadata>,
+    pub session: Arc<Session>,
+}
+
+impl Drop for LockDependency {
+    fn drop(&mut self) {
+        let LockSessions { sessions, changed } = &self.metadata.lock_sessions;
+        let (mut sessions, handle) = (sessions.write(), self.session.get_handle());
+        let count = &mut sessions.get_mut(&handle).expect("a dependency is counted").1;
+        *count -= 1;
+        if *count == 0 {
+            sessions.remove(&handle);
+            changed.notify_waiters();
+        }
+    }
+}
+
+impl Metadata {
+    pub fn add_lock_dependency(self: &Arc<Self>, session: Arc<Session>) -> LockDependency {
+        let LockSessions { sessions, changed } = &self.lock_sessions;
+        sessions.write().entry(session.get_handle()).or_insert_with(|| (session.clone(), 0)).1 += 1;
+        if session.is_expired() {
+            changed.notify_waiters();
+        }
+        LockDependency { metadata: self.clone(), session }
+    }
+
+    pub(super) fn find_lock_session(
+        &self,
+        is_selected: impl Fn(&Session) -> bool,
+    ) -> Option<Arc<Session>> {
+        let sessions = self.lock_sessions.sessions.read();
+        sessions.values().map(|(session, _)| session).find(|session| is_selected(session)).cloned()
+    }
+
+    fn find_unverified_lock_session(&self) -> Option<Arc<Session>> {
+        self.find_lock_session(|session| {
+            session.is_expired() || session.get_term_end() <= self.get_runtime().now()
+        })
+    }
+
+    /// Call it when any session has expired. The clocks can have missed a pause of the machine.
+    pub(super) fn end_lock_terms(&self) {
+        self.lock_sessions.sessions.read().values().for_each(|(session, _)| session.end_term());
+    }
+
+    /// Returns a session whose locks have to be reclaimed. Fails once the client is fenced.
+    pub async fn wait_for_expired_lock_session(&self) -> Result<Arc<Session>> {
+        loop {
+            let change = self.lock_sessions.changed.notified();
+            self.check_not_fenced()?;
+            match self.find_lock_session(Session::is_expired) {
+                Some(session) => return Ok(session),
+                None => change.await,
+            }
+        }
+    }
+
+    /// Returns once each lock belongs to a session with a term.
+    pub async fn verify_locks(self: &Arc<Self>, deadline: Instant) -> Result<()> {
+        loop {
+            let change = self.lock_sessions.changed.notified();
+            self.check_not_fenced()?;
+            let Some(session) = self.find_unverified_lock_session() else { return Ok(()) };
+            let verification = async {
+                match self.verify_session(&session, deadline).await {
+                    Err(Error::SessionExpired) => std::future::pending().await,
+                    result => result,
+                }
+            };
+            tokio::select! {
+                biased;
+                () = change => {}
+                result = self.get_runtime().run_until(deadline, verification) => result??,
+            }
+        }
+    }
+
+    /// Runs `send`, whose request must be idempotent. A call repeats its request until its deadline,
+    /// so it is cancelled when a term of the locks ends, and starts again after their verification.
+    pub(super) async fn send_under_locks<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        deadline: Instant,
+        send: impl Fn() -> F,
+    ) -> Result<T> {
+        loop {
+            // After the check of the sessions, because a fenced client drops its dependencies.
+            let can_send =
+                || self.find_unverified_lock_session().is_none() && self.find_fence().is_none();
+            let outcome = {
+                let mut call = pin!(send());
+                std::future::poll_fn(|task| match can_send() {
+                    true => call.as_mut().poll(task).map(Some),
+                    false => Poll::Ready(None),
+                })
+                .await
+            };
+            match outcome {
+                Some(result) => return result,
+                // An earlier attempt can have taken effect, and only this error says so.
+                None => Box::pin(self.verify_locks(deadline)).await.map_err(|_| Error::Timeout)?,
+            }
+        }
+    }
+}

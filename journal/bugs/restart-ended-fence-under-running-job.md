@@ -1,0 +1,15 @@
+# `restart-mount` ended a fence under a running job
+
+**Found by** an independent test of the client, run by a model. A job's rename was lost with the eviction of its mount. A routine
+`restart-mount` ended the fence, and the job published its snapshot's old file and exited with 0.
+
+**Cause.** The next process always started without a fence. Only open descriptors kept an error.
+
+**Fix.** The next process stays fenced while a process holds a lock, or a `stripefold` command such as `workspace run` has a channel
+open. The restart then reports that. Refusing it in the old process would miss a fence that begins during the restart. A flag for
+ending a fence would break the documented procedure.
+
+The mount cannot see other programs between their calls, so the operator still has to stop those. A process of 0.3.0 does not pass
+its fence on.
+
+**Tests.** `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`, `fence_outlasts_a_restart_while_the_lost_lock_is_held`.

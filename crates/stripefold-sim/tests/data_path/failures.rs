@@ -119,7 +119,7 @@ fn stripe_is_rewritten_if_a_holder_fails_before_the_commit() {
 }
 
 #[test]
-fn expired_session_loses_writes_only_under_a_lock() {
+fn expired_session_loses_no_write_under_a_lock_that_nobody_took() {
     let configure = |settings: &mut Settings| settings.session_timeout = Duration::from_secs(5);
     run_test(2, configure, async |fixture| {
         let writer = &fixture.writer;
@@ -138,9 +138,9 @@ fn expired_session_loses_writes_only_under_a_lock() {
         fixture.sleep_milliseconds(9000).await;
         fixture.writer_machine.resume();
         close_file(writer, handle).await.unwrap();
-        assert_eq!(close_file(writer, locked_handle).await.unwrap_err().to_errno(), Errno::Io);
+        close_file(writer, locked_handle).await.unwrap();
         fixture.assert_content(inode, &data).await;
-        fixture.assert_content(locked_inode, &[]).await;
+        fixture.assert_content(locked_inode, &data).await;
     });
 }
 

@@ -8,6 +8,7 @@ use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
 use stripefold_protocol::{Errno, Result};
 use stripefold_sim::OpenHandle;
 
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced, create_directory_outside_shard};
 use crate::*;
 
 pub fn create_lock(file: &OpenHandle, class: LockClass, mode: LockMode) -> FileLock {
@@ -133,13 +134,116 @@ fn holder_that_lost_its_session_cannot_commit() {
 
         a.client.write(stale.handle, 0, b"a").await.unwrap();
         assert_eq!(stale.close().await.unwrap_err().to_errno(), Errno::Io);
-        assert_eq!(a.read_file(inode).await.unwrap(), "b");
+        assert_eq!(b.read_file(inode).await.unwrap(), "b");
 
+        let a = &restarts::restart_mount(scenario, a).await;
+        assert_eq!(a.read_file(inode).await.unwrap(), "b");
         let file = a.open_for_writing(inode).await.unwrap();
         set_lock(a, &file, class, LockMode::Exclusive).await.unwrap();
         a.client.write(file.handle, 0, b"c").await.unwrap();
         file.close().await.unwrap();
         assert_eq!(b.read_file(inode).await.unwrap(), "c");
+    });
+}
+
+/// Opens an empty file on `a` whose shard differs from that of the locked file.
+async fn open_journal(scenario: &Scenario) -> OpenHandle {
+    let directory = create_directory_outside_shard(&scenario.b, ROOT.get_shard()).await;
+    let inode = scenario.b.write_file(&create_location(directory, "journal"), b"").await.unwrap();
+    scenario.a.open_for_writing(inode).await.unwrap()
+}
+
+#[test]
+fn next_holder_sees_the_unsaved_writes_to_other_files() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (journal, (holder, successor)) =
+            (open_journal(scenario).await, open_on_both(scenario).await);
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.client.write(journal.handle, 0, b"frame").await.unwrap();
+        set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        assert_eq!(b.read_file(journal.inode).await.unwrap(), "frame");
+    });
+}
+
+#[test]
+fn former_holder_saves_no_other_file() {
+    for mode in [LockMode::Exclusive, LockMode::Shared, LockMode::Unlocked] {
+        run_default_scenario(async |scenario| {
+            let Scenario { a, b, .. } = scenario;
+            let (journal, (holder, successor)) =
+                (open_journal(scenario).await, open_on_both(scenario).await);
+            set_lock(a, &holder, LockClass::Range, LockMode::Exclusive).await.unwrap();
+            a.client.write(journal.handle, 0, b"stale").await.unwrap();
+            set_lock(a, &holder, LockClass::Range, mode).await.unwrap();
+            a.machine.pause();
+            set_lock(b, &successor, LockClass::Range, LockMode::Exclusive).await.unwrap();
+            successor.close().await.unwrap();
+            a.machine.resume();
+
+            assert_fenced(a.client.fsync(journal.handle).await);
+            scenario.sleep(LEASE_TERM).await;
+            assert_eq!(b.read_file(journal.inode).await.unwrap(), "", "{mode:?}");
+            assert_fenced(a.make_directory(ROOT, "done").await);
+        });
+    }
+}
+
+#[test]
+fn fence_outlasts_a_restart_while_the_lost_lock_is_held() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.machine.pause();
+        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.machine.resume();
+        assert_fenced(a.make_directory(ROOT, "done").await);
+        let next = restarts::restart_mount(scenario, a).await;
+        assert_fenced(next.make_directory(ROOT, "done").await);
+        set_lock(&next, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+        restarts::restart_mount(scenario, &next).await.make_directory(ROOT, "done").await.unwrap();
+    });
+}
+
+#[test]
+fn holder_keeps_a_lock_that_nobody_took_after_its_session() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (holder, other) = open_on_both(scenario).await;
+        let [first_byte, second_byte] =
+            [0, 1].map(|byte| FileLock::for_range(LockMode::Exclusive, byte, byte));
+        a.client.set_lock(holder.handle, first_byte).await.unwrap();
+        for content in ["1", "2"] {
+            a.client.write(holder.handle, 0, content.as_bytes()).await.unwrap();
+            a.machine.pause();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            b.client.set_lock(other.handle, second_byte).await.unwrap();
+            a.machine.resume();
+            a.client.fsync(holder.handle).await.unwrap();
+            assert_eq!(b.read_file(holder.inode).await.unwrap(), content);
+            assert_eq!(
+                b.client.set_lock(other.handle, first_byte).await,
+                Err(Errno::WouldBlock.into())
+            );
+        }
+        holder.close().await.unwrap();
+        b.client.set_lock(other.handle, first_byte).await.unwrap();
+    });
+}
+
+#[test]
+fn lock_that_passes_after_its_unlock_fences_no_mount_with_saved_changes() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        holder.close().await.unwrap();
+        a.machine.pause();
+        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.machine.resume();
+        a.make_directory(ROOT, "done").await.unwrap();
     });
 }
 

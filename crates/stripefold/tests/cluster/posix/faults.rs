@@ -86,9 +86,9 @@ fn paused_lock_holder_is_fenced() {
     // The write fails if the mount has already learned of the expiry.
     let _ = stale_file.write_all(b", and after its pause");
     assert_errno(close_file(stale_file), libc::EIO);
-    for mount in [b, a] {
-        assert_eq!(fs::read_to_string(mount.join("file")).unwrap(), "second holder");
-    }
+    assert_errno(save_file(a.join("journal"), "stale"), libc::EIO);
+    assert_errno(fs::read(a.join("file")), libc::EIO);
+    assert_eq!(run_script(&b, "cat *"), "second holder");
 }
 
 #[test]

@@ -22,11 +22,19 @@ pub(crate) struct LeaseBatch {
 
 impl ShardCache {
     /// Queues the acquisition of `key`, unless it is held, in flight or recently refused.
+    /// `key` must be that of a directory, for which a tree lease can imply it.
     pub fn request_lease(&mut self, key: LeaseKey) {
-        let is_needless =
-            self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some() || scope.is_requested);
-        if is_needless
-            || self.imply_leases(key.get_directory()).is_some() && self.has_lease(key)
+        if !self.has_lease(key) && !self.is_lease_requested(key) {
+            self.imply_leases(key.get_directory());
+            self.request_grant(key);
+        }
+    }
+
+    /// Like [`Self::request_lease`], but always asks the shard. A commit revokes the lease of its
+    /// file's data only from recorded holders.
+    pub fn request_grant(&mut self, key: LeaseKey) {
+        if self.has_lease(key)
+            || self.is_lease_requested(key)
             || self.grant_count + self.keys_to_acquire.len() >= MAX_LEASES_PER_SESSION
             || !self.record_unleased_read(key) && self.is_backing_off(key)
         {

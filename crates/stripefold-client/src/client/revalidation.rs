@@ -93,7 +93,7 @@ impl Client {
             && self.get_cluster().get_map().is_version_active(3)
         {
             lease.is_requested = true;
-            metadata.access_cache(id.get_shard(), |cache| cache.request_lease(key));
+            metadata.access_cache(id.get_shard(), |cache| cache.request_grant(key));
         }
         Ok(())
     }

@@ -3,17 +3,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stripefold_capture::{CaptureContext, capture_tree};
+use stripefold_capture::{CaptureContext, capture_tree, resolve_directory_path};
 use stripefold_protocol::image::{ImageId, ImageTree};
 use stripefold_protocol::metadata::{Effects, Operation, Versioned};
-use stripefold_protocol::{InodeId, Request, Result, ShardId, Timestamp, UserCredentials};
+use stripefold_protocol::{Errno, InodeId, Request, Result, ShardId, Timestamp, UserCredentials};
 use stripefold_rpc::ClusterClient;
 
 use super::Client;
 use crate::ImageWriter;
 
 impl Client {
-    /// See [`capture_tree`]. Keep `writer` until the result is attached.
+    /// See [`capture_tree`] and [`Self::check_directory_linked`]. Keep `writer` until the result is attached.
     pub async fn capture_tree(
         &self,
         root: InodeId,
@@ -21,7 +21,17 @@ impl Client {
         writer: &ImageWriter,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<ImageTree> {
-        capture_tree(self, root, user, writer, report_progress).await
+        let tree = capture_tree(self, root, user, writer, report_progress).await?;
+        self.check_directory_linked(root).await.map(|()| tree)
+    }
+
+    /// Call it after a capture of `directory`. Fails with `NotFound` if it has lost its path, after
+    /// which the shards empty it at different times. A cached path stays valid until `tree remove`
+    /// returns, so this asks the shards.
+    pub(super) async fn check_directory_linked(&self, directory: InodeId) -> Result<()> {
+        let path = self.find_directory_path(directory).await?;
+        let directories = resolve_directory_path(self, &path, &UserCredentials::ROOT).await?;
+        (directories[path.len()].id == directory).then_some(()).ok_or(Errno::NotFound.into())
     }
 }
 

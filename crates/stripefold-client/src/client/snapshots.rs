@@ -23,7 +23,11 @@ impl Client {
         user: &UserCredentials,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<PreparedSnapshot<ImageWriter>> {
-        prepare_snapshot(self, key, content, user, report_progress).await
+        let prepared = prepare_snapshot(self, key, content, user, report_progress).await?;
+        if let Some(content) = content {
+            self.check_directory_linked(content).await?;
+        }
+        Ok(prepared)
     }
 
     /// See [`publish_snapshot`].

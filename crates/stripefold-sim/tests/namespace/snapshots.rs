@@ -214,3 +214,46 @@ fn schedule_captures_a_tree_whose_inodes_exceed_the_buffer_of_a_node() {
         scenario.wait_for_reclamation().await;
     });
 }
+
+/// The shards delete their parts at different times, while a paused mount delays the removal's reply.
+#[test]
+fn capture_during_the_removal_of_its_tree_is_whole_or_fails() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        a.make_directory(ROOT, "source").await.unwrap();
+        for round in 0..6 {
+            let parent = a.make_directory(ROOT, round.to_string()).await.unwrap();
+            let root = b.make_directory(parent, "tree").await.unwrap();
+            for index in 0..8 {
+                let directory = a.make_directory(root, index.to_string()).await.unwrap();
+                create_files(a, directory, "file", 1).await;
+            }
+            let (paused, location) = (
+                cluster.add_mount(&format!("paused-{round}")).await,
+                create_location(parent, "tree"),
+            );
+            for mount in [a, &paused] {
+                scenario.warm_name(&mount.client, &location).await;
+                mount.list_directory(parent).await.unwrap();
+            }
+            paused.machine.pause();
+            let count_inodes = async || -> stripefold_protocol::Result<u64> {
+                let count = if round % 2 == 0 {
+                    let writer = a.client.begin_image(root.get_shard()).await?;
+                    a.client.capture_tree(root, USER, &writer, &drop).await?.directory.inode_count
+                } else {
+                    let prepared =
+                        a.client.prepare_snapshot(build_key("x"), Some(root), USER, &drop);
+                    prepared.await?.snapshot.inode_count - 1
+                };
+                a.client.find_directory_path(root).await.map(|_| count)
+            };
+            let capture_repeatedly = async {
+                while let Ok(count) = count_inodes().await {
+                    assert_eq!(count, 16, "round {round}");
+                }
+            };
+            assert_eq!(count_inodes().await, Ok(16));
+            join(a.remove_tree(&location, USER), capture_repeatedly).await.0.unwrap();
+        }
+    });
+}

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use stripefold_capture::{CaptureContext, resolve_path_prefix};
 use stripefold_protocol::image::FindImageTree;
+use stripefold_protocol::metadata::GetInodes;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, UserCredentials};
+use stripefold_protocol::{Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
 
 use super::Leader;
 use super::capture_context::NodeContext;
@@ -19,6 +20,23 @@ const CHECK_INTERVAL: Tunable = Tunable::from_millis(250);
 const CHARGE_TIMEOUT: Tunable = Tunable::from_secs(2);
 /// Each held stripe lists the charged directories, so deeper ones are left out unless they have a quota.
 const MAX_UNLIMITED_DEPTH: usize = 16;
+
+/// For a snapshot from before version 3, which has not recorded the directories of its source.
+async fn resolve_path_ids(context: &NodeContext, source: &[Name]) -> Result<Vec<InodeId>> {
+    let mut inodes = Vec::new();
+    match resolve_path_prefix(context, source, &UserCredentials::ROOT, &mut inodes).await {
+        // The remaining ancestors of a removed source are charged.
+        Err(Error::Posix(Errno::NotFound | Errno::NotDirectory)) => {}
+        result => result?,
+    }
+    Ok(inodes.iter().map(|inode| inode.id).collect())
+}
+
+async fn has_quota(context: &NodeContext, id: InodeId) -> Result<bool> {
+    let request = GetInodes { shard: id.get_shard(), inodes: vec![id], cache: Default::default() };
+    let inodes = context.query_shard(request.shard, request).await?;
+    Ok(inodes.iter().flatten().any(|inode| inode.quota.is_some()))
+}
 
 impl Leader {
     pub(super) async fn charge_snapshots(self: Arc<Self>, context: NodeContext) {
@@ -47,11 +65,12 @@ impl Leader {
         let found = self.query_in_background(move |reader| {
             let Some(snapshot) = reader.state.snapshots.get(&number) else { return Ok(None) };
             let found = reader.look_up(snapshot.directory, snapshot.get_entry_name()?)?.value;
-            Ok(found.map(|found| (snapshot.key.source.clone(), found.entry.inode)))
+            let path_ids = reader.find_path_ids(number)?;
+            Ok(found.map(|found| (snapshot.key.source.clone(), path_ids, found.entry.inode)))
         });
-        let Some((source, directory)) = found.await?.value else { return Ok(()) };
+        let Some((source, path_ids, directory)) = found.await?.value else { return Ok(()) };
         let tree = context.query_shard(directory.get_shard(), FindImageTree { directory }).await?;
-        let (tree, mut inodes) = (tree.ok_or(Errno::Stale)?, Vec::new());
+        let tree = tree.ok_or(Errno::Stale)?;
         // The ids of a lazy directory's descendants precede its own.
         let mut next_start =
             Some((InodeId(directory.0.saturating_sub(tree.directory.inode_count)), 0));
@@ -63,15 +82,16 @@ impl Leader {
             next_start =
                 self.cluster.call_leader(directory.get_shard(), &request, deadline).await?;
         }
-        match resolve_path_prefix(context, &source, &UserCredentials::ROOT, &mut inodes).await {
-            // The remaining ancestors of a removed source are charged.
-            Err(Error::Posix(Errno::NotFound | Errno::NotDirectory)) => {}
-            result => result?,
+        let path_ids = match path_ids {
+            Some(path_ids) => path_ids,
+            None => resolve_path_ids(context, &source).await?,
+        };
+        let mut directories = Vec::new();
+        for (depth, id) in path_ids.into_iter().enumerate() {
+            if depth <= MAX_UNLIMITED_DEPTH || has_quota(context, id).await? {
+                directories.push(id);
+            }
         }
-        let directories = (inodes.iter().enumerate())
-            .filter(|(depth, inode)| *depth <= MAX_UNLIMITED_DEPTH || inode.quota.is_some())
-            .map(|(_, inode)| inode.id)
-            .collect();
         self.propose(Command::BeginSnapshotCharge(number, tree.image, directories)).await.map(drop)
     }
 

@@ -86,7 +86,7 @@ impl ShardState {
 
 impl Reader<'_> {
     /// `None` for a snapshot from before version 3.
-    fn find_path_ids(&self, number: u64) -> Result<Option<Vec<InodeId>>> {
+    pub fn find_path_ids(&self, number: u64) -> Result<Option<Vec<InodeId>>> {
         self.store.get_record(&build_encoded_key(Prefix::SnapshotPathIds, number))
     }
 

@@ -1,6 +1,6 @@
 //! What snapshots alone retain counts towards the quotas of their sources.
 
-use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey};
+use stripefold_protocol::metadata::{RenameMode, SchedulePolicy, Snapshot, SnapshotKey};
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Result, UserCredentials};
@@ -160,5 +160,25 @@ fn clone_that_is_attached_after_the_deletion_of_its_snapshot_ends_the_charge() {
         attach_clone(a, "clone", &tree).await;
         scenario.sleep(8 * RETENTION).await;
         assert!(a.client.get_quota_usage(limited).await.unwrap().retained_bytes < FILE_LENGTH);
+    });
+}
+
+#[test]
+fn snapshot_is_charged_to_its_source_although_another_directory_takes_the_name() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_limit(3)).await;
+        let source = a.make_directory(limited, "job").await.unwrap();
+        write_output(a, source).await.unwrap();
+        let prepared = a.client.prepare_snapshot(build_key("x"), None, USER, &drop).await.unwrap();
+        let [old_name, new_name] = ["job", "previous"].map(|name| create_location(limited, name));
+        a.rename(&old_name, &new_name, RenameMode::NoReplace).await.unwrap();
+        let successor = a.make_directory(limited, "job").await.unwrap();
+        a.client.publish_snapshot(prepared).await.unwrap();
+        write_output(a, source).await.unwrap();
+        scenario.sleep(8 * RETENTION).await;
+        for (directory, expected) in [(source, 1), (successor, 0)] {
+            let usage = a.client.get_quota_usage(directory).await.unwrap();
+            assert_eq!(usage.retained_bytes / FILE_LENGTH, expected, "{directory}: {usage:?}");
+        }
     });
 }

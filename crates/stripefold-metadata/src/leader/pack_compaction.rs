@@ -9,7 +9,7 @@ use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, Stripe};
 use super::Leader;
 use super::garbage::Cursor;
 use super::index_clock::IndexClock;
-use super::packing::{PACKING_INTERVAL, PackContent, Packer};
+use super::packing::{MAX_PACK_EXTENT_COUNT, PACKING_INTERVAL, PackContent, Packer};
 use crate::state::{FileRanges, GarbageItem, GarbageQueue, Reader};
 
 /// Lets the deletion of a tree reach the other files of a pack first.
@@ -49,6 +49,19 @@ impl Leader {
         }
         Ok(files)
     }
+}
+
+/// Each part fits into one log entry.
+fn split_files(files: Vec<FileRanges>) -> Vec<Vec<FileRanges>> {
+    if files.iter().map(|file| file.extents.len()).sum::<usize>() <= MAX_PACK_EXTENT_COUNT {
+        return vec![files];
+    }
+    let mut parts = Vec::new();
+    for file in files {
+        let chunks = file.extents.chunks(MAX_PACK_EXTENT_COUNT);
+        parts.extend(chunks.map(|extents| vec![FileRanges { extents: extents.to_vec(), ..file }]));
+    }
+    parts
 }
 
 impl Packer {
@@ -94,23 +107,28 @@ impl Packer {
         let mut items: Vec<GarbageItem<Stripe>> =
             self.leader.read_queue(cursor, last_index).await?;
         items.truncate(max_count);
-        let (mut open_pack, mut unreadable_packs) =
-            (PackContent::default(), PackContent::default());
-        unreadable_packs.commit.is_incomplete = true;
+        let (mut open_pack, mut requeued_packs) = (PackContent::default(), PackContent::default());
+        requeued_packs.commit.is_incomplete = true;
         let mut read_error: Option<Error> = None;
         for item in &items {
             match self.leader.read_sparse_pack(item.value).await {
                 Ok(files) => {
-                    self.commit_packs(Vec::from_iter(open_pack.add_files(files))).await?;
-                    open_pack.commit.sparse_packs.push(*item);
+                    let parts = split_files(files);
+                    // The last entry cannot tell whether an earlier one has met a conflict.
+                    let is_split = parts.len() > 1;
+                    for part in parts {
+                        self.commit_packs(Vec::from_iter(open_pack.add_files(part))).await?;
+                    }
+                    let pack = if is_split { &mut requeued_packs } else { &mut open_pack };
+                    pack.commit.sparse_packs.push(*item);
                 }
                 Err(error) => {
-                    unreadable_packs.commit.sparse_packs.push(*item);
+                    requeued_packs.commit.sparse_packs.push(*item);
                     read_error = Some(error);
                 }
             }
         }
-        self.commit_packs(vec![open_pack, unreadable_packs]).await?;
+        self.commit_packs(vec![open_pack, requeued_packs]).await?;
         read_error.map_or(Ok(items.len()), Err)
     }
 }

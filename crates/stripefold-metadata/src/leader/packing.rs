@@ -20,7 +20,7 @@ pub(super) const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_PACKING_LAG: Tunable = Tunable::from_secs(2);
 /// These two limit the time for which one entry occupies the state machine.
 const MAX_PACK_FILE_COUNT: usize = 512;
-const MAX_PACK_EXTENT_COUNT: usize = 4096;
+pub(super) const MAX_PACK_EXTENT_COUNT: usize = 4096;
 const MAX_CONCURRENT_PACKS: usize = 4;
 /// Limits the time for which a read holds the shard's lock.
 const WINDOWS_PER_READ: usize = 32;

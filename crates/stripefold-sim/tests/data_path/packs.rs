@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use stripefold_capture::CaptureContext;
+use stripefold_protocol::metadata::{FileChange, Operation};
 use stripefold_protocol::{Errno, InodeId, NodeKind, Settings, ShardId};
 use stripefold_sim::checks::{check_packs, check_staging};
 use stripefold_sim::{SimulatedMount, SimulatedNode, create_location};
@@ -368,6 +370,35 @@ fn files_are_not_staged_while_several_mounts_fill_their_directory() {
             fixture.sleep_milliseconds(3000).await;
             let files = fixture.write_small_files(&results[0].0, 1).await;
             assert!(is_staged(files[0].0).await);
+        },
+    );
+}
+
+/// Each new pack is one log entry, whose size grows with its extents.
+#[test]
+fn ranges_of_a_fragmented_pack_are_split_into_bounded_entries() {
+    const HOLE_COUNT: usize = 5000;
+    run_staging_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let ((inode, mut data), size) = (fixture.write_file(FILE_LENGTH).await, 2 * HOLE_COUNT);
+            fixture.wait_until_packed().await;
+            let old_pack = fixture.get_stripes(inode).await[0];
+            let mut changes = Vec::new();
+            for offset in (0..size).step_by(2) {
+                data[offset] = 0;
+                changes.push(FileChange::PunchHole { offset: offset as u64, length: 1 });
+            }
+            changes.push(FileChange::SetSize { size: size as u64 });
+            for changes in changes.chunks(1024).map(<[_]>::to_vec) {
+                let commit = Operation::Commit { inode, changes, attributes: Default::default() };
+                fixture.writer.mutate_shard(inode.get_shard(), commit).await.unwrap();
+            }
+            fixture.sleep_milliseconds(15_000).await;
+            let new_pack = fixture.get_stripes(inode).await[0];
+            assert!(new_pack.id != old_pack.id && new_pack.length <= 4096, "{new_pack:?}");
+            fixture.assert_content(inode, &data[..size]).await;
         },
     );
 }

@@ -7,7 +7,8 @@ use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
 use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
 
 use super::directories::is_directory;
-use super::{Applier, Outcome, PartitionSummary, RemovalCheck};
+use super::images::ImageStep;
+use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
 use crate::requests::ExecuteStep;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,7 +19,7 @@ pub struct StepId {
     pub position: u32,
 }
 
-/// A step that fails has no effect.
+/// A step that fails has no effect, except that `HoldStripes` keeps the holds that have succeeded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     /// Returns the entry. `must_exist` is `None` if the name can be present or absent.
@@ -95,7 +96,7 @@ pub enum Step {
     },
     UnfreezeTrees(Vec<InodeId>),
     DetachTrees(Vec<InodeId>),
-    Image(super::images::ImageStep),
+    Image(ImageStep),
     CommitCopy(Box<super::shared_extents::ExtentCopy>),
     /// Makes `ReadParent` and `LockParent` of this directory conflict.
     LockParent(InodeId),
@@ -151,7 +152,12 @@ impl Applier<'_> {
     /// The outer error is fatal. The inner result is the step's outcome.
     pub(super) fn execute_step(&mut self, step: Step) -> Result<Result<StepOutput>> {
         self.effects = Effects::default();
-        let result = self.run_atomically(|applier| applier.dispatch_step(step))?;
+        let result = match step {
+            Step::Image(step @ ImageStep::HoldStripes { .. }) => {
+                separate_fatal_error(self.execute_image_step(step))?
+            }
+            step => self.run_atomically(|applier| applier.dispatch_step(step))?,
+        };
         Ok(result.map(|value| StepOutput { value, effects: take(&mut self.effects) }))
     }
 

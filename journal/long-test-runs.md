@@ -133,7 +133,7 @@ node could not read a lazy directory. It now transfers its leadership. A transfe
 
 The next search ran 1,500 seeds with 22,807 faults. In one, a snapshot had two renamed files under both names. The first request of the capture had
 run on the old leader, and its retry on the new one. The client kept the old page and continued the new capture. Pages now carry the term and index of
-their capture's start. The same schedule then restarted the capture and passed; no scenario test covers it.
+their capture's start. The same schedule then restarted the capture and passed. `capture_does_not_combine_the_pages_of_two_leaders` covers it.
 
 An earlier search of 2,200 seeds simulated 30 hours with 33,242 faults and 961,327 steps. Two seeds failed, and so did one of 100 further seeds
 per procedure. [simulator.md](simulator.md#bugs-found-with-trees-and-procedures) has the causes.

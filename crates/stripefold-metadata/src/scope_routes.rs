@@ -52,7 +52,10 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
 pub async fn read_named_inode(leader: &Arc<Leader>, id: InodeId) -> Result<Option<NamedInode>> {
     leader.record_scope_read(id);
     let query = leader.query(move |reader| {
-        reader.read_inode(id)?.map(|inode| Ok((inode, reader.read_name_counts(id)?))).transpose()
+        reader
+            .read_inode(id)?
+            .map(|inode| Ok((inode, reader.read_stored_name_counts(id)?)))
+            .transpose()
     });
     Ok(query.await?.value)
 }

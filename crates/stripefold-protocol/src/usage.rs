@@ -95,6 +95,11 @@ impl TreeUsage {
         }
     }
 
+    /// The bytes and inodes of `self` with the restricted directories of `other`.
+    pub fn with_restrictions_of(self, other: Self) -> Self {
+        Self { bytes: self.bytes, inode_count: self.inode_count, ..other }
+    }
+
     pub fn get_inode_count(self) -> i64 {
         self.inode_count
     }

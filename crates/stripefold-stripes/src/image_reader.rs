@@ -131,8 +131,12 @@ impl ImageReader {
             let (mut trailer, mut position) = (DirectoryTrailer::default(), index.range.end);
             while trailer.keys.len() < entry_count {
                 let end = length.min(position.saturating_add(MAX_TRAILER_RECORD_LENGTH));
-                match self.read_records(image, position..end, 1).await?.pop() {
-                    Some((range, record)) if trailer.add_record(&record)? => position = range.end,
+                let mut bytes = &self.read_range(image, position..end).await?[..];
+                // A longer record belongs to the next directory.
+                match ImageRecord::take_from(&mut bytes)? {
+                    Some(record) if trailer.add_record(&record)? => {
+                        position = end - bytes.len() as u64
+                    }
                     _ => return Ok(None),
                 }
             }
@@ -163,17 +167,80 @@ impl ImageReader {
             if index.get_offset(entry_index) == offset {
                 return Ok(path);
             }
-            let entry = self.read_entries(image, index.get_record_range(entry_index)).await?.pop();
             offset -= index.count_inodes_before(entry_index);
-            range = match entry.map(|entry| entry.target) {
-                // Descendants come first, so a malformed image cannot cause a cycle.
-                Some(ImageTarget::Directory(child)) if child.range.end <= index.range.start => {
-                    child.range
-                }
+            range = match self.read_entry_start(&index, entry_index).await?.target {
+                ImageTarget::Directory(child) => child.range,
                 _ => break,
             };
         }
         Err(Error::Invalid(format!("a directory of image {image} has a wrong inode count")))
+    }
+
+    /// The entry with the extents of its first record.
+    async fn read_entry_start(
+        &self,
+        index: &DirectoryIndex,
+        entry_index: usize,
+    ) -> Result<Box<ImageEntry>> {
+        let (image, range) = (index.image, index.get_record_range(entry_index));
+        // Descendants come first, so a malformed image cannot cause a cycle.
+        let has_cycle = |entry: &ImageEntry| matches!(&entry.target, ImageTarget::Directory(child) if child.range.end > index.range.start);
+        match self.read_records(image, range.clone(), 1).await?.pop() {
+            Some((_, ImageRecord::Entry(entry))) if !has_cycle(&entry) => Ok(entry),
+            _ => Err(Error::Invalid(format!("image {image} has no valid entry at {range:?}"))),
+        }
+    }
+
+    /// Visits the entries of the directory with the records `range`, each with its offset. If `visit`
+    /// returns true for a subdirectory, its entries follow.
+    pub async fn walk_entries(
+        &self,
+        image: ImageId,
+        range: Range<u64>,
+        mut visit: impl FnMut(u64, &ImageEntry) -> bool,
+    ) -> Result<()> {
+        let mut directories = vec![(0, range)];
+        while let Some((first_offset, range)) = directories.pop() {
+            let index = self.read_index(image, range).await?;
+            for entry_index in 0..index.count_entries() {
+                let entry = self.read_entry_start(&index, entry_index).await?;
+                if visit(first_offset + index.get_offset(entry_index), &entry)
+                    && let ImageTarget::Directory(child) = entry.target
+                {
+                    directories
+                        .push((first_offset + index.count_inodes_before(entry_index), child.range));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The offsets of all names of the hard link at `offset`, like those of [`Self::find_path`].
+    pub async fn list_link_offsets(
+        &self,
+        image: ImageId,
+        range: Range<u64>,
+        offset: u64,
+    ) -> Result<Vec<u64>> {
+        // The lowest directory that no link leaves, with the offset of its first descendant.
+        let (mut ancestor, mut first_offset, mut offsets) = ((0, range.clone()), 0, Vec::new());
+        for (index, entry_index) in self.find_path(image, range, offset).await? {
+            first_offset += index.count_inodes_before(entry_index);
+            match self.read_entry_start(&index, entry_index).await?.target {
+                ImageTarget::Directory(child) if !child.has_external_links => {
+                    ancestor = (first_offset, child.range)
+                }
+                link @ ImageTarget::HardLink { .. } => {
+                    let visit = |offset, entry: &ImageEntry| {
+                        offsets.extend((entry.target == link).then_some(ancestor.0 + offset));
+                        matches!(&entry.target, ImageTarget::Directory(child) if child.has_external_links)
+                    };
+                    self.walk_entries(image, ancestor.1.clone(), visit).await?;
+                }
+                _ => {}
+            }
+        }
+        Ok(offsets)
     }
 
     /// The entry indexes in order of `compute_hash`, which must be the same for each `directory`.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     FileAccess, ForwardAccesses, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
 };
@@ -17,10 +19,14 @@ use super::{Metadata, Session};
 const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
 /// More accesses are worth a request per shard.
 const MAX_FORWARDED_ACCESS_COUNT: usize = 1024;
+/// The shard has to store a file of an image for its atime. Most workspaces are removed sooner.
+const UNSTORED_ACCESS_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct PendingAccesses {
     by_inode: BTreeMap<InodeId, FileAccess>,
+    /// The first access of each file that is only in an image, with the time at which it is due.
+    unstored: BTreeMap<InodeId, (Instant, FileAccess)>,
     /// The accesses in flight, ordered by inode. The channel closes when they are answered.
     sent: Weak<(Vec<FileAccess>, watch::Sender<()>)>,
 }
@@ -28,18 +34,24 @@ pub(super) struct PendingAccesses {
 impl Metadata {
     pub fn record_access(&self, inode: &Inode) {
         let time = self.clock.choose_time();
-        if inode.is_atime_outdated(time)
-            && !inode.is_unstored()
-            && !self.cluster.get_rpc().get_scope().is_read_only
-        {
-            let pending = &mut self.pending_accesses.lock().by_inode;
-            if pending.len() < MAX_PENDING_ACCESS_COUNT {
-                pending.insert(
-                    inode.id,
-                    FileAccess { inode: inode.id, previous_atime: inode.atime, time },
-                );
+        if inode.is_atime_outdated(time) && !self.cluster.get_rpc().get_scope().is_read_only {
+            let PendingAccesses { by_inode, unstored, .. } = &mut *self.pending_accesses.lock();
+            let access = FileAccess { inode: inode.id, previous_atime: inode.atime, time };
+            if inode.is_unstored() && unstored.len() < MAX_PENDING_ACCESS_COUNT {
+                let due_time = self.get_runtime().now() + UNSTORED_ACCESS_DELAY;
+                unstored.entry(inode.id).or_insert((due_time, access));
+            } else if !inode.is_unstored() && by_inode.len() < MAX_PENDING_ACCESS_COUNT {
+                by_inode.insert(inode.id, access);
             }
         }
+    }
+
+    fn queue_due_accesses(&self) {
+        let PendingAccesses { by_inode, unstored, .. } = &mut *self.pending_accesses.lock();
+        let (now, free_count) =
+            (self.get_runtime().now(), MAX_PENDING_ACCESS_COUNT.saturating_sub(by_inode.len()));
+        let due = unstored.extract_if(.., |_, (due_time, _)| *due_time <= now).take(free_count);
+        due.for_each(|(id, (_, access))| _ = by_inode.entry(id).or_insert(access));
     }
 
     /// Call it before a program sets the atime. If that restores the previous one, an access in flight
@@ -48,6 +60,7 @@ impl Metadata {
         let completion = {
             let mut pending = self.pending_accesses.lock();
             pending.by_inode.remove(&inode);
+            pending.unstored.remove(&inode);
             pending.sent.upgrade().and_then(|sent| {
                 let (accesses, completion) = &*sent;
                 let index = accesses.binary_search_by_key(&inode, |access| access.inode).ok()?;
@@ -64,6 +77,7 @@ impl Metadata {
         loop {
             let lease_term = self.cluster.get_settings().get_effective_lease_term();
             self.get_runtime().sleep(self.get_runtime().add_jitter(lease_term)).await;
+            self.queue_due_accesses();
             let fetches: Vec<_> =
                 self.iterate_sessions().map(|session| self.fetch_access_times(session)).collect();
             // Forwarding adds a delay, and saves requests only among many clients.

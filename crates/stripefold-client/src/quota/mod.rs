@@ -141,7 +141,8 @@ impl Metadata {
         if inode.kind == FileKind::Directory {
             return self.list_directory_quotas(inode.id).await;
         }
-        if !inode.is_relinked {
+        // A hard link from an image has never been relinked.
+        if !inode.is_relinked && inode.link_count <= 1 {
             return self.list_directory_quotas(inode.parent).await;
         }
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());

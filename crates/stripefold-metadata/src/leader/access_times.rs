@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::FileAccess;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, Timestamp};
 use tokio::sync::OnceCell;
 
 use super::Leader;
-use crate::state::{Command, Reader, collect_reads};
+use crate::state::{Command, Prefetch, Reader, collect_reads};
 
 const GROUP_DELAY: Tunable = Tunable::from_millis(500);
 const MAX_GROUP_LENGTH: usize = 65_536;
@@ -67,9 +68,28 @@ impl Leader {
         self.access_queue.commit_in_group(&self.runtime, accesses, commit).await
     }
 
+    async fn materialize_accessed_files(self: &Arc<Self>, accesses: &[FileAccess]) -> Result<()> {
+        let mut ids = Vec::from_iter(accesses.iter().map(|access| access.inode));
+        ids.retain(|id| is_image_id(*id));
+        if !ids.is_empty() {
+            let list_items = move |reader: Reader<'_>| {
+                let find_item = |id: &InodeId| {
+                    let run = reader.find_run_by_id(*id)?;
+                    let is_removed = run.map(|run| reader.is_removed(run.directory)).transpose()?;
+                    Ok((is_removed == Some(false)).then_some(Prefetch::Inode(*id)))
+                };
+                collect_reads(ids.iter().map(find_item))
+            };
+            let items = self.query_in_pool(list_items).await?.value;
+            self.materialize_items(items.into_iter().flatten().collect()).await;
+        }
+        Ok(())
+    }
+
     async fn commit_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
         for chunk in accesses.chunks(ACCESSES_PER_ENTRY) {
             let chunk = chunk.to_vec();
+            self.materialize_accessed_files(&chunk).await?;
             let filter_accesses = move |reader: Reader<'_>| {
                 collect_reads(
                     chunk

@@ -38,7 +38,7 @@ impl Leader {
     pub(super) fn materialize_item(
         self: &Arc<Self>,
         item: LazyItem,
-    ) -> impl Future<Output = Result<()>> + use<> {
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
         let start_task = |item: &LazyItem| {
             let (sender, receiver) = oneshot::channel();
             let (leader, item) = (self.clone(), item.clone());
@@ -86,7 +86,7 @@ impl Leader {
         self.materialize_items(items).await
     }
 
-    async fn read_store<T: Send + 'static>(
+    pub(super) async fn read_store<T: Send + 'static>(
         self: &Arc<Self>,
         read_state: impl Fn(Reader<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
@@ -100,17 +100,54 @@ impl Leader {
             LazyItem::Inode(id) => {
                 match self.read_store(move |reader| reader.find_run_by_id(id)).await? {
                     Some(run) => run.directory,
-                    None => return Ok(()),
+                    None => return self.materialize_links(id).await,
                 }
             }
         };
         match self.materialize_entry(directory, item).await {
-            Ok(false) => self.read(|reader| reader.state.absent_items.insert_item(item.clone())),
+            Ok(false) => self.record_absent_item(directory, item.clone()).await?,
             Err(Error::LazyDirectory(directory)) => self.materialize_batches(directory).await?,
             // The repeated read meets the fence of a removal that has begun.
             Ok(true) | Err(Error::Conflict | Error::Posix(Errno::NotFound)) => {}
             Err(error) => return Err(error),
         }
+        Ok(())
+    }
+
+    /// A concurrent materialization can have moved an inode from the runs of `directory` into those of
+    /// a subdirectory. The repeated read then names it again.
+    async fn record_absent_item(
+        self: &Arc<Self>,
+        directory: InodeId,
+        item: LazyItem,
+    ) -> Result<()> {
+        if let LazyItem::Inode(id) = item {
+            let run = self.read_store(move |reader| reader.find_run_by_id(id)).await?;
+            if run.is_some_and(|run| run.directory != directory) {
+                return Ok(());
+            }
+        }
+        self.read(|reader| reader.state.absent_items.insert_item(item));
+        Ok(())
+    }
+
+    /// Stores each name that `file` has in its image, so that all count its later sizes.
+    async fn materialize_links(self: &Arc<Self>, file: InodeId) -> Result<()> {
+        let read_tree = move |reader: Reader<'_>| reader.find_image_with_lazy_links(file);
+        let Some((image, tree)) = self.read_store(read_tree).await? else { return Ok(()) };
+        let search = self.image_reader.list_link_offsets(image, tree.range, file.0 - tree.first_id);
+        for offsets in self.read_image(image, search).await?.chunks(MAX_BATCH_RUN_COUNT) {
+            // The id that is reserved for a further name never gets an inode.
+            let ids = offsets.iter().map(|offset| InodeId(tree.first_id + offset));
+            let reads = ids.map(|id| self.query_in_background(move |reader| reader.read_inode(id)));
+            for result in join_all(Vec::from_iter(reads)).await {
+                match result {
+                    Ok(_) | Err(Error::Posix(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        self.read(|reader| reader.state.absent_items.insert_item(LazyItem::Inode(file)));
         Ok(())
     }
 

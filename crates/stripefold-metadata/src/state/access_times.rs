@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{AccessTime, FileAccess, LeaseKey};
 use stripefold_protocol::{Result, SessionId, Timestamp, encode};
 
@@ -93,6 +94,10 @@ impl Applier<'_> {
         let mut holders = BTreeSet::new();
         for &key in changes.keys() {
             holders.extend(self.state.leases.list_holders(key).map(|(session, _)| session));
+            // The image has the previous atime, so clients must stop reading the directory from it.
+            if is_image_id(key.get_directory()) {
+                self.revoked_image_keys.push((key, None));
+            }
             // A later grant must not validate the previous atime.
             self.state.leases.record_change(key, self.index);
         }

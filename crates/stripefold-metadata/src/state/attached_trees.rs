@@ -23,7 +23,7 @@ const MAX_SCANNED_TREE_COUNT: usize = 1024;
 
 /// Stored under the id of the root.
 #[derive(Serialize, Deserialize)]
-pub(super) struct TreeRecord {
+pub struct TreeRecord {
     pub attachment: PinId,
     pub first_id: u64,
     /// The records of the root directory.

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::image::{IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, is_image_id};
-use stripefold_protocol::{Errno, Error, InodeId, Name, Result, encode};
+use stripefold_protocol::image::{IMAGE_ID_FLAG, ImageId, MAX_IMAGE_ENTRY_COUNT, is_image_id};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, encode};
 
+use super::attached_trees::TreeRecord;
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key, parse_key};
 use super::materialization::ImageSource;
@@ -44,6 +45,7 @@ impl LazyRun {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LazyItem {
     Directory(InodeId),
+    /// For a file that is stored already, its other names.
     Inode(InodeId),
     Name(InodeId, Name),
 }
@@ -189,6 +191,33 @@ impl Reader<'_> {
         let id = record.inode.id;
         let run = self.find_next_run(id, |run| run.last_file.is_some_and(|file| file.0 == id))?;
         run.map_or(Ok(()), |run| Err(Error::LazyDirectory(run.directory)))
+    }
+
+    /// Call it before the size of a file changes, because a lazy name counts the size in the image.
+    /// Fails with `LazyInode` if the link count can include such a name.
+    pub(super) fn check_links_stored(&self, record: &InodeRecord) -> Result<()> {
+        let Inode { id, kind, link_count, .. } = record.inode;
+        if kind != FileKind::Regular || link_count < 2 || self.find_attached_image(id)?.is_none() {
+            return Ok(());
+        }
+        let name_counts = self.list_name_counts(record, usize::MAX)?;
+        let is_complete = name_counts.iter().map(|(_, count)| count).sum::<i64>()
+            >= link_count.into()
+            || self.state.absent_items.0.lock().contains(&LazyItem::Inode(id));
+        is_complete.then_some(()).ok_or(Error::LazyInode(id))
+    }
+
+    /// The image and the tree record of the file `id`, if [`Self::check_links_stored`] fails for it.
+    pub fn find_image_with_lazy_links(&self, id: InodeId) -> Result<Option<(ImageId, TreeRecord)>> {
+        match self.find_inode(id)?.map(|record| self.check_links_stored(&record)) {
+            Some(Err(Error::LazyInode(_))) => self.find_attached_image(id),
+            result => result.transpose().map(|_| None),
+        }
+    }
+
+    fn find_attached_image(&self, id: InodeId) -> Result<Option<(ImageId, TreeRecord)>> {
+        let Some((_, tree)) = self.find_tree_record(id)? else { return Ok(None) };
+        Ok(self.find_attachment(tree.attachment)?.map(|attachment| (attachment.image, tree)))
     }
 
     /// Fails with an error for [`LazyItem::from_error`] until the records of `item` are stored.

@@ -199,12 +199,14 @@ impl Applier<'_> {
         self.restart_deletion(directory);
         partition.is_lazy = source.position < source.directory.range.end
             || !self.get_reader().list_stored_runs(directory, 0, 1)?.is_empty();
-        let replaced_usage = match partition.is_lazy {
-            true => self.get_queued_contents(directory) - queued_usage,
-            false => source.lazy_usage,
+        let lazy_usage = match partition.is_lazy {
+            // The summary counts equal rules once, so any lazy entry can still have each of them.
+            true => (source.lazy_usage - (self.get_queued_contents(directory) - queued_usage))
+                .with_restrictions_of(TreeUsage::from_image(&source.directory)),
+            false => TreeUsage::ZERO,
         };
-        source.lazy_usage -= replaced_usage;
-        self.add_contents(directory, replaced_usage * -1);
+        self.add_contents(directory, lazy_usage - source.lazy_usage);
+        source.lazy_usage = lazy_usage;
         self.write_partition(directory, &partition);
         match partition.is_lazy || partition.is_read_only {
             true => self.store.put(build_source_key(directory), encode(&source)),

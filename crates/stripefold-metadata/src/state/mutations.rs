@@ -112,6 +112,9 @@ impl Applier<'_> {
                         attributes,
                     }));
                 }
+                if !changes.is_empty() {
+                    self.get_reader().check_links_stored(&record)?;
+                }
                 self.commit(session, record, changes, attributes)?;
             }
             Operation::Compact { inode, data_version, changes } => {
@@ -121,6 +124,8 @@ impl Applier<'_> {
                 self.set_xattr(inode, name, value, condition)?
             }
             Operation::ShareExtents(request) => {
+                let reader = self.get_reader();
+                reader.check_links_stored(&reader.get_inode(request.inode)?)?;
                 return self.start_copy(session, *request).map(Some);
             }
             Operation::SetQuota { directory, limit } => self.set_quota(directory, limit)?,

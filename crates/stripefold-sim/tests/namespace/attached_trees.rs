@@ -1,6 +1,6 @@
 //! Inodes that clients read from an image under a tree lease, and their materialization.
 
-use stripefold_client::OpenOptions;
+use stripefold_client::{OpenOptions, RevalidationCause};
 use stripefold_protocol::metadata::{
     AttributeChanges, FileLock, GetInodes, LockClass, LockMode, RenameMode, XattrCondition,
 };
@@ -239,5 +239,107 @@ fn clone_is_read_and_changed_while_its_leader_reaches_too_few_storage_nodes() {
         assert!(b.lookup(&location).await.unwrap().is_some());
         b.unlink(&location).await.unwrap();
         assert_eq!(a.lookup(&location).await, Ok(None));
+    });
+}
+
+#[test]
+fn open_file_of_a_clone_sees_each_commit_of_another_mount() {
+    run_image_scenario(async |scenario| {
+        let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);
+        let id = find_unstored_inode(a, root, "/1/x/y/f").await.id;
+        let reader = a.open_file(id, OpenOptions::default()).await.unwrap();
+        let writer = b.open_for_writing(id).await.unwrap();
+        for version in 1..=4 {
+            b.client.write(writer.handle, 0, &[version]).await.unwrap();
+            b.client.fsync(writer.handle).await.unwrap();
+            // Enough unchanged reads for a lease of the file's data.
+            for _ in 0..20 {
+                a.client.revalidate_data(id, RevalidationCause::Read).await.unwrap();
+                assert_eq!(a.client.read(reader.handle, 0, 1).await.unwrap()[..], [version]);
+            }
+        }
+    });
+}
+
+/// The deletion materializes `/x` for its hard link, which moves the ids to the run of `/x/y`.
+#[test]
+fn inode_is_found_while_another_materialization_moves_it_to_a_subdirectory() {
+    run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let mut paths = Vec::from_iter((2..400).map(|id| (format!("/x/y/{id}"), id)));
+        paths.extend(["/x/link", "/link"].map(|path| (path.to_owned(), 1)));
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
+        let root = attach_clone(a, "clone", &tree).await;
+        let files = a.list_directory(resolve_path(a, root, "/x/y").await.unwrap()).await.unwrap();
+        resolve_path(a, root, "/link").await.unwrap();
+        a.make_node(&locate_path(a, root, "/x/new").await.unwrap(), FileKind::Fifo).await.unwrap();
+        let read_inode = async |index: usize| {
+            scenario.sleep(Duration::from_millis(50 + index as u64)).await;
+            let (shard, inodes) = (root.get_shard(), vec![files[index].entry.inode]);
+            let request = GetInodes { shard, inodes, cache: Default::default() };
+            cluster.call_leader(shard, &request).await.unwrap().value.remove(0)
+        };
+        let (location, user) = (create_location(ROOT, "clone"), UserCredentials::ROOT);
+        let removal = a.remove_tree(&location, &user);
+        let (result, inodes) = futures::join!(removal, join_all((0..files.len()).map(&read_inode)));
+        assert_eq!((result, inodes.iter().flatten().count()), (Ok(()), files.len()));
+    });
+}
+
+#[test]
+fn read_of_an_unstored_file_updates_its_atime_once_the_clone_has_lasted() {
+    run_image_scenario(async |scenario| {
+        let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);
+        let inode = find_unstored_inode(b, root, "/1/x/y/f").await;
+        keep_term_in_use(b, inode.id);
+        a.read_file(inode.id).await.unwrap();
+        scenario.sleep(Duration::from_secs(500)).await;
+        assert_eq!(scenario.count_inodes().await, 2);
+        scenario.sleep(Duration::from_secs(130)).await;
+        for mount in [a, b] {
+            assert!(mount.client.get_attributes(inode.id).await.unwrap().inode.atime > inode.atime);
+        }
+    });
+}
+
+/// Cache misses let the first materialization, which ends the laziness of the root, commit between the
+/// reads of another.
+#[test]
+fn concurrent_materializations_find_each_inode_below_a_single_entry() {
+    run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let paths = Vec::from_iter((1..=40).map(|id| (format!("/top/{id}/f"), id)));
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            node.machine.get_disk().set_cache_miss_probability(0.5);
+        }
+        for round in 0..20 {
+            let root = attach_clone(a, &round.to_string(), &tree).await;
+            let read_inode = async |offset| {
+                scenario.sleep(Duration::from_micros(offset * round * 10)).await;
+                let (shard, inodes) = (root.get_shard(), vec![InodeId(root.0 - offset)]);
+                let request = GetInodes { shard, inodes, cache: Default::default() };
+                cluster.call_leader(shard, &request).await.unwrap().value.remove(0)
+            };
+            let inodes = join_all((1..=tree.directory.inode_count).map(&read_inode)).await;
+            assert!(inodes.iter().all(Option::is_some), "round {round}");
+        }
+    });
+}
+
+#[test]
+fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_has_no_fragment() {
+    run_image_scenario(async |Scenario { cluster, a, b }| {
+        // Enough records for a stripe that needs four fragments.
+        let paths: Vec<_> = (1..=4000).map(|id| (format!("/{id}"), id)).collect();
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
+        let root = attach_clone(a, "clone", &tree).await;
+        let leader = cluster.find_leader(root.get_shard()).unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Storage);
+        let machines = Vec::from_iter(nodes[..2].iter().map(|node| node.machine.clone()));
+        cluster.get_world().get_network().partition_machines(&[leader.machine], &machines);
+        nodes[2].machine.get_disk().set_failing(true);
+        b.unlink(&create_location(root, "7")).await.unwrap();
     });
 }

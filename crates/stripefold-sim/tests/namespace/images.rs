@@ -1,8 +1,9 @@
 //! Attachments, lazy directories and the lifetime of images.
 
+use stripefold_capture::OpenImage;
 use stripefold_client::OpenOptions;
 use stripefold_protocol::image::{AttachOptions, ImageTree};
-use stripefold_protocol::metadata::{AttributeChanges, RenameMode, XattrCondition};
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode, SharedExtents, XattrCondition};
 use stripefold_protocol::{Errno, NodeKind, UserCredentials};
 use stripefold_sim::checks::{check_reclamation, check_references, remove_tree};
 use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolve_path};
@@ -209,5 +210,38 @@ fn second_clone_reads_from_the_cache_of_the_first() {
             assert_eq!(a.read_file(file).await.unwrap(), generate_content(1, length));
             cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.kill());
         }
+    });
+}
+
+#[test]
+fn hold_of_a_garbage_stripe_keeps_the_other_holds_of_its_batch() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        let (locations, mut stripes) = (["x", "y"].map(|name| create_location(ROOT, name)), vec![]);
+        for location in &locations {
+            let id = a.write_file(location, &generate_content(1, 200_000)).await.unwrap();
+            let extents = a.get_attributes(id).await.unwrap().extents.clone().unwrap();
+            stripes.push(SharedExtents::find_shareable_stripe(&extents[0]).unwrap());
+        }
+        let writer = a.client.begin_image(ShardId(1)).await.unwrap();
+        let rounds = [(stripes.clone(), false), (stripes[1..].to_vec(), true)];
+        for (location, (stripes, expected)) in locations.iter().zip(rounds) {
+            a.unlink(location).await.unwrap();
+            scenario.sleep(5 * RETENTION).await;
+            assert_eq!(writer.hold_stripes(stripes).await, Ok(expected));
+        }
+    });
+}
+
+/// In an image of release 0.2.0, the first record of the next directory follows a directory's range.
+#[test]
+fn long_record_after_a_directory_is_not_a_trailer() {
+    run_image_scenario(async |Scenario { a, .. }| {
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&[("/a", 1), ("/b", 2)], 5000).write_image(&writer, 5).await;
+        let (tree, reader) = (tree.unwrap(), a.client.get_image_reader());
+        let index = reader.read_index(tree.image, tree.directory.range).await.unwrap();
+        let first_entry = reader.read_index(tree.image, index.get_record_range(0)).await.unwrap();
+        assert!(reader.read_trailer(&first_entry).await.unwrap().is_none());
+        assert!(reader.read_trailer(&index).await.unwrap().is_some());
     });
 }

@@ -1,10 +1,12 @@
 //! Quotas under concurrent writers, write leases, renames and failovers.
 
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{AttributeChanges, NewInode, RenameMode};
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result, UserCredentials};
+use stripefold_sim::resolve_path;
 
+use crate::images::{attach_clone, create_model, run_image_scenario};
 use crate::*;
 
 pub const EXCEEDED: Error = Error::Posix(Errno::QuotaExceeded);
@@ -289,5 +291,52 @@ fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
             create(index).await.unwrap();
         }
         assert_eq!(create(19).await, Err(EXCEEDED));
+    });
+}
+
+#[test]
+fn size_change_of_a_hard_link_in_a_clone_counts_for_its_lazy_names() {
+    run_image_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let paths = ["/t/a/f", "/t/a/g", "/t/b/c/f", "/t/f"].map(|path| (path, 1));
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, BLOCK.len()).write_image(&writer, 1 << 20).await.unwrap();
+        for (name, block_count) in [("shrunk", 0), ("grown", 2)] {
+            let root = attach_clone(a, name, &tree).await;
+            a.client.set_quota(root, build_block_limit(9)).await.unwrap();
+            let id = resolve_path(b, root, "/t/a/f").await.unwrap();
+            if block_count == 0 {
+                b.client.set_attributes(id, Some(0), Default::default()).await.unwrap();
+            } else {
+                let file = b.open_for_writing(id).await.unwrap();
+                assert_eq!(b.client.append(file.handle, &BLOCK).await, Ok(()));
+                assert_eq!(b.client.append(file.handle, &BLOCK).await, Err(EXCEEDED));
+                file.close().await.unwrap();
+            }
+            scenario.sleep(MAX_USAGE_DELAY).await;
+            let expected = build_block_limit(paths.len() * block_count).bytes;
+            assert_eq!(a.client.get_usage(root).await.unwrap().bytes, expected);
+        }
+    });
+}
+
+#[test]
+fn usage_of_a_clone_omits_a_lazy_unlistable_directory_after_a_change_of_its_sibling() {
+    run_image_scenario(async |Scenario { a, .. }| {
+        let source = a.make_directory(ROOT, "source").await.unwrap();
+        let parent = a.make_directory(source, "parent").await.unwrap();
+        for name in ["x", "y"].map(|name| create_location(parent, name).1) {
+            let inode = NewInode::new(FileKind::Directory, 0o700, 0, 0);
+            let reply = a.client.make_node(parent, &name, inode).await.unwrap();
+            create_files(a, reply.attributes.inode.id, "file", 1).await;
+        }
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = a.client.capture_tree(source, &UserCredentials::ROOT, &writer, &drop).await;
+        let root = attach_clone(a, "clone", &tree.unwrap()).await;
+        let changes = AttributeChanges { mode: Some(0o755), ..AttributeChanges::default() };
+        let id = resolve_path(a, root, "/parent/x").await.unwrap();
+        a.client.set_attributes(id, None, changes).await.unwrap();
+        let user = UserCredentials { uid: 2001, gid: 2001, groups: None, capabilities: 0 };
+        let report = a.client.report_usage(root, &user, 0).await.unwrap();
+        assert_eq!((report.total.inode_count, report.unlisted_count), (5, 1));
     });
 }

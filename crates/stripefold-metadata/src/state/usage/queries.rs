@@ -66,12 +66,18 @@ impl Reader<'_> {
         }))
     }
 
+    /// Includes the names that were only in an image.
     pub fn read_name_counts(&self, inode: InodeId) -> Result<Vec<(InodeId, i64)>> {
+        self.check_links_stored(&self.get_inode(inode)?)?;
+        self.read_stored_name_counts(inode)
+    }
+
+    pub fn read_stored_name_counts(&self, inode: InodeId) -> Result<Vec<(InodeId, i64)>> {
         self.list_name_counts(&self.get_inode(inode)?, MAX_NAME_DIRECTORY_COUNT)
     }
 
     /// The directories to which the inode adds its usage, and how many times it does.
-    pub(super) fn list_name_counts(
+    pub(in crate::state) fn list_name_counts(
         &self,
         record: &InodeRecord,
         max_count: usize,

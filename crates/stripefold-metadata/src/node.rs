@@ -17,7 +17,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::clock::NodeClock;
 use crate::guard::Guard;
-use crate::leader::{Leader, MAX_COLD_READ_COUNT, StagingBudget};
+use crate::leader::{Leader, MAX_COLD_READ_COUNT, MAX_LONG_READ_COUNT, StagingBudget};
 use crate::routes::add_routes;
 use crate::scope_routes::add_scope_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
@@ -55,6 +55,7 @@ pub struct Shards {
     pub leadership_changed: Notify,
     pub disks: Arc<DiskSpaces>,
     pub cold_read_permits: Arc<Semaphore>,
+    pub long_read_permits: Arc<Semaphore>,
     pub pack_store: Arc<PackStore>,
     pub image_reader: Arc<ImageReader>,
     pub staging_budget: Arc<StagingBudget>,
@@ -77,6 +78,7 @@ pub async fn start_metadata_node(
             leadership_changed: Notify::new(),
             disks: Arc::new(DiskSpaces::new(platform.runtime.clone())),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
+            long_read_permits: Arc::new(Semaphore::new(MAX_LONG_READ_COUNT)),
             image_reader: Arc::new(ImageReader::new(
                 member.get_cluster().clone(),
                 pack_store.clone(),

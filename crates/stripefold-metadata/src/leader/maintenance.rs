@@ -21,6 +21,8 @@ const MIN_STALL: Tunable = Tunable::from_secs(1);
 const VOLATILE_PERIOD: Tunable = Tunable::from_secs(2);
 /// Short, so that one unavailable home shard does not delay the reports to the others.
 const SUMMARY_TIMEOUT: Tunable = Tunable::from_secs(1);
+/// An inode with two ACLs and 256 partitions has about 20 KiB, and a log entry at most 12 MiB.
+const ENTRY_INODE_COUNT: usize = 512;
 
 impl Leader {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
@@ -76,10 +78,19 @@ impl Leader {
             let inodes = reader.state.volatile_inodes.iter().map(|(inode, index)| (*inode, *index));
             inodes.filter(|(_, index)| *index <= old_index).take(MAX_BATCH_LENGTH).collect()
         });
-        if !inodes.is_empty() {
-            self.propose(Command::ClearVolatile(inodes)).await?;
-        }
-        Ok(())
+        let commands =
+            inodes.chunks(ENTRY_INODE_COUNT).map(|list| Command::ClearVolatile(list.into()));
+        self.propose_all(commands.collect()).await
+    }
+
+    pub async fn merge_summaries(self: &Arc<Self>, request: PushSummaries) -> Result<()> {
+        let batches = request.summaries.chunks(ENTRY_INODE_COUNT);
+        self.propose_all(batches.map(|list| Command::MergeSummaries(list.into())).collect()).await
+    }
+
+    async fn propose_all(self: &Arc<Self>, commands: Vec<Command>) -> Result<()> {
+        let proposals = Vec::from_iter(commands.into_iter().map(|command| self.propose(command)));
+        join_all(proposals).await.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Reports changed partitions of split directories to their home shards.

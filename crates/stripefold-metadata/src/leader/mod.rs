@@ -54,8 +54,8 @@ use stripefold_stripes::ImageReader;
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 pub use self::access_times::AccessQueue;
-pub use self::cold_reads::MAX_COLD_READ_COUNT;
 use self::cold_reads::ReadState;
+pub use self::cold_reads::{MAX_COLD_READ_COUNT, MAX_LONG_READ_COUNT};
 use self::contention::ContentionTracker;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
@@ -93,6 +93,7 @@ pub struct Leader {
     runtime: Runtime,
     clock: Arc<NodeClock>,
     cold_read_permits: Arc<Semaphore>,
+    long_read_permits: Arc<Semaphore>,
     pub guard: Arc<crate::guard::Guard>,
     scope_reads: Mutex<scope_reads::ScopeReads>,
     pub disks: Arc<DiskSpaces>,
@@ -153,6 +154,7 @@ impl Leader {
             cluster,
             clock: node.clock.clone(),
             cold_read_permits: node.cold_read_permits.clone(),
+            long_read_permits: node.long_read_permits.clone(),
             guard: node.guard.clone(),
             disks: node.disks.clone(),
             timers: Mutex::default(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{CacheId, Errno, Error, Result, ShardId, UserCredentials};
+use stripefold_protocol::{CacheId, Errno, Error, InodeId, Result, ShardId, UserCredentials};
 
 use super::Leader;
 use crate::state::{
@@ -95,6 +95,20 @@ impl Leader {
         self.retry_query(Arc::new(check_holders), false).await.map(drop)
     }
 
+    /// Returns true if the lazy `directory` can now be deleted without its image.
+    async fn drop_lazy_links(self: &Arc<Self>, directory: InodeId) -> Result<bool> {
+        let attachment =
+            self.read_store(move |reader| reader.find_removed_attachment(directory)).await?;
+        let Some(attachment) = attachment.filter(|_| self.cluster.get_map().is_version_active(4))
+        else {
+            return Ok(false);
+        };
+        while !self.read_store(move |reader| reader.has_dropped_lazy_links(attachment)).await? {
+            self.propose(Command::DropLazyLinks(attachment)).await?;
+        }
+        Ok(true)
+    }
+
     pub(super) async fn delete_detached_trees(self: Arc<Self>) {
         let has_work = |end| {
             self.read(|reader| {
@@ -109,8 +123,11 @@ impl Leader {
                 match self.propose(Command::DeleteDetachedNames { end }).await {
                     // An unreadable image must not delay the other trees.
                     Err(Error::LazyDirectory(directory)) => {
-                        let result = self.materialize_directory(directory).await;
-                        end = result.map_or(Bound::Excluded(directory), |()| end);
+                        if self.materialize_directory(directory).await.is_err()
+                            && self.drop_lazy_links(directory).await != Ok(true)
+                        {
+                            end = Bound::Excluded(directory);
+                        }
                     }
                     result => {
                         if worker.record_result(result).is_none() {

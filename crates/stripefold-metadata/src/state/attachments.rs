@@ -141,6 +141,7 @@ impl Applier<'_> {
     pub(super) fn remove_attachment(&mut self, pin: PinId) -> Result<Option<ImageId>> {
         let attachment = self.get_reader().find_attachment(pin)?;
         self.store.delete(build_encoded_key(Prefix::Attachments, pin));
+        self.unmark_attachment(pin)?;
         Ok(attachment.map(|attachment| attachment.image))
     }
 }

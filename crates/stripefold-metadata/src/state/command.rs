@@ -129,6 +129,8 @@ pub enum Command {
         file: super::DirectoryRecords,
     },
     ForgetTemporaryTree(InodeId),
+    /// Drops the links of the names that are only in the image of a removed attachment.
+    DropLazyLinks(stripefold_protocol::image::PinId),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

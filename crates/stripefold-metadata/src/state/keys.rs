@@ -59,6 +59,7 @@ pub enum Prefix {
     AttachedTrees = 218,
     ChangedDirectories = 219,
     PendingLinks = 107,
+    UnreadableAttachments = 233,
     UnusedImages = 108,
     ReleasedHolds = 109,
     NameCount = 130,

@@ -229,7 +229,9 @@ impl Applier<'_> {
         let can_have_stored_links = source.position > source.directory.range.start
             && (reader.can_have_hard_links(directory)?
                 || reader.find_tree_record(directory)?.is_none());
-        if source.directory.has_external_links || can_have_stored_links {
+        if (source.directory.has_external_links || can_have_stored_links)
+            && !reader.has_dropped_lazy_links(source.attachment)?
+        {
             return Err(Error::LazyDirectory(directory));
         }
         let id_count = if is_image_id(directory) { source.directory.inode_count } else { 0 };
@@ -335,6 +337,9 @@ impl<'a, 'b> Materializer<'a, 'b> {
         let key = build_encoded_key(Prefix::PendingLinks, (self.batch.attachment, link_id));
         let reader = self.applier.get_reader();
         let Some(mut links) = reader.store.get_record::<PendingLinks>(&key)? else {
+            if reader.has_dropped_lazy_links(self.batch.attachment)? {
+                return Err(Errno::NotFound.into());
+            }
             let entry = self.create_file(directory, inode, link_count);
             let links = PendingLinks { entry, directory, remaining_count: link_count - 1 };
             self.applier.store.put_new(key, encode(&links));

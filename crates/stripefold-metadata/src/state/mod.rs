@@ -499,6 +499,7 @@ impl<'a> Applier<'a> {
             Command::MaterializeUnlinked { ancestor, file } => {
                 self.materialize_unlinked(ancestor, file)?
             }
+            Command::DropLazyLinks(attachment) => self.drop_lazy_links(attachment)?,
             Command::ReleaseImages(items) => self.release_images(items)?,
             Command::ChangeBackup(id, change) => self.change_backup(id, change)?,
             Command::Rewrite(id, change) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 use stripefold_protocol::{Errno, ProtocolVersions};
 
 use crate::*;
@@ -202,6 +202,31 @@ fn listing_has_the_cookies_of_release_0_2_until_version_3_is_active() {
         assert_eq!(entries.len(), 20);
         for entry in entries {
             assert_eq!(entry.cookie, entry.name.compute_hash(ROOT) + 1);
+        }
+    });
+}
+
+#[test]
+fn link_count_is_exact_after_the_removal_of_a_split_directory_that_has_just_got_the_link() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 16;
+    run_scenario(1, configure, async |scenario @ Scenario { a, b, .. }| {
+        let outside = a.make_directory(ROOT, "outside").await.unwrap();
+        for round in (0..6).map(|round| round.to_string()) {
+            let directory = a.make_directory(ROOT, &round).await.unwrap();
+            create_files(a, directory, "file", 32).await;
+            let [kept, moved] = [&round, "moved"].map(|name| create_location(outside, name));
+            let file = a.make_node(&kept, FileKind::Regular).await.unwrap();
+            a.link(file, &moved).await.unwrap();
+            scenario.sleep(Duration::from_secs(2)).await;
+            let target = create_location(directory, &round);
+            a.rename(&moved, &target, RenameMode::NoReplace).await.unwrap();
+            a.remove_tree(
+                &create_location(ROOT, &round),
+                &stripefold_protocol::UserCredentials::ROOT,
+            )
+            .await
+            .unwrap();
+            assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1, "round {round}");
         }
     });
 }

@@ -245,3 +245,31 @@ fn long_record_after_a_directory_is_not_a_trailer() {
         assert!(reader.read_trailer(&index).await.unwrap().is_some());
     });
 }
+
+#[test]
+fn removed_clone_with_hard_links_is_deleted_although_its_image_is_lost() {
+    run_image_scenario(async |scenario| {
+        let Scenario { cluster, a, b } = scenario;
+        // The long names put the image into a stripe.
+        let mut paths = Vec::from_iter((2..600).map(|id| (format!("/b/{id:0>200}"), id)));
+        paths.extend(["/a/f", "/b/f", "/c/f"].map(|path| (path.to_owned(), 1)));
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
+        let source = locate_path(a, attach_clone(a, "clone", &tree).await, "/a/f").await.unwrap();
+        drop(writer);
+        let target = create_location(ROOT, "published");
+        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        for node in cluster.get_nodes(NodeKind::Storage) {
+            node.machine.kill();
+            node.machine.get_disk().wipe();
+            node.start();
+        }
+        // The leaders have cached the image.
+        cluster.get_nodes(NodeKind::Metadata).iter().for_each(|node| node.start());
+        a.remove_tree(&create_location(ROOT, "clone"), &UserCredentials::ROOT).await.unwrap();
+        let statistics = scenario.get_shard_statistics().await;
+        assert!(statistics.iter().all(|shard| shard.pending_removal_count == 0));
+        let file = b.lookup(&target).await.unwrap().unwrap();
+        assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}

@@ -6,6 +6,7 @@
 mod checks;
 mod deletion;
 mod hard_links;
+mod unreadable_images;
 
 use std::collections::BTreeMap;
 

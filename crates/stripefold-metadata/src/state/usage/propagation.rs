@@ -82,6 +82,15 @@ impl UsageTables {
             || self.list_unconfirmed_charges().next().is_some()
     }
 
+    /// True if the shard of some inode can still be unaware of a new name in `directory`.
+    pub fn has_unreported_name(&self, directory: InodeId) -> bool {
+        let sent = self.outbox.values().flat_map(|batch| &batch.changes);
+        let mut changes = self.changes.iter().chain(sent.map(|(key, change)| (key, change)));
+        changes.any(|((_, kind), change)| {
+            *kind == ChangeKind::Names(directory) && change.get_inode_count() > 0
+        })
+    }
+
     pub fn is_idle(&self) -> bool {
         self.changes.is_empty() && self.outbox.is_empty() && self.is_backfill_complete()
     }

@@ -1,0 +1,72 @@
+//! Deletes lazy directories with hard links although their image is unreadable. Once all lazy
+//! directories of an attachment are removed, so is each name that is only in the image.
+
+use stripefold_protocol::image::PinId;
+use stripefold_protocol::{InodeId, Result, encode};
+
+use crate::state::images::build_encoded_key;
+use crate::state::keys::{Prefix, build_key, build_prefix_end, parse_key};
+use crate::state::materialization::{ImageSource, PendingLinks};
+use crate::state::{Applier, Reader};
+
+const ENTRY_LINK_COUNT: u32 = 1024;
+
+fn build_mark_key(attachment: PinId) -> Vec<u8> {
+    build_encoded_key(Prefix::UnreadableAttachments, attachment)
+}
+
+impl Reader<'_> {
+    /// True once no link count includes a name that is only in the image of `attachment`.
+    pub fn has_dropped_lazy_links(&self, attachment: PinId) -> Result<bool> {
+        Ok(self.store.get_record::<()>(&build_mark_key(attachment))?.is_some())
+    }
+
+    /// The attachment of the lazy `directory`, if all its lazy directories are removed.
+    pub fn find_removed_attachment(&self, directory: InodeId) -> Result<Option<PinId>> {
+        let mut attachment = self.find_lazy_directory(directory)?.map(|source| source.attachment);
+        let prefix = Prefix::ImageSources;
+        let (start, end) = (build_key(prefix, &[], &[]), build_prefix_end(prefix));
+        self.store.scan_records(&start, &end, |key, source: ImageSource| {
+            if attachment == Some(source.attachment)
+                && !self.is_removed(InodeId(parse_key::<1>(key)?.0[0]))?
+            {
+                attachment = None;
+            }
+            Ok(attachment.is_some())
+        })?;
+        Ok(attachment)
+    }
+}
+
+impl Applier<'_> {
+    /// Repeat it until [`Reader::has_dropped_lazy_links`].
+    pub(in crate::state) fn drop_lazy_links(&mut self, attachment: PinId) -> Result<()> {
+        let (prefix, mut rows) = (build_encoded_key(Prefix::PendingLinks, attachment), Vec::new());
+        let (end, mut link_count) = (build_prefix_end(Prefix::PendingLinks), 0);
+        self.get_reader().store.scan_records(&prefix, &end, |key, links: PendingLinks| {
+            let count = links.remaining_count.min(ENTRY_LINK_COUNT - link_count);
+            link_count += count;
+            rows.extend(key.starts_with(&prefix).then(|| (key.to_vec(), links, count)));
+            Ok(key.starts_with(&prefix) && link_count < ENTRY_LINK_COUNT)
+        })?;
+        if rows.is_empty() {
+            self.store.put(build_mark_key(attachment), Vec::new());
+        }
+        for (key, mut links, count) in rows {
+            (0..count).try_for_each(|_| self.drop_link(links.entry.inode))?;
+            links.remaining_count -= count;
+            match links.remaining_count {
+                0 => self.store.delete(key),
+                _ => self.store.put(key, encode(&links)),
+            }
+        }
+        Ok(())
+    }
+
+    pub(in crate::state) fn unmark_attachment(&mut self, attachment: PinId) -> Result<()> {
+        if self.get_reader().has_dropped_lazy_links(attachment)? {
+            self.store.delete(build_mark_key(attachment));
+        }
+        Ok(())
+    }
+}

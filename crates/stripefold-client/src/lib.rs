@@ -17,9 +17,9 @@ mod striped;
 mod types;
 
 pub use client::{
-    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, RevalidationCause,
-    RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport, get_permissions,
-    wait_for_removals,
+    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, Remover,
+    RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport,
+    get_permissions, wait_for_removals,
 };
 pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};

@@ -1,5 +1,7 @@
 //! The state of a mount, and the requests that need more than one call of the client.
 
+mod sticky_directories;
+
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -8,7 +10,7 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{
-    AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply,
+    AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply, Remover,
 };
 use stripefold_coherence::{Coherence, KernelId, Location, Notifications, Request, Resolution};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
@@ -16,6 +18,7 @@ use stripefold_protocol::{
     Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
 };
 
+use self::sticky_directories::WatchedNames;
 use crate::MountOptions;
 use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
@@ -62,6 +65,7 @@ pub struct Adapter {
     /// Where helper threads find the mount.
     pub binding: Arc<OnceLock<RootBinding>>,
     pub overlay_directories: InodeFilter,
+    watched_names: WatchedNames,
     pub protocol: OnceLock<KernelProtocol>,
 }
 
@@ -106,6 +110,7 @@ impl Adapter {
             kernel_permissions: KernelPermissions::default(),
             binding: Arc::default(),
             overlay_directories: InodeFilter::default(),
+            watched_names: WatchedNames::default(),
             protocol: OnceLock::new(),
         });
         MountFiles::register(&adapter);
@@ -135,6 +140,10 @@ impl Adapter {
 
     pub async fn lookup(&self, request: &Request, location: Location) -> Result<Resolution> {
         let resolution = self.coherence.lookup_name(request, &location).await?;
+        if let Resolution::Name(reply) = &resolution {
+            let directory = self.coherence.get_inode_id(location.0);
+            self.watched_names.record_reply(directory, &location.1, reply);
+        }
         match &resolution {
             Resolution::Name(LookupReply::Found(entry)) => {
                 self.announce_growth(entry.attributes.inode.id).await
@@ -145,9 +154,28 @@ impl Adapter {
         Ok(resolution)
     }
 
-    pub async fn rename(&self, names: [(InodeId, &Name); 2], mode: RenameMode) -> Result<()> {
+    pub async fn remove_name(
+        &self,
+        caller: CallerIds,
+        location: (InodeId, &Name),
+        is_directory: bool,
+    ) -> Result<()> {
+        let remove = async |remover: &Remover<'_>| {
+            self.client.remove_name_as(location, is_directory, remover).await
+        };
+        self.apply_sticky_rule(caller, &[location], remove).await
+    }
+
+    pub async fn rename(
+        &self,
+        caller: CallerIds,
+        names: [(InodeId, &Name); 2],
+        mode: RenameMode,
+    ) -> Result<()> {
+        let rename =
+            async |remover: &Remover<'_>| self.client.rename_as(names, mode, remover).await;
         // The kernel may not know the target, and hold the replaced file under another name.
-        if let Some(replaced) = self.client.replace_name(names, mode).await? {
+        if let Some(replaced) = self.apply_sticky_rule(caller, &names, rename).await? {
             self.invalidator.invalidate_attributes(replaced.into());
         }
         Ok(())

@@ -377,13 +377,15 @@ impl Filesystem for RequestHandler {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Unlink, request, parent, &name);
-        respond!(call, reply, |adapter| adapter.client.unlink(parent, &name).await);
+        let caller = get_caller_ids(request);
+        respond!(call, reply, |adapter| adapter.remove_name(caller, (parent, &name), false).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Rmdir, request, parent, &name);
-        respond!(call, reply, |adapter| adapter.client.remove_directory(parent, &name).await);
+        let caller = get_caller_ids(request);
+        respond!(call, reply, |adapter| adapter.remove_name(caller, (parent, &name), true).await);
     }
 
     fn rename(
@@ -398,8 +400,9 @@ impl Filesystem for RequestHandler {
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
+        let caller = get_caller_ids(request);
         respond!(call, reply, |adapter| {
-            adapter.rename([(parent, &name), (new_parent, &new_name)], mode).await
+            adapter.rename(caller, [(parent, &name), (new_parent, &new_name)], mode).await
         });
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use libc::c_long;
 use stripefold_coherence::{HelperThread, SystemCall, ThreadId, Threads};
 use stripefold_platform::Runtime;
+use stripefold_protocol::Capability;
 use stripefold_protocol::UserCredentials;
 use stripefold_protocol::timing::Tunable;
 
@@ -112,6 +113,25 @@ impl ProcessTable {
             .and_then(|mask| u64::from_str_radix(mask, 16).ok())
             .filter(|_| is_in_own_namespace);
         UserCredentials { uid, gid, groups, capabilities: capabilities.unwrap_or(0) }
+    }
+
+    /// Whether the thread has `capability` for every inode. `None` if `/proc` does not show that, or if
+    /// it has it in another user namespace, where it applies to some inodes.
+    pub fn find_capability(
+        &self,
+        thread_id: ThreadId,
+        (uid, gid): (u32, u32),
+        capability: Capability,
+    ) -> Option<bool> {
+        let credentials = self.read_credentials(thread_id, uid, gid);
+        if credentials.has_capability(capability) {
+            return Some(true);
+        }
+        credentials.groups?;
+        let status = self.read_file(thread_id, "status")?;
+        let mask = u64::from_str_radix(find_field(&status, "CapEff:")?, 16).ok()?;
+        // Overlayfs acts with the capabilities of its mounter, whose uid the thread can share.
+        (mask >> capability as u32 & 1 == 0 && uid != 0).then_some(false)
     }
 
     /// The call in which the thread waits for a reply.

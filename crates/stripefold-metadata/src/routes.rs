@@ -10,7 +10,8 @@ use stripefold_protocol::image::{
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{
-    CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
+    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage,
+    RequestQuotaCredit,
 };
 use stripefold_protocol::{Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
@@ -188,6 +189,10 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &CheckUsagePropagation| request.directory.get_shard(),
+        |leader, _, _| async move { Ok(leader.check_usage_propagation().await == Some(true)) },
+    );
+    routes.add(
+        |request: &CheckUsageDelivery| request.directory.get_shard(),
         |leader, _, _| async move { Ok(leader.check_usage_propagation().await) },
     );
     routes.add(
@@ -472,9 +477,7 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &PushSummaries| request.shard,
-        |leader, _, request| async move {
-            leader.propose(Command::MergeSummaries(request.summaries)).await.map(drop)
-        },
+        |leader, _, request| async move { leader.merge_summaries(request).await },
     );
 }
 

@@ -195,6 +195,7 @@ impl DiskSpaces {
 fn can_free_space(operation: &Operation) -> bool {
     match operation {
         Operation::Unlink { .. }
+        | Operation::RemoveExpected { .. }
         | Operation::RemoveTree { .. }
         | Operation::RemoveDirectory { .. }
         | Operation::SetXattr { .. } => true,

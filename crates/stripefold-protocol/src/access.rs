@@ -14,8 +14,8 @@ use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
-    CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage, RequestQuotaCredit,
-    UsagePage,
+    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage,
+    RequestQuotaCredit, UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -145,7 +145,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts => vec![Inode(request.inode, Inspect)],
         GetQuotaUsage => vec![Inode(request.directory, ReadUsage)],
-        CheckUsagePropagation => vec![Inode(request.directory, FindQuota)],
+        CheckUsagePropagation | CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
         RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
         RecordAccesses => {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
@@ -201,7 +201,9 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::Link { directory, target, .. } => {
             vec![Inode(*directory, Write), Inode(target.inode, Write)]
         }
-        Operation::Unlink { directory, name } | Operation::RemoveDirectory { directory, name } => {
+        Operation::Unlink { directory, name }
+        | Operation::RemoveDirectory { directory, name }
+        | Operation::RemoveExpected { directory, name, .. } => {
             vec![Removal(*directory, name.clone())]
         }
         Operation::RemoveTree { directory, name, user, .. } => {
@@ -209,7 +211,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             accesses.extend(user.needs_superuser().then_some(Access::Superuser));
             accesses
         }
-        Operation::Rename(rename) => {
+        Operation::Rename(rename) | Operation::RenameExpected(rename, _) => {
             let mut accesses = vec![
                 Removal(rename.source_directory, rename.source_name.clone()),
                 Removal(rename.target_directory, rename.target_name.clone()),
@@ -355,7 +357,10 @@ pub fn disclose_response<R: Request>(
             disclosure.add_extents(&response.value.extents)
         },
         Versioned<Option<ImageTree>> => {
-            response.value.take_if(|tree| !scope.can_clone_tree(tree));
+            // The handler of that request also checks a tree without a summary of its rules.
+            if !request.is::<FindSnapshotTree>() {
+                response.value.take_if(|tree| !scope.can_clone_tree(tree));
+            }
             disclosure.resources.extend(response.value.as_ref().map(Resource::from_tree))
         },
         Effects => disclosure.add_effects(response),

@@ -109,6 +109,12 @@ impl UserCredentials {
             .ok_or(Errno::AccessDenied.into())
     }
 
+    /// True if the user can read the inode, and search it if it is a directory.
+    pub fn can_copy(&self, rules: &AccessRules) -> bool {
+        let search_access = if rules.is_directory { EXECUTE_ACCESS } else { 0 };
+        self.check_access(rules, READ_ACCESS | search_access).is_ok()
+    }
+
     /// The check of `unlink` and `rmdir`, for an entry of `directory` that belongs to `entry_uid`.
     pub fn check_removal(&self, directory: &AccessRules, entry_uid: u32) -> Result<()> {
         self.check_access(directory, WRITE_ACCESS | EXECUTE_ACCESS)?;

@@ -282,3 +282,11 @@ pub struct CheckUsagePropagation {
     pub directory: InodeId,
 }
 define_request!(1041, CheckUsagePropagation => bool, Role::ANY);
+
+/// Like [`CheckUsagePropagation`], but returns `None` if an outage delays a decrease or hides whether
+/// there is one. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckUsageDelivery {
+    pub directory: InodeId,
+}
+define_request!(3300, CheckUsageDelivery => Option<bool>, Role::ANY);

@@ -5,7 +5,7 @@ use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{GetShardStatistics, Operation};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
+    EXECUTE_ACCESS, Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
 };
 use stripefold_rpc::ClusterClient;
 
@@ -32,16 +32,20 @@ impl Client {
         };
         let inode = entry.attributes.inode;
         user.check_removal(&rules, inode.uid)?;
-        let create_operation = || match (inode.kind, name.clone()) {
-            (FileKind::Directory, name) => {
-                Operation::RemoveTree { directory, name, root: inode.id, user: user.clone() }
-            }
-            (_, name) => Operation::Unlink { directory, name },
+        if inode.kind != FileKind::Directory {
+            return self
+                .remove_entry(directory, name, Entry { inode: inode.id, kind: inode.kind })
+                .await;
+        }
+        let create_operation = || Operation::RemoveTree {
+            directory,
+            name: name.clone(),
+            root: inode.id,
+            user: user.clone(),
         };
         self.0.metadata.record_usage_release();
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        if inode.kind == FileKind::Directory
-            && effects.inodes.iter().any(|changed| changed.id == inode.id)
+        if effects.inodes.iter().any(|changed| changed.id == inode.id)
             && let Err(error) = wait_for_removals(self.get_cluster()).await
         {
             tracing::warn!(?name, %error, "link counts can still include a removed tree");

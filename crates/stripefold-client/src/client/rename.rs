@@ -16,15 +16,16 @@ impl Client {
         mode: RenameMode,
     ) -> Result<()> {
         let names = [(source_directory, source_name), (target_directory, target_name)];
-        self.replace_name(names, mode).await.map(drop)
+        self.replace_name(names, mode, [None; 2]).await.map(drop)
     }
 
     /// Renames the first of `names` to the second. Returns the inode that it has replaced, unless a
-    /// write lease covers that.
-    pub async fn replace_name(
+    /// write lease covers that. See [`Operation::RenameExpected`] for `expected`.
+    pub(super) async fn replace_name(
         &self,
         names: [(InodeId, &Name); 2],
         mut mode: RenameMode,
+        expected: [Option<InodeId>; 2],
     ) -> Result<Option<InodeId>> {
         let [(source_directory, source_name), (target_directory, target_name)] = names;
         if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
@@ -48,18 +49,23 @@ impl Client {
         let reservation = can_raise_usage.then(|| Box::pin(self.reserve_rename_quota(names, mode)));
         let _quota_charge = OptionFuture::from(reservation).await.transpose()?;
         metadata.record_usage_release();
-        if metadata.log_rename(names, mode).is_some() {
+        let is_conditional = expected != [None; 2] && self.can_expect_entries();
+        if !is_conditional && metadata.log_rename(names, mode).is_some() {
             return Ok(None);
         }
         let create_operation = || {
-            Operation::Rename(Rename {
+            let rename = Rename {
                 source_directory,
                 source_name: source_name.clone(),
                 target_directory,
                 target_name: target_name.clone(),
                 target_shard: metadata.locate_name(target_directory, target_name).shard,
                 mode,
-            })
+            };
+            match is_conditional {
+                true => Operation::RenameExpected(rename, expected),
+                false => Operation::Rename(rename),
+            }
         };
         let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));

@@ -81,8 +81,11 @@ impl Client {
 
     /// See [`FindSnapshotTree`].
     pub async fn find_snapshot_tree(&self, query: SnapshotQuery) -> Result<Option<ImageTree>> {
+        // Since version 4 the leader checks the user, also if the tree has no summary of its rules.
+        let is_checked = self.get_cluster().get_map().is_version_active(4);
         let request = FindSnapshotTree(query);
-        Ok(self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value)
+        let tree = self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value;
+        Ok(tree.filter(|tree| is_checked || tree.is_readable_by(&request.0.user)))
     }
 
     /// Those of all users, oldest first.

@@ -113,9 +113,10 @@ pub(super) fn list_changed_names(
         | Operation::AttachImage { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
         Operation::Unlink { directory, name }
+        | Operation::RemoveExpected { directory, name, .. }
         | Operation::RemoveDirectory { directory, name }
         | Operation::RemoveTree { directory, name, .. } => [Some((shard, *directory, name)), None],
-        Operation::Rename(rename) => [
+        Operation::Rename(rename) | Operation::RenameExpected(rename, _) => [
             Some((shard, rename.source_directory, &rename.source_name)),
             Some((rename.target_shard, rename.target_directory, &rename.target_name)),
         ],

@@ -33,8 +33,16 @@ impl Metadata {
             {
                 return;
             }
-            (Operation::Rename(rename), _) if self.is_rename_within_lease(shard, rename) => return,
-            (Operation::Rename(Rename { mode: RenameMode::Exchange, .. }), names) => names,
+            (Operation::Rename(rename) | Operation::RenameExpected(rename, _), _)
+                if self.is_rename_within_lease(shard, rename) =>
+            {
+                return;
+            }
+            (Operation::Rename(rename) | Operation::RenameExpected(rename, _), names)
+                if rename.mode == RenameMode::Exchange =>
+            {
+                names
+            }
             (_, [_, target]) => [None, target],
         };
         for (_, directory, name) in names.into_iter().flatten() {

@@ -118,7 +118,9 @@ impl Metadata {
                 return Ok(());
             }
             Operation::Link { target, .. } => (target.inode.get_shard(), target.inode),
-            Operation::Rename(rename) => (rename.target_shard, rename.target_directory),
+            Operation::Rename(rename) | Operation::RenameExpected(rename, _) => {
+                (rename.target_shard, rename.target_directory)
+            }
             _ => (shard, InodeId::ROOT),
         };
         let mut marks = self.list_preceding_marks(shard);

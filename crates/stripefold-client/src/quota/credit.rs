@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
 use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::{CheckUsagePropagation, RequestQuotaCredit, Usage};
+use stripefold_protocol::usage::{
+    CheckUsageDelivery, CheckUsagePropagation, RequestQuotaCredit, Usage,
+};
 use stripefold_protocol::{Errno, InodeId, Result};
 
 use crate::metadata::Metadata;
@@ -118,30 +120,41 @@ impl Credit {
                 Ok(share) => return Ok(share),
                 Err(available) => !amount.is_within(available),
             };
+            // No decrease arrives while the quota's own shard is unavailable.
+            if request_time < propagation_time && self.runtime.now() > propagation_time {
+                propagation_time =
+                    deadline.min(self.runtime.now() + (propagation_time - request_time));
+            }
             if request_time
                 >= if is_exceeded { min_refusal_time.max(propagation_time) } else { deadline }
             {
                 return Err(Errno::QuotaExceeded.into());
             }
             start_commits();
-            if is_exceeded
-                && request_time < propagation_time
-                && self.check_propagation(metadata).await?
-            {
-                propagation_time = request_time;
-            } else {
-                backoff.wait(&self.runtime).await;
+            if is_exceeded && request_time < propagation_time {
+                match self.check_propagation(metadata).await? {
+                    Some(true) => {
+                        propagation_time = request_time;
+                        continue;
+                    }
+                    Some(false) => {}
+                    None => propagation_time = deadline.min(self.runtime.now() + MAX_USAGE_DELAY),
+                }
             }
+            backoff.wait(&self.runtime).await;
         }
     }
 
-    async fn check_propagation(&self, metadata: &Metadata) -> Result<bool> {
-        let (cluster, request) =
-            (metadata.get_cluster(), CheckUsagePropagation { directory: self.directory });
-        Ok(cluster.get_map().is_version_active(3)
-            && cluster
-                .call_leader(self.directory.get_shard(), &request, metadata.create_deadline())
-                .await?)
+    /// See [`CheckUsageDelivery`].
+    async fn check_propagation(&self, metadata: &Metadata) -> Result<Option<bool>> {
+        let (cluster, directory) = (metadata.get_cluster(), self.directory);
+        let (map, shard, deadline) =
+            (cluster.get_map(), directory.get_shard(), metadata.create_deadline());
+        if map.is_version_active(4) {
+            return cluster.call_leader(shard, &CheckUsageDelivery { directory }, deadline).await;
+        }
+        let request = CheckUsagePropagation { directory };
+        Ok(Some(map.is_version_active(3) && cluster.call_leader(shard, &request, deadline).await?))
     }
 
     /// Returns the limit minus the usage.

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use stripefold_capture::{CaptureContext, resolve_directory_path};
-use stripefold_protocol::image::{FindImageTree, ImageTree};
+use stripefold_protocol::image::{FindImageTree, ImageEntry, ImageTarget, ImageTree};
 use stripefold_protocol::metadata::{SnapshotQuery, Versioned};
-use stripefold_protocol::{EXECUTE_ACCESS, Errno, Error, Result, Scope, UserCredentials};
+use stripefold_protocol::{
+    AccessRules, EXECUTE_ACCESS, Errno, Error, READ_ACCESS, Result, Scope, UserCredentials,
+};
 
 use super::Leader;
 use super::capture_context::NodeContext;
@@ -38,12 +40,44 @@ impl Leader {
             let directory = resolve_directory_path(&context, &path, &UserCredentials::ROOT).await?
                 [path.len()]
             .id;
-            context.query_shard(directory.get_shard(), FindImageTree { directory }).await
+            match context.query_shard(directory.get_shard(), FindImageTree { directory }).await? {
+                Some(tree) if self.can_read_tree(&tree, scope, &user).await? => Ok(Some(tree)),
+                _ => Ok::<_, Error>(None),
+            }
         };
         match find_tree.await {
             Ok(value) => Ok(Versioned { index, value }),
             // The snapshot is being created or deleted, or the error is another shard's.
             Err(_) => Err(Error::Busy),
         }
+    }
+
+    /// Reads the directories that have too many distinct rules for a summary.
+    async fn can_read_tree(
+        &self,
+        tree: &ImageTree,
+        scope: Scope,
+        user: &UserCredentials,
+    ) -> Result<bool> {
+        let is_summary_sufficient = scope.can_clone_tree(tree) && tree.is_readable_by(user);
+        if is_summary_sufficient || tree.directory.access_rules.is_some() {
+            return Ok(is_summary_sufficient);
+        }
+        let can_read = |rules: &AccessRules| {
+            scope.can_claim_access(rules, READ_ACCESS) && user.can_copy(rules)
+        };
+        let mut is_readable = can_read(&tree.root.get_access_rules());
+        let check_entry = |_, entry: &ImageEntry| {
+            let summary = match &entry.target {
+                ImageTarget::Directory(directory) => directory.access_rules.as_deref(),
+                _ => Some(&[][..]),
+            };
+            let rules = entry.inode.get_access_rules();
+            is_readable &= summary.into_iter().flatten().chain([&rules]).all(can_read);
+            is_readable && summary.is_none()
+        };
+        let walk =
+            self.image_reader.walk_entries(tree.image, tree.directory.range.clone(), check_entry);
+        self.read_image(tree.image, walk).await.map(|()| is_readable)
     }
 }

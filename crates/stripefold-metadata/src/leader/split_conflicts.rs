@@ -17,6 +17,11 @@ pub(super) fn find_routing_name(operation: &Operation) -> Option<(InodeId, Name)
         | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
         | Operation::Link { directory, name, .. }
         | Operation::Unlink { directory, name }
+        | Operation::RemoveExpected { directory, name, .. }
+        | Operation::RenameExpected(
+            Rename { source_directory: directory, source_name: name, .. },
+            _,
+        )
         | Operation::Rename(Rename { source_directory: directory, source_name: name, .. }) => {
             Some((*directory, name.clone()))
         }

@@ -1,11 +1,11 @@
 //! Drives the propagation of usage, and answers reads of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_PAGE_LENGTH;
@@ -29,12 +29,18 @@ pub struct Propagation {
     /// When this shard has last delivered a decrease, as far as this leader can know.
     delivery_time: Mutex<Instant>,
     /// The start and the result of the latest poll of all shards. Held during a poll.
-    latest_poll: tokio::sync::Mutex<(Instant, bool)>,
+    latest_poll: tokio::sync::Mutex<(Instant, Option<bool>)>,
+    /// For each receiver of a decrease that is being pushed, the start of that push.
+    push_times: Mutex<BTreeMap<ShardId, Instant>>,
 }
 
 impl Propagation {
     pub fn new(now: Instant) -> Self {
-        Self { delivery_time: now.into(), latest_poll: Default::default() }
+        Self {
+            delivery_time: now.into(),
+            latest_poll: Default::default(),
+            push_times: Default::default(),
+        }
     }
 }
 
@@ -92,8 +98,12 @@ impl Leader {
     async fn push_usage(&self, request: PushUsage) -> (ShardId, u64) {
         let create_deadline = || self.runtime.now() + SHARD_CALL_TIMEOUT;
         let push = || self.cluster.call_leader(request.shard, &request, create_deadline());
-        self.create_worker("push the usage of shard").retry_until_success(push).await;
+        let push_times = &self.usage_propagation.push_times;
         if request.batch.has_decrease() {
+            push_times.lock().insert(request.shard, self.runtime.now());
+        }
+        self.create_worker("push the usage of shard").retry_until_success(push).await;
+        if push_times.lock().remove(&request.shard).is_some() {
             self.record_delivered_decrease();
         }
         (request.shard, request.batch.index)
@@ -106,6 +116,10 @@ impl Leader {
     /// See [`GetUsageIdleTime`].
     pub async fn get_usage_idle_time(&self) -> Result<Duration> {
         self.confirm_leadership().await?;
+        let push_time = self.usage_propagation.push_times.lock().values().min().copied();
+        if push_time.is_some_and(|time| self.runtime.now() - time > USAGE_ROUND_INTERVAL) {
+            return Err(Error::Busy);
+        }
         if self.read(|reader| reader.state.usage.has_decrease()) {
             self.usage_round_due.notify_one();
             return Ok(Duration::ZERO);
@@ -115,8 +129,9 @@ impl Leader {
     }
 
     /// True if no shard has had a decrease since the start of a poll. One that has delivered its last
-    /// during the poll does not count, because the receiver can have answered before.
-    pub async fn check_usage_propagation(&self) -> bool {
+    /// during the poll does not count, because the receiver can have answered before. `None` if a
+    /// shard does not answer, or cannot deliver a decrease.
+    pub async fn check_usage_propagation(&self) -> Option<bool> {
         let (call_time, mut latest_poll) =
             (self.runtime.now(), self.usage_propagation.latest_poll.lock().await);
         if latest_poll.0 <= call_time {
@@ -132,10 +147,11 @@ impl Leader {
                         .cluster
                         .call_leader(shard, &request, start + POLL_TIMEOUT.get_value())
                         .await;
-                    result.is_ok_and(|idle_time| idle_time > self.runtime.now() - start)
+                    result.map(|idle_time| idle_time > self.runtime.now() - start)
                 },
             ));
-            *latest_poll = (start, polls.all(std::future::ready).await);
+            let results = polls.try_collect::<Vec<_>>().await;
+            *latest_poll = (start, results.ok().map(|results| !results.contains(&false)));
         }
         latest_poll.1
     }

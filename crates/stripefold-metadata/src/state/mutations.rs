@@ -3,10 +3,12 @@
 use std::mem::take;
 
 use stripefold_protocol::image::ImageChange;
-use stripefold_protocol::metadata::{FileChange, Operation, ReservedFile, check_name_not_reserved};
-use stripefold_protocol::{Errno, Error, FileKind, Result, SessionId, ShardId};
+use stripefold_protocol::metadata::{
+    FileChange, Operation, Rename, ReservedFile, check_name_not_reserved,
+};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, SessionId, ShardId};
 
-use super::workflows::Workflow;
+use super::workflows::{Workflow, check_expected_inode};
 use super::{Applier, Outcome, Progress};
 
 /// True for the operations that are refused while the metadata disk is nearly full.
@@ -87,16 +89,16 @@ impl Applier<'_> {
             Operation::RemoveTree { directory, name, root, user } => {
                 return Ok(Some(Workflow::RemoveTree { directory, name, root, user }));
             }
-            Operation::Rename(rename) => {
-                check_name_not_reserved(rename.target_directory, &rename.target_name)?;
-                self.validate_shard(rename.target_shard)?;
-                let is_within_split_directory = rename.source_directory == rename.target_directory
-                    && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();
-                return Ok(Some(Workflow::Rename {
-                    rename,
-                    is_within_split_directory,
-                    uses_parent_locks: !self.is_format_1,
+            Operation::RemoveExpected { directory, name, entry } => {
+                self.check_local_entry(directory, &name, entry.inode)?;
+                return Ok(Some(match entry.kind {
+                    FileKind::Directory => Workflow::RemoveDirectory { directory, name },
+                    _ => Workflow::Unlink { directory, name },
                 }));
+            }
+            Operation::Rename(rename) => return self.start_rename(rename, [None; 2]).map(Some),
+            Operation::RenameExpected(rename, expected) => {
+                return self.start_rename(rename, expected).map(Some);
             }
             Operation::Commit { inode, changes, attributes } => {
                 let record = self.get_reader().get_inode(inode)?;
@@ -151,6 +153,39 @@ impl Applier<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// The workflow locks or changes the name in the same log entry.
+    fn check_local_entry(
+        &mut self,
+        directory: InodeId,
+        name: &Name,
+        expected: InodeId,
+    ) -> Result<()> {
+        let state = self.read_changeable_name(directory, name.clone())?;
+        Ok(check_expected_inode(state.record.entry, Some(expected))?)
+    }
+
+    fn start_rename(
+        &mut self,
+        rename: Rename,
+        [source, target]: [Option<InodeId>; 2],
+    ) -> Result<Workflow> {
+        check_name_not_reserved(rename.target_directory, &rename.target_name)?;
+        self.validate_shard(rename.target_shard)?;
+        if let Some(source) = source {
+            self.check_local_entry(rename.source_directory, &rename.source_name, source)?;
+        }
+        if let Some(target) = target {
+            return Ok(Workflow::RenameOverInode { rename, target });
+        }
+        let is_within_split_directory = rename.source_directory == rename.target_directory
+            && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();
+        Ok(Workflow::Rename {
+            rename,
+            is_within_split_directory,
+            uses_parent_locks: !self.is_format_1,
+        })
     }
 
     /// A step for a shard that does not exist would keep its transaction's locks forever. A shard

@@ -48,6 +48,7 @@ impl Prefetch {
             | Operation::Link { directory, name, .. }
             | Operation::AttachImage { directory, name, .. }
             | Operation::Unlink { directory, name }
+            | Operation::RemoveExpected { directory, name, .. }
             | Operation::RemoveTree { directory, name, .. }
             | Operation::RemoveDirectory { directory, name } => {
                 vec![Self::Name(*directory, name.clone())]
@@ -55,7 +56,7 @@ impl Prefetch {
             Operation::CreateAndCommit { file, .. } => {
                 vec![Self::Name(file.directory, file.name.clone())]
             }
-            Operation::Rename(rename) => vec![
+            Operation::Rename(rename) | Operation::RenameExpected(rename, _) => vec![
                 Self::Name(rename.source_directory, rename.source_name.clone()),
                 Self::Name(rename.target_directory, rename.target_name.clone()),
             ],

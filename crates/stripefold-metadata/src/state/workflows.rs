@@ -72,6 +72,11 @@ pub enum Workflow {
     Snapshot(super::snapshots::SnapshotWorkflow),
     ShareExtents(Box<super::shared_extents::ExtentCopy>),
     CreateTemporaryTree(Box<super::temporary_trees::TreeCreation>),
+    /// Fails with `Stale` if the target refers to another inode.
+    RenameOverInode {
+        rename: Rename,
+        target: InodeId,
+    },
 }
 
 /// A name and the shard that holds it.
@@ -161,19 +166,10 @@ impl Workflow {
                 inodes.into_iter().map(|id| (id.get_shard(), Step::DropLink(id))).collect(),
             ),
             Self::Rename { rename, is_within_split_directory, uses_parent_locks } => {
-                let source = locate(rename.source_directory, rename.source_name);
-                let target = Location {
-                    shard: rename.target_shard,
-                    directory: rename.target_directory,
-                    name: rename.target_name,
-                };
-                execution.rename(
-                    &source,
-                    &target,
-                    rename.mode,
-                    is_within_split_directory,
-                    uses_parent_locks,
-                )
+                execution.rename(rename, None, is_within_split_directory, uses_parent_locks)
+            }
+            Self::RenameOverInode { rename, target } => {
+                execution.rename(rename, Some(target), false, true)
             }
             Self::Split { directory, shard_count, is_counted } => {
                 execution.split(directory, shard_count, is_counted)
@@ -242,12 +238,19 @@ impl Execution<'_, '_> {
 
     fn rename(
         &mut self,
-        source: &Location,
-        target: &Location,
-        mode: RenameMode,
+        rename: Rename,
+        expected_target: Option<InodeId>,
         is_within_split_directory: bool,
         uses_parent_locks: bool,
     ) -> WorkflowResult {
+        let (shard, mode) = (self.get_local_shard(), rename.mode);
+        let source =
+            &Location { shard, directory: rename.source_directory, name: rename.source_name };
+        let target = &Location {
+            shard: rename.target_shard,
+            directory: rename.target_directory,
+            name: rename.target_name,
+        };
         let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
         let must_exist = match mode {
             RenameMode::Replace | RenameMode::Whiteout { can_replace: true, .. } => None,
@@ -261,13 +264,18 @@ impl Execution<'_, '_> {
                 self.release_locks()
             };
         }
-        if entry.kind == FileKind::Directory || mode == RenameMode::Exchange {
+        if entry.kind == FileKind::Directory
+            || mode == RenameMode::Exchange
+            || expected_target.is_some()
+        {
+            let target_entry = self.lock_entry(target, must_exist)?;
+            check_expected_inode(target_entry, expected_target)?;
             return self.rename_with_two_locks(
                 source,
                 target,
                 entry,
                 mode,
-                must_exist,
+                target_entry,
                 uses_parent_locks,
             );
         }
@@ -312,10 +320,9 @@ impl Execution<'_, '_> {
         target: &Location,
         entry: Entry,
         mode: RenameMode,
-        must_exist: Option<bool>,
+        target_entry: Option<Entry>,
         uses_parent_locks: bool,
     ) -> WorkflowResult {
-        let target_entry = self.lock_entry(target, must_exist)?;
         if target_entry == Some(entry) {
             return self.release_locks();
         }
@@ -345,16 +352,24 @@ impl Execution<'_, '_> {
             }
             steps.push(build_touch_step(entry, new_parent));
         }
-        if let Some(replaced_entry) = target_entry.filter(|_| !is_exchange) {
+        // The next cycle check must see the new parent.
+        let mut last_steps = Vec::from_iter(holds_root_lock.then_some(unlock_step));
+        match target_entry.filter(|_| !is_exchange) {
+            None => {}
             // The seal would conflict with this transaction's own lock on the source.
-            if replaced_entry.inode == source.directory {
+            Some(Entry { inode, .. }) if inode == source.directory => {
                 return Err(Errno::NotEmpty.into());
             }
-            steps.extend(self.seal_directory(replaced_entry)?);
+            Some(replaced) if entry.kind == FileKind::Directory => {
+                steps.extend(self.seal_directory(replaced)?)
+            }
+            Some(Entry { kind: FileKind::Directory, .. }) => return Err(Errno::IsDirectory.into()),
+            Some(Entry { inode, .. }) => {
+                last_steps.push((inode.get_shard(), Step::DropLink(inode)))
+            }
         }
         self.finish(steps)?;
-        // The next cycle check must see the new parent.
-        self.finish(holds_root_lock.then_some(unlock_step).into_iter().collect())
+        self.finish(last_steps)
     }
 
     fn split(&mut self, directory: InodeId, shard_count: u16, is_counted: bool) -> WorkflowResult {
@@ -371,6 +386,17 @@ impl Execution<'_, '_> {
                 .collect())
         })?;
         self.finish(vec![(home_shard, Step::FinishSplit { directory, shard_count, is_counted })])
+    }
+}
+
+/// An absent `entry` passes, because the operation then removes nothing.
+pub(super) fn check_expected_inode(
+    entry: Option<Entry>,
+    expected: Option<InodeId>,
+) -> Result<(), Errno> {
+    match entry.zip(expected) {
+        Some((entry, expected)) if entry.inode != expected => Err(Errno::Stale),
+        _ => Ok(()),
     }
 }
 

@@ -6,10 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ImageDirectory, ImageInode};
 use crate::metadata::Versioned;
-use crate::{
-    EXECUTE_ACCESS, Extent, InodeId, READ_ACCESS, Role, SessionId, ShardId, Stripe,
-    UserCredentials, define_request,
-};
+use crate::{Extent, InodeId, Role, SessionId, ShardId, Stripe, UserCredentials, define_request};
 
 /// `session` has built the image, and has chosen `number` at random. `shard` is the image's home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,10 +52,7 @@ impl ImageTree {
             return user.has_capability(crate::Capability::DacReadSearch)
                 || user.has_capability(crate::Capability::DacOverride);
         };
-        list.iter().chain([&self.root.get_access_rules()]).all(|rules| {
-            let search_access = if rules.is_directory { EXECUTE_ACCESS } else { 0 };
-            user.check_access(rules, READ_ACCESS | search_access).is_ok()
-        })
+        list.iter().chain([&self.root.get_access_rules()]).all(|rules| user.can_copy(rules))
     }
 }
 

@@ -156,6 +156,16 @@ pub enum Operation {
     },
     /// Fails with `Exists` if the name is present.
     CreateTemporaryTree(super::TemporaryTree, Box<super::TreeContent>),
+    /// Like `Unlink`, or `RemoveDirectory` for a directory. Fails with `Stale` if the name refers to
+    /// another inode than `entry`. Needs version 4.
+    RemoveExpected {
+        directory: InodeId,
+        name: Name,
+        entry: Entry,
+    },
+    /// Like `Rename`. Fails with `Stale` if the source or the target refers to another inode than the
+    /// one that is given for it. Needs version 4.
+    RenameExpected(Rename, [Option<InodeId>; 2]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ mod sessions;
 mod settings;
 mod snapshot_quotas;
 mod snapshots;
+mod sticky_directories;
 mod tail_latency;
 mod temporary_trees;
 mod times;

@@ -295,6 +295,30 @@ fn outage_of_an_ancestor_stops_neither_creates_nor_the_quota_below_it() {
 }
 
 #[test]
+fn removal_that_an_outage_delays_causes_no_refusal() {
+    run_ancestor_outage_scenario(async |scenario @ Scenario { cluster, a, b }, directory| {
+        b.client.set_quota(ROOT, build_block_limit(1)).await.unwrap();
+        let (location, file) =
+            (create_location(directory, "old"), a.create_file(&create_location(ROOT, "new")).await);
+        b.write_file(&location, &BLOCK).await.unwrap();
+        scenario.sleep(2 * MAX_USAGE_DELAY).await;
+        scenario.get_shard_statistics().await;
+        let [sender, receiver] =
+            [directory, ROOT].map(|id| cluster.find_leader(id.get_shard()).unwrap().machine);
+        let network = cluster.get_world().get_network();
+        network.block_link(&sender, &receiver);
+        b.unlink(&location).await.unwrap();
+        b.client.sync_all().await.unwrap();
+        let end_outage = async {
+            scenario.sleep(3 * MAX_USAGE_DELAY).await;
+            network.heal_partitions();
+        };
+        let file = file.unwrap();
+        assert_eq!(futures::join!(a.client.append(file.handle, &BLOCK), end_outage).0, Ok(()));
+    });
+}
+
+#[test]
 fn size_change_of_a_hard_link_in_a_clone_counts_for_its_lazy_names() {
     run_image_scenario(async |scenario @ Scenario { a, b, .. }| {
         let paths = ["/t/a/f", "/t/a/g", "/t/b/c/f", "/t/f"].map(|path| (path, 1));

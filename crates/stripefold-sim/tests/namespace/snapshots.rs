@@ -6,8 +6,10 @@ use anyhow::Context;
 use futures::future::join;
 use stripefold_capture::CaptureContext;
 use stripefold_protocol::image::{ImageBuilder, ImageInode, decode_image_entries};
-use stripefold_protocol::metadata::{SchedulePolicy, Snapshot, SnapshotKey};
-use stripefold_protocol::{NodeKind, UserCredentials};
+use stripefold_protocol::metadata::{
+    NewInode, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery,
+};
+use stripefold_protocol::{NodeKind, Scope, UserCredentials};
 use stripefold_sim::{describe_new_inode, generate_content, read_snapshot, resolve_path};
 
 use super::*;
@@ -254,6 +256,40 @@ fn capture_during_the_removal_of_its_tree_is_whole_or_fails() {
             };
             assert_eq!(count_inodes().await, Ok(16));
             join(a.remove_tree(&location, USER), capture_repeatedly).await.0.unwrap();
+        }
+    });
+}
+
+#[test]
+fn snapshot_with_many_access_rules_is_found_only_for_those_who_can_read_all_of_it() {
+    run_default_scenario(async |Scenario { cluster, a, .. }| {
+        let root = a.make_directory(ROOT, "source").await.unwrap();
+        let mut inode = NewInode::new(FileKind::Directory, 0o755, 1, 1);
+        let directory = a.client.make_node(root, &build_key("d").name, inode.clone()).await;
+        let directory = directory.unwrap().attributes.inode.id;
+        for (snapshot_name, owners, mode) in [("open", 1..40, 0o644), ("closed", 0..1, 0o600)] {
+            for uid in owners {
+                (inode.kind, inode.mode, inode.uid) = (FileKind::Regular, mode, uid);
+                let name = build_key(&uid.to_string()).name;
+                a.client.make_node(directory, &name, inode.clone()).await.unwrap();
+            }
+            create_snapshot(a, snapshot_name).await;
+        }
+        let user = UserCredentials { uid: 1000, gid: 1000, groups: None, capabilities: 0 };
+        for is_root_squashed in [false, true] {
+            let scope = Scope { root, is_root_squashed, ..Scope::UNRESTRICTED };
+            let machine = cluster.add_machine(&format!("tenant-{is_root_squashed}"));
+            let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+            for (name, user, expected) in [
+                ("open", &user, true),
+                ("closed", &user, false),
+                ("closed", USER, !is_root_squashed),
+            ] {
+                let key = SnapshotKey { source: Vec::new(), ..build_key(name) };
+                let query = SnapshotQuery { root, key, owner_uid: 0, user: user.clone() };
+                let tree = tenant.client.find_snapshot_tree(query).await.unwrap();
+                assert_eq!(tree.is_some(), expected, "{name} for uid {} in {scope:?}", user.uid);
+            }
         }
     });
 }

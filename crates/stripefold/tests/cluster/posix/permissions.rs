@@ -130,3 +130,30 @@ fn setid_bits_follow_the_groups_and_capabilities_of_the_caller_needs_root() {
     ];
     compare_with_local_directory(&TestCluster::start(), &steps, "stat -c '%n %a' *");
 }
+
+#[test]
+fn sticky_directory_protects_a_file_that_another_mount_has_just_created_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir -m 1777 sticky; chown 2000 sticky");
+    let replace_name = |_, _| {
+        run_as_user(2002, || {
+            let [source, target] = ["own", "name"].map(|name| b.join("sticky").join(name));
+            File::create(&source).unwrap();
+            drop(std::fs::rename(source, &target).and_then(|()| std::fs::remove_file(target)));
+        })
+    };
+    repeat_during(1, replace_name, || {
+        run_as_user(2001, || {
+            let path = a.join("sticky/name");
+            for _ in (0..).filter_map(|_| File::create_new(&path).ok()).take(50) {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+                std::fs::remove_file(&path).unwrap();
+            }
+        })
+    });
+    // Root keeps its privilege, also if `/proc` hides it.
+    run_script(&a, "cd sticky; touch x y z; mkdir directory; chown 2001 x y z directory");
+    run_script(&b, "cd sticky; mv x y; rm z; rmdir directory; test -e y");
+}

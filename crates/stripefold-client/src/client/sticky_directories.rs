@@ -1,0 +1,147 @@
+//! Removes and replaces names for a user. In a sticky directory, the permission depends on the inode
+//! that has the name when the change commits.
+
+use stripefold_protocol::metadata::{Operation, RenameMode};
+use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, Result, STICKY_BIT};
+
+use super::Client;
+use crate::LookupReply;
+
+/// Tells whether the user may remove another user's inode from a name of a directory.
+type PrivilegeCheck<'a> = &'a (dyn Fn((InodeId, &Name), InodeId) -> bool + Sync);
+
+/// A user who may write the directories of the names.
+pub struct Remover<'a> {
+    pub uid: Option<u32>,
+    pub has_privilege: PrivilegeCheck<'a>,
+}
+
+/// What a name may refer to when it is removed.
+#[derive(Clone, Copy, PartialEq)]
+enum Expectation {
+    Anything,
+    Absent,
+    Entry(Entry),
+}
+
+impl Client {
+    /// `unlink`, or `rmdir` if `is_directory` is set. Fails with `NotPermitted` by the sticky rule.
+    pub async fn remove_name_as(
+        &self,
+        location @ (directory, name): (InodeId, &Name),
+        is_directory: bool,
+        remover: &Remover<'_>,
+    ) -> Result<()> {
+        let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
+        loop {
+            let entry = match self.check_sticky_rule(location, remover, is_retry).await? {
+                Expectation::Anything if is_directory => {
+                    return self.remove_directory(directory, name).await;
+                }
+                Expectation::Anything => return self.unlink(directory, name).await,
+                Expectation::Absent => return Err(Errno::NotFound.into()),
+                Expectation::Entry(entry) => entry,
+            };
+            if (entry.kind == FileKind::Directory) != is_directory {
+                return Err(
+                    if is_directory { Errno::NotDirectory } else { Errno::IsDirectory }.into()
+                );
+            }
+            match Box::pin(self.remove_entry(directory, name, entry)).await {
+                Err(Error::Posix(Errno::Stale)) if self.get_runtime().now() < deadline => {}
+                result => return result,
+            }
+            is_retry = true;
+        }
+    }
+
+    /// Renames the first of `names` to the second. Returns the inode that it has replaced, unless a
+    /// write lease covers that. Fails with `NotPermitted` by the sticky rule.
+    pub async fn rename_as(
+        &self,
+        names: [(InodeId, &Name); 2],
+        mode: RenameMode,
+        remover: &Remover<'_>,
+    ) -> Result<Option<InodeId>> {
+        let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
+        let non_replacing_mode = match mode {
+            RenameMode::Whiteout { uid, gid, .. } => {
+                RenameMode::Whiteout { uid, gid, can_replace: false }
+            }
+            _ => RenameMode::NoReplace,
+        };
+        loop {
+            let source = self.check_sticky_rule(names[0], remover, is_retry).await?;
+            let target = match mode == non_replacing_mode {
+                true => Expectation::Anything,
+                false => self.check_sticky_rule(names[1], remover, is_retry).await?,
+            };
+            let is_target_absent = target == Expectation::Absent;
+            if source == Expectation::Absent || is_target_absent && mode == RenameMode::Exchange {
+                return Err(Errno::NotFound.into());
+            }
+            let expected = [source, target].map(|expectation| match expectation {
+                Expectation::Entry(entry) => Some(entry.inode),
+                _ => None,
+            });
+            let mode = if is_target_absent { non_replacing_mode } else { mode };
+            match self.replace_name(names, mode, expected).await {
+                Err(Error::Posix(Errno::Stale)) if expected != [None; 2] => {}
+                Err(Error::Posix(Errno::Exists)) if is_target_absent => {}
+                result => return result,
+            }
+            if self.get_runtime().now() >= deadline {
+                return Err(Errno::Stale.into());
+            }
+            is_retry = true;
+        }
+    }
+
+    /// Fails with `Stale` if `name` refers to another inode than `entry`. Durable on return.
+    pub(super) async fn remove_entry(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        entry: Entry,
+    ) -> Result<()> {
+        self.0.metadata.record_usage_release();
+        let create_operation = || match (name.clone(), entry.kind) {
+            (name, _) if self.can_expect_entries() => {
+                Operation::RemoveExpected { directory, name, entry }
+            }
+            (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
+            (name, _) => Operation::Unlink { directory, name },
+        };
+        self.mutate_name(directory, name, create_operation).await.map(drop)
+    }
+
+    pub(super) fn can_expect_entries(&self) -> bool {
+        self.get_cluster().get_map().is_version_active(4)
+    }
+
+    /// With `is_retry`, the cache can be older than the shard's refusal.
+    async fn check_sticky_rule(
+        &self,
+        location @ (directory, name): (InodeId, &Name),
+        remover: &Remover<'_>,
+        is_retry: bool,
+    ) -> Result<Expectation> {
+        let parent = match self.0.metadata.get_parent_inode(directory).await {
+            Err(Error::Posix(Errno::Stale)) => return Ok(Expectation::Absent),
+            result => result?,
+        };
+        if parent.mode & STICKY_BIT == 0 || remover.uid == Some(parent.uid) {
+            return Ok(Expectation::Anything);
+        }
+        let reply = match is_retry {
+            true => Box::pin(self.lookup_uncached(directory, name)).await?,
+            false => Box::pin(self.lookup(directory, name)).await?,
+        };
+        let LookupReply::Found(entry) = reply else { return Ok(Expectation::Absent) };
+        let inode = entry.attributes.inode;
+        if remover.uid != Some(inode.uid) && !(remover.has_privilege)(location, inode.id) {
+            return Err(Errno::NotPermitted.into());
+        }
+        Ok(Expectation::Entry(Entry { inode: inode.id, kind: inode.kind }))
+    }
+}

@@ -3,10 +3,12 @@
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use fuser::{Filesystem, InitFlags, KernelConfig, MountOption, Session};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -21,7 +23,9 @@ use super::views::{View, ViewKey, ViewState, Views};
 use super::wire::{self, Invalidation, Request};
 use crate::admission::Gate;
 use crate::filesystem::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
+use crate::linux::LinuxHost;
 use crate::mount::raise_readahead;
+use crate::procfs::ProcessTable;
 
 const SUBTYPE: &str = "stripefold-snapshots";
 const CAPABILITIES: InitFlags = InitFlags::FUSE_DO_READDIRPLUS
@@ -43,6 +47,7 @@ pub struct Connection {
     pub update_lock: tokio::sync::Mutex<()>,
     /// By node id, the files that take several requests to read.
     pub streamed_files: Cache<u64, ImageFile>,
+    processes: ProcessTable,
     has_ended: AtomicBool,
 }
 
@@ -112,6 +117,7 @@ impl Connection {
             views,
             streamed_files,
             update_lock: ().into(),
+            processes: ProcessTable::open(Arc::new(LinuxHost)),
             has_ended: false.into(),
         }
     }
@@ -152,12 +158,24 @@ impl Connection {
                 request_count.increment(1);
                 let connection = self.clone();
                 let answer = async move {
-                    let result = connection.answer_request(&request).await;
-                    let code = result.as_ref().map_or_else(|errno| -errno, |_| 0);
-                    connection.send_message(request.get_id(), code, &result.unwrap_or_default());
+                    connection.serve_request(&request).await;
                     drop(permit);
                 };
                 runtime.run_woken_tasks(|| _ = runtime.poll_then_spawn(answer));
+            }
+        }
+    }
+
+    /// A fatal signal ends the caller's wait. The operation still runs to its end.
+    async fn serve_request(&self, request: &Request) {
+        let runtime = self.context.client.get_runtime();
+        let signal = self.processes.wait_for_fatal_signal(runtime, request.get_thread_id());
+        match select(pin!(self.answer_request(request)), pin!(signal)).await {
+            Either::Left((Ok(body), _)) => self.send_message(request.get_id(), 0, &body),
+            Either::Left((Err(errno), _)) => self.send_message(request.get_id(), -errno, &[]),
+            Either::Right(((), operation)) => {
+                self.send_message(request.get_id(), -libc::EINTR, &[]);
+                drop(operation.await);
             }
         }
     }

@@ -53,6 +53,10 @@ impl Request {
         u32::from_ne_bytes(self.read_field(24))
     }
 
+    pub fn get_thread_id(&self) -> u32 {
+        u32::from_ne_bytes(self.read_field(32))
+    }
+
     pub fn needs_reply(&self) -> bool {
         !matches!(self.get_opcode(), FORGET | BATCH_FORGET)
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -54,4 +54,33 @@ fn fatal_signal_ends_a_call_that_the_cluster_does_not_answer() {
     wait_until("lookup and listing agree", || {
         fs::exists(a.join("directory/new")).unwrap() == (list_names(a.join("directory")).len() == 2)
     });
+}
+
+/// `child` must be making a call that the cluster does not answer.
+pub fn kill_blocked_process(child: &mut Child) {
+    thread::sleep(Duration::from_secs(1));
+    assert!(child.try_wait().unwrap().is_none(), "the call has not blocked");
+    child.kill().unwrap();
+    wait_until("the killed process exits", || child.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn fatal_signal_ends_a_create_behind_another_create_in_an_outage() {
+    let cluster = TestCluster::configure()
+        .with_setting("request_timeout=10min")
+        .with_setting("lease_term=60s")
+        .start();
+    let directory = cluster.get_mountpoint(0).join("directory");
+    fs::create_dir(&directory).unwrap();
+    warm_caches(|| assert!(list_names(&directory).is_empty()));
+    let start_create = |name| {
+        let script = format!("set -o noclobber; : > {:?}", directory.join(name));
+        build_shell_command("/".as_ref(), &script).spawn().unwrap()
+    };
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    let mut lock_holder = start_create("first");
+    thread::sleep(Duration::from_secs(3));
+    kill_blocked_process(&mut start_create("second"));
+    METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
+    assert!(lock_holder.wait().unwrap().success());
 }

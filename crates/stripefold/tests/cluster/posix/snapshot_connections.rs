@@ -160,3 +160,19 @@ fn view_enforces_modes_and_acls_for_one_uid_needs_root() {
         assert_errno(fs::metadata(view.ancestors().nth(2).unwrap()), libc::ENOENT)
     });
 }
+
+#[test]
+fn fatal_signal_ends_a_call_on_a_view_in_an_outage() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&b, "mkdir tree; head -c 4M /dev/urandom > tree/file");
+    let (_channel, view) = create_view(&a, "tree first");
+    fs::metadata(view.join("file")).unwrap();
+    (0..8).for_each(|index| cluster.pause_process(&format!("storage-{index}")));
+    // A direct read waits for its READ, whereas SIGKILL ends the wait for a cached page.
+    let script = "exec dd iflag=direct bs=4096 count=1 if=file of=/dev/null";
+    let mut reader = build_shell_command(&view, script).spawn().unwrap();
+    super::signals::kill_blocked_process(&mut reader);
+    let error_count = cluster.read_metric("mount-0", "stripefold_fuse_io_errors_total");
+    assert_eq!(error_count, 0.0, "the call has ended only by its timeout");
+}

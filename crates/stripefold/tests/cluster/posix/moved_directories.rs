@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use rustix::fs::{CWD, RenameFlags};
+use rustix::fs::{AtFlags, CWD, RenameFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use super::support::*;
@@ -191,4 +191,23 @@ fn moved_directory_keeps_its_submounts_on_an_idle_mount_needs_root() {
     rustix::mount::mount("tmpfs", submount, "tmpfs", MountFlags::empty(), None).unwrap();
     fs::rename(b.join(&source), b.join(&target)).unwrap();
     rustix::mount::unmount(a.join(&target).join("submount"), UnmountFlags::empty()).unwrap();
+}
+
+#[test]
+fn rename_succeeds_after_the_kernel_has_forgotten_the_alias_of_a_former_parent() {
+    let cluster = TestCluster::configure().with_setting("lease_term=30s").start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir -p outer/inner results; touch outer/file");
+    let inner = File::open(a.join("outer/inner")).unwrap();
+    run_script(&b, "mv outer/inner .; mv outer inner");
+    rustix::fs::statat(&inner, "outer/file", AtFlags::empty()).unwrap();
+    assert!(cluster.read_metric("mount-0", "stripefold_fuse_directory_aliases_total") > 0.0);
+    // The kernel caches names in the alias once it has forgotten the first id and a lease is granted.
+    for _ in 0..15 {
+        warm_caches(|| assert!(a.join("inner/outer/file").exists() && !a.join("outer").exists()));
+    }
+    fs::rename(b.join("inner/outer"), b.join("inner/renamed")).unwrap();
+    warm_caches(|| assert!(!a.join("inner/outer").exists()));
+    fs::rename(a.join("inner/renamed/file"), a.join("results/file")).unwrap();
+    assert_eq!(list_names(b.join("results")), ["file"]);
 }

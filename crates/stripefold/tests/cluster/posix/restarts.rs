@@ -220,8 +220,14 @@ fn installed_binary_takes_over_or_else_the_previous_one_keeps_serving() {
     run_command(mount.command.arg(format!("-olog_file={}", mount.log_path.display())));
     let mut file = open_read_write(mount.mountpoint.join("file"));
     file.lock().unwrap();
+    let mut listing = fs::read_dir(&mount.mountpoint).unwrap();
+    listing.next().unwrap().unwrap();
     let run_binary = format!("exec {EXECUTABLE} \"$@\"");
     for (script, expected) in [
+        (
+            format!("[ $1 = --version ] && exec echo stripefold 0.2.0; {run_binary}"),
+            "would repeat the entries",
+        ),
         ("exit 0".to_owned(), "did not accept the mount's state"),
         (format!("chmod -x $0; {run_binary}"), "Permission denied"),
         (
@@ -246,7 +252,7 @@ fn installed_binary_takes_over_or_else_the_previous_one_keeps_serving() {
     let remote_path = cluster.get_mountpoint(0).join("file");
     assert!(matches!(open_read_write(&remote_path).try_lock(), Err(TryLockError::WouldBlock)));
     close_file(file).unwrap();
-    assert_eq!(fs::read(remote_path).unwrap(), b"old old old new");
+    assert_eq!(fs::read(remote_path).unwrap(), b"old old old old new");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::{Coherence, KernelId, Location, Request, ThreadId};
 
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
 pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
-/// How long a directory's names have short timeouts after a hidden caller has changed it.
+/// How long a directory's names have short timeouts, or none, after a hidden caller has changed it.
 const SHORT_TIMEOUTS_DURATION: Tunable = Tunable::from_secs(30);
 
 #[derive(Clone, Debug)]
@@ -178,6 +178,11 @@ impl State {
             let targets = moves.iter().filter(|(_, target)| target.0 == id);
             let targets = targets.map(|(_, target)| target.1.clone()).collect();
             self.ensure_directory(id).last_rename = Some(LastRename { thread, arrival, targets });
+            // Nothing shows when such a thread has moved the dentry, so no helper could end its timeout.
+            if !self.threads.get(&thread).is_some_and(|thread| thread.is_observable) {
+                let end = self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();
+                self.ensure_directory(id).suspend_caching(end);
+            }
         }
     }
 
@@ -245,8 +250,8 @@ impl State {
                 self.add_hazard(Location::clone(target), kind, expiry).1.answer =
                     Some(CachedAnswer::Target(Some(entry.inode)));
                 if validity.get_timeout(now).is_zero() {
-                    self.ensure_directory(source.0).uncached_until =
-                        self.kernel.read_clock() + UNCACHED_DURATION.get_value();
+                    let end = self.kernel.read_clock() + UNCACHED_DURATION.get_value();
+                    self.ensure_directory(source.0).suspend_caching(end);
                 }
             }
         }

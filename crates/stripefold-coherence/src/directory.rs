@@ -186,6 +186,10 @@ impl Directory {
         self.hazards.is_empty()
     }
 
+    pub fn suspend_caching(&mut self, end: Instant) {
+        self.uncached_until = self.uncached_until.max(end);
+    }
+
     /// The hazards that hold a GETATTR that arrived at `arrival` and has verified those in `verified`.
     pub fn list_blocking_hazards(
         &self,

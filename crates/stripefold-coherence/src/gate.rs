@@ -102,7 +102,7 @@ impl Coherence {
                     {
                         let mut state = self.0.state.lock();
                         let directory = state.ensure_directory(id);
-                        directory.uncached_until = now + UNCACHED_DURATION.get_value();
+                        directory.suspend_caching(now + UNCACHED_DURATION.get_value());
                         verification_guard =
                             directory.verification_lock.clone().try_lock_owned().ok();
                     }

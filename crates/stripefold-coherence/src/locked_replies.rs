@@ -47,8 +47,7 @@ impl Coherence {
         let has_replies = self.update_state(|state| {
             for id in ids {
                 if state.has_locked_reply(id) {
-                    let end = &mut state.ensure_directory(id).uncached_until;
-                    *end = (self.0.kernel.read_clock() + delay).max(*end);
+                    state.ensure_directory(id).suspend_caching(self.0.kernel.read_clock() + delay);
                     state.actions.probes.push(id);
                 }
             }

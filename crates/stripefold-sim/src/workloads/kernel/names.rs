@@ -104,10 +104,11 @@ impl KernelNames {
             true => thread.stat_path(path).await?,
             false => thread.access_path(path).await?,
         };
-        let span = start..self.world.now();
-        self.names.lock().record_read(name, span.clone(), found.map(|found| found.inode));
+        let (span, client) = (start..self.world.now(), thread.kernel.client.get_id());
+        let target = found.map(|found| found.inode);
+        self.names.lock().record_read(client, name, span.clone(), target);
         if let Some(found) = found {
-            self.modes.lock().record_read(found.inode, span, found.mode);
+            self.modes.lock().record_read(client, found.inode, span, found.mode);
         }
         if self.world.generate_bool(0.05) {
             let sleep = self.world.sleep(DENTRY_HOLD_DURATION);
@@ -167,7 +168,8 @@ impl KernelNames {
                 thread.remove_name(path, kind).await
             }
         };
-        let mut span = start..self.world.now();
+        let (own_span, client) = (start..self.world.now(), thread.kernel.client.get_id());
+        let mut span = own_span.clone();
         if self.should_sync && result.is_ok() {
             result = thread.sync_directory(&path.0).await;
             // Other mounts miss the changes of a silent mount until it has replayed them.
@@ -176,6 +178,7 @@ impl KernelNames {
             }
         }
         if let Some((inode, mode)) = mode_change {
+            self.modes.lock().record_own_write(client, inode, own_span.clone());
             self.modes.lock().record_write(inode, span.clone(), result.is_ok().then_some(mode));
         }
         for (slot, target) in [(slot, Some(target)), (other_slot, other_target)] {
@@ -185,6 +188,7 @@ impl KernelNames {
                 slot.name.fetch_add(SLOT_COUNT, Relaxed);
                 self.names.lock().record_write(name, span.clone(), None);
             } else if mode_change.is_none() {
+                self.names.lock().record_own_write(client, name, own_span.clone());
                 self.names.lock().record_write(
                     name,
                     span.clone(),

@@ -160,11 +160,8 @@ impl Guard {
             if names.is_empty() || names.len() >= MAX_NAME_DIRECTORY_COUNT - 1 {
                 return scope.check_permission(&file, permission);
             }
-            for (directory, _) in names {
-                match self.check_ancestors(scope, directory, Permission::Search, max_age).await {
-                    Err(Error::Posix(_)) => {}
-                    result => return result.and(scope.check_permission(&file, permission)),
-                }
+            if self.has_name_in_scope(scope, names.into_iter(), max_age).await? {
+                return scope.check_permission(&file, permission);
             }
             if is_last_attempt {
                 return Err(Errno::Stale.into());
@@ -172,6 +169,37 @@ impl Guard {
             max_age = Duration::ZERO;
             backoff.wait(runtime).await;
         }
+    }
+
+    /// For a file that no response has disclosed to the client, such as that of a file handle.
+    async fn check_undisclosed_file(
+        &self,
+        scope: Scope,
+        id: InodeId,
+        permission: Permission,
+    ) -> Result<()> {
+        let (file, names) = self.read_inode(id).await?.ok_or(Errno::AccessDenied)?;
+        if file.kind == FileKind::Directory
+            || !self.has_name_in_scope(scope, names.into_iter(), Duration::ZERO).await?
+        {
+            return Err(Errno::AccessDenied.into());
+        }
+        scope.check_permission(&file, permission)
+    }
+
+    async fn has_name_in_scope<T>(
+        &self,
+        scope: Scope,
+        names: impl Iterator<Item = (InodeId, T)>,
+        max_age: Duration,
+    ) -> Result<bool> {
+        for (directory, _) in names {
+            match self.check_ancestors(scope, directory, Permission::Search, max_age).await {
+                Err(Error::Posix(_)) => {}
+                result => return result.map(|_| true),
+            }
+        }
+        Ok(false)
     }
 
     async fn read_inode(&self, inode: InodeId) -> Result<Option<NamedInode>> {
@@ -222,7 +250,12 @@ impl NamespaceGuard for Guard {
     ) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             if !has_capability {
-                return self.check_directory(scope, id, permission).await.map(drop);
+                return match self.check_directory(scope, id, permission).await {
+                    Err(Error::Posix(Errno::AccessDenied)) => {
+                        self.check_undisclosed_file(scope, id, permission).await
+                    }
+                    result => result.map(drop),
+                };
             }
             if permission == Permission::Hold {
                 return Ok(());

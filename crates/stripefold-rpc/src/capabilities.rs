@@ -13,8 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A table has two generations of this many capabilities, of about 50 bytes each.
 const GENERATION_LENGTH: usize = 1 << 20;
-/// Bounds the search among the overlapping ranges of one stripe.
-const MAX_CANDIDATE_COUNT: usize = 64;
 
 /// Proves to any node that a shard has disclosed `resource` to the certificate.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,6 +43,27 @@ pub struct CapabilityTable {
 #[derive(Serialize, Deserialize)]
 pub struct SavedCapabilities([Generations; 2]);
 
+/// No range of a generation contains another, so the nearest start has the greatest end.
+fn find_containing_range(generation: &BTreeMap<Key, u64>, key: Key) -> Option<(Key, u64)> {
+    let (hash, start, last) = key;
+    let (&found, &tag) = generation.range((hash, 0, 0)..=(hash, start, u64::MAX)).next_back()?;
+    (found.2 >= last).then_some((found, tag))
+}
+
+fn insert_range(generation: &mut BTreeMap<Key, u64>, key: Key, tag: u64) {
+    if find_containing_range(generation, key).is_some_and(|(found, _)| found != key) {
+        return;
+    }
+    let (hash, start, last) = key;
+    while let Some((&next, _)) = generation.range((hash, start, 0)..).next()
+        && next.0 == hash
+        && next.2 <= last
+    {
+        generation.remove(&next);
+    }
+    generation.insert(key, tag);
+}
+
 fn hash_domain(domain: &Domain) -> u64 {
     xxh3_64(&encode(domain))
 }
@@ -61,7 +80,8 @@ impl CapabilityTable {
             table.previous = std::mem::take(&mut table.current);
             self.generation_ended.notify_one();
         }
-        table.current.insert((hash_domain(&resource.domain), resource.start, resource.last), tag);
+        let key = (hash_domain(&resource.domain), resource.start, resource.last);
+        insert_range(&mut table.current, key, tag);
     }
 
     /// Also keeps the result for another generation.
@@ -69,10 +89,8 @@ impl CapabilityTable {
         let capability = access.list_resources().find_map(|required| {
             let hash = hash_domain(&required.domain);
             let search = |generation: &BTreeMap<Key, u64>| {
-                let candidates = generation.range((hash, 0, 0)..=(hash, required.start, u64::MAX));
-                let mut candidates = candidates.rev().take(MAX_CANDIDATE_COUNT);
-                let (&(_, start, last), &tag) =
-                    candidates.find(|(key, _)| key.2 >= required.last)?;
+                let ((_, start, last), tag) =
+                    find_containing_range(generation, (hash, required.start, required.last))?;
                 Some(Capability { resource: Resource { start, last, ..required }, tag })
             };
             [&self.contents, &self.reservations].into_iter().find_map(|table| {
@@ -87,7 +105,15 @@ impl CapabilityTable {
         SavedCapabilities([&self.reservations, &self.contents].map(|table| table.lock().clone()))
     }
 
-    pub fn restore_state(&self, saved: SavedCapabilities) {
+    pub fn restore_state(&self, mut saved: SavedCapabilities) {
+        // Release 0.3.0 also saves ranges that others contain.
+        for Generations { current, previous } in &mut saved.0 {
+            for generation in [current, previous] {
+                for (key, tag) in std::mem::take(generation) {
+                    insert_range(generation, key, tag);
+                }
+            }
+        }
         [*self.reservations.lock(), *self.contents.lock()] = saved.0;
     }
 
@@ -107,9 +133,28 @@ impl CapabilityTable {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use stripefold_protocol::{InodeId, Permission};
+    use stripefold_protocol::{InodeId, Permission, ShardId, StripeId};
 
     use super::*;
+
+    #[test]
+    fn short_ranges_of_a_stripe_never_hide_a_long_one() {
+        let stripe = StripeId { shard: ShardId(0), session: Default::default(), sequence: 1 };
+        let short_ranges = (1..1000).map(|index| (10 * index, 10 * index + 5));
+        for long_range_index in [0, 500, 999] {
+            let (table, mut ranges) =
+                (CapabilityTable::default(), Vec::from_iter(short_ranges.clone()));
+            ranges.insert(long_range_index, (0, 9000));
+            for (start, end) in ranges {
+                let resource = Resource::from_stripe_range(stripe, start, end);
+                table.insert_capability(Capability { resource, tag: start.into() });
+            }
+            let find_tag =
+                |range| Some(table.find_capability(&Access::StripeRead(stripe, range))?.tag);
+            let tags = [8000..9000, 9010..9015, 8990..9001].map(find_tag);
+            assert_eq!(tags, [Some(0), Some(9010), None]);
+        }
+    }
 
     #[test]
     fn table_keeps_used_capabilities_and_reservations() {

@@ -1,5 +1,6 @@
 //! Damage is no reason to give up the last copy.
 
+use stripefold_protocol::metadata::{AttributeChanges, GetShardStatistics};
 use stripefold_sim_platform::SimulatedDisk;
 
 use crate::*;
@@ -101,4 +102,43 @@ fn one_damaged_node_heals_without_an_operator() {
             fixture.check_recovery(0..30).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the damage has reached the other replicas")]
+fn known_issue_leader_does_not_replicate_a_damaged_record() {
+    const CONTENT: &[u8] = b"the balance is 0";
+    run_scenario(async |fixture| {
+        let (writer, mut inodes) = (&fixture.writer, Vec::new());
+        for index in 0..12 {
+            let directory = writer.make_directory(InodeId::ROOT, format!("small-{index}")).await;
+            let location = create_location(directory.unwrap(), "file");
+            inodes.push(writer.write_file(&location, CONTENT).await.unwrap());
+        }
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let shard = inodes[0].get_shard();
+        fixture.cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
+        let node = fixture.cluster.find_leader(shard).unwrap();
+        node.machine.get_disk().edit_stores(|entries| {
+            for value in entries.values_mut() {
+                let mut bytes = value.to_vec();
+                if let Some(offset) = bytes.windows(CONTENT.len()).position(|part| part == CONTENT)
+                {
+                    bytes[offset] ^= 1;
+                    *value = bytes.into();
+                }
+            }
+        });
+        let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
+        for &inode in &inodes {
+            writer.client.set_attributes(inode, None, changes).await.unwrap();
+        }
+        writer.client.shut_down().await.unwrap();
+        node.machine.kill();
+        let reader = fixture.start_mount().await.unwrap();
+        for inode in inodes {
+            let content = reader.read_file(inode).await.unwrap();
+            assert!(content == CONTENT, "the damage has reached the other replicas");
+        }
+    });
 }

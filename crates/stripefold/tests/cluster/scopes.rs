@@ -614,3 +614,46 @@ fn workspaces_use_only_readable_snapshots_from_within_the_subtree_needs_root() {
         .send_operation(tenant, Operation::AttachImage { directory: tenant, name, tree, options })
         .unwrap();
 }
+
+#[test]
+fn file_in_the_subtree_is_permitted_without_a_lookup() {
+    let cluster = start_cluster();
+    let [own, foreign] = ["tenant/striped", "secret/striped"]
+        .map(|path| get_inode_id(cluster.get_mountpoint(0).join(path)));
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
+    wait_until("the file's shard knows its new name", || caller.read_first_extent(own).is_ok());
+    assert_denied(caller.read_first_extent(foreign));
+}
+
+#[test]
+fn known_issue_sometimes_replaced_open_file_with_an_outer_link_stays_usable() {
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    fs::hard_link(root.join("tenant/packed"), root.join("secret/link")).unwrap();
+    let mount =
+        Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]).start_mount(&cluster);
+    let file = crate::posix::support::open_read_write(mount.mountpoint.join("packed"));
+    fs::rename(mount.mountpoint.join("striped"), mount.mountpoint.join("packed")).unwrap();
+    // The refusal begins once the file's shard has learned that the name is gone.
+    run_known_issue("Stale file handle", || {
+        let deadline = std::time::Instant::now() + WAIT_TIMEOUT / 8;
+        while std::time::Instant::now() < deadline {
+            std::io::Write::write_all(&mut &file, b"text").and_then(|()| file.sync_all()).unwrap();
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "Permission denied")]
+fn known_issue_squashing_keeps_the_rights_of_other_users_needs_root() {
+    crate::posix::support::require_root();
+    let cluster = start_cluster();
+    run_cli_script(
+        &cluster.get_mountpoint(0),
+        "chmod 755 tenant; install -m 711 /bin/true tenant/program; install -m 622 /dev/null tenant/log",
+    );
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant", "--squash-root"]);
+    let script =
+        "setpriv --reuid 1234 --regid 1234 --clear-groups sh -ec 'flock 3 3>>log; ./program'";
+    run_cli_script(&caller.start_mount(&cluster).mountpoint, script);
+}

@@ -1,9 +1,11 @@
 # Prometheus alert rules for one cluster. docs/monitoring.md says what to do about each alert.
+# No node exports the controller's gauges for some seconds after a change of its leader. Their rules use the last value
+# of any leader, so that such a change does not reset `for`.
 groups:
   - name: stripefold
     rules:
       - alert: StripefoldUnavailable
-        expr: max(stripefold_controller_health) == 2
+        expr: last_over_time(max(stripefold_controller_health and stripefold_controller_is_leader == 1)[3m:5s]) == 2
         for: 30s
         labels: {severity: critical}
         annotations: {summary: Some data or metadata cannot be reached}
@@ -13,24 +15,26 @@ groups:
         labels: {severity: critical}
         annotations: {summary: No metadata node reports that it leads the controller group}
       - alert: StripefoldDegraded
-        expr: max(stripefold_controller_health) >= 1
+        expr: last_over_time(max(stripefold_controller_health and stripefold_controller_is_leader == 1)[3m:5s]) >= 1
         for: 1h
         labels: {severity: warning}
         annotations: {summary: Redundancy has been reduced for an hour}
       - alert: StripefoldNodeDown
-        expr: max(stripefold_controller_down_nodes) > 0
+        expr: last_over_time(max(stripefold_controller_down_nodes and stripefold_controller_is_leader == 1)[3m:5s]) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes are down"}
       - alert: StripefoldRebuildStalled
         expr: >
-          max(stripefold_controller_incomplete_slots) > 0
+          last_over_time(max(stripefold_controller_incomplete_slots and stripefold_controller_is_leader == 1)[3m:5s]) > 0
           and sum(rate(stripefold_storage_rebuilt_bytes_total[5m])) == 0
         for: 10m
         labels: {severity: critical}
         annotations: {summary: A rebuild makes no progress}
       - alert: StripefoldStorageAlmostFull
-        expr: max(stripefold_controller_available_bytes) / max(stripefold_controller_capacity_bytes) < 0.2
+        expr: >
+          last_over_time(max(stripefold_controller_available_bytes and stripefold_controller_is_leader == 1)[3m:5s])
+          / last_over_time(max(stripefold_controller_capacity_bytes and stripefold_controller_is_leader == 1)[3m:5s]) < 0.2
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the storage capacity is available"}

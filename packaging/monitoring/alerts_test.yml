@@ -17,6 +17,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 42m
         exp_samples: [{labels: '{alertname="StripefoldNoController"}', value: 1}]
+  - name: alerts keep firing while the controller's leader changes at every second scrape
+    interval: 1m
+    input_series:
+      - {series: stripefold_controller_is_leader, values: 1 0 1 0 1 0 1 0 1}
+      - {series: stripefold_controller_health, values: 2 0 2 0 2 0 2 0 0}
+      - {series: stripefold_controller_down_nodes, values: 4 0 4 0 4 0 4 0 0}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="StripefoldUnavailable"}', value: 1}
+          - {labels: '{alertname="StripefoldNodeDown"}', value: 1}
+      - {expr: ALERTS, eval_time: 8m, exp_samples: []}
   - name: all other alerts fire after two healthy hours
     interval: 1m
     input_series:

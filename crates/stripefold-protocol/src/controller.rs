@@ -70,6 +70,19 @@ pub struct StorageHeartbeat {
 }
 define_request!(2, StorageHeartbeat => HeartbeatVerdict, Role::NODE);
 
+/// Sent about once per second by a storage node whose attempts to complete slots fail. Needs
+/// protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRebuildFailure {
+    pub node: NodeId,
+    pub slot_count: u32,
+    /// An attempt has failed with `NoSpace`, so the controller looks for other receivers.
+    pub is_disk_full: bool,
+    /// The error of one of the slots.
+    pub reason: String,
+}
+define_request!(3800, ReportRebuildFailure => (), Role::NODE);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotAssignment {
     pub group: PlacementGroupId,

@@ -1,5 +1,7 @@
 use stripefold_protocol::controller::{Administer, Health};
+use stripefold_protocol::{SessionId, Stripe};
 
+use crate::requests::{call_node, create_stripe, create_write};
 use crate::{Fixture, TIMEOUT, run_scenario, run_scenario_on_cluster};
 
 const LINK_RATE: u64 = 10_000_000;
@@ -194,6 +196,30 @@ fn slow_receiver_does_not_limit_a_rebuild() {
             // A receiver that decoded for itself would need k = 8 times the restored bytes.
             assert!(rate > LINK_RATE / 3 / 7);
             fixture.wait_for_redundancy().await;
+        },
+    );
+}
+
+#[test]
+fn partial_stripe_of_an_open_session_does_not_block_a_rebuild() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            let map = fixture.cluster.get_admin().get_map();
+            let group = &map.placement_groups[0];
+            let mut stripe =
+                Stripe { data_count: 4, slot_mask: 0b11_1111, ..create_stripe(1, 100_000) };
+            // A session beyond the shard's log index keeps its stripes pending.
+            stripe.id.session = SessionId(1 << 40);
+            for fragment_index in 0..4 {
+                let (request, payload) = create_write(group, stripe, fragment_index);
+                call_node(fixture, request.node, &request, payload).await.unwrap();
+            }
+            let is_holder =
+                |node: &&_| fixture.cluster.find_node_id(node) == Some(group.slots[0].holder);
+            fixture.nodes.iter().find(is_holder).unwrap().machine.kill();
+            fixture.wait_for_incomplete_slots().await;
+            fixture.cluster.wait_until_healthy(TIMEOUT).await;
         },
     );
 }

@@ -20,6 +20,10 @@ pub struct ListedFragment {
     pub fragment: Fragment,
     /// The sources that have a fragment of its stripe.
     pub sources: Vec<Source>,
+    /// Fewer than k slots list the stripe, although a stripe with all its fragments is in k of the
+    /// listed ones. If it is uncommitted, then either the fence has failed its write for good, or
+    /// that write has this epoch and goes to the target itself.
+    pub is_partial: bool,
 }
 
 pub struct GroupListing<'a> {
@@ -80,9 +84,18 @@ impl<'a> GroupListing<'a> {
             for fragment in
                 stripes.filter_map(|stripe| Fragment::find_in_slot(stripe, self.target.slot))
             {
-                let listed = ListedFragment { fragment, sources: skipped_sources.clone() };
+                let listed = ListedFragment {
+                    fragment,
+                    sources: skipped_sources.clone(),
+                    is_partial: false,
+                };
                 fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
             }
+        }
+        for listed in fragments.values_mut() {
+            let sources = listed.sources[skipped_sources.len()..].iter();
+            let slot_mask = sources.fold(0u64, |mask, source| mask | 1 << source.slot.index);
+            listed.is_partial = slot_mask.count_ones() < listed.fragment.stripe.data_count.into();
         }
         (self.after, self.is_finished) = (end, end.is_none());
         Ok(Some(fragments.into_values().collect()))

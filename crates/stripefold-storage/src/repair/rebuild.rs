@@ -1,21 +1,25 @@
 //! Fills the slots that the cluster map assigns to this node as incomplete.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use stripefold_platform::{Backoff, Instant, Task};
-use stripefold_protocol::{ClusterMap, Error, NodeId, PlacementGroup, Result, Slot};
+use stripefold_protocol::controller::ReportRebuildFailure;
+use stripefold_protocol::metadata::StripeState;
+use stripefold_protocol::{
+    ClusterMap, Errno, Error, NodeId, PlacementGroup, RaftGroupId, Result, Slot,
+};
 
 use super::fetch::restore_fragments;
 use super::inventory::{check_until_done, compare_slot, create_missed_holder_error};
 use super::listing::{GroupListing, ListedFragment};
 use super::source::list_sources;
 use crate::node::{Node, find_slot};
-use crate::store::{Fragment, Reader, SlotId};
+use crate::store::{Reader, SlotId};
 
 const SLOT_CONCURRENCY: usize = 2;
 const RETRY_CONCURRENCY: usize = 2;
@@ -25,6 +29,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// With more unrestored fragments than this, the next attempt lists the group again.
 const MAX_REMAINDER_LENGTH: usize = 4096;
+/// So does the attempt after this many failures, because a stripe can have become partial.
+const ATTEMPTS_PER_LISTING: u32 = 8;
+const FAILURE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The rebuild of one slot in one epoch.
 struct Job {
@@ -33,6 +40,8 @@ struct Job {
     damage: usize,
     /// Of the last attempt, unless that failed.
     outcome: Option<Outcome>,
+    /// Of the last attempt.
+    error: Option<Error>,
     backoff: Backoff,
     state: JobState,
 }
@@ -40,8 +49,10 @@ struct Job {
 #[derive(Default)]
 struct Outcome {
     /// The listed fragments that the slot still lacks.
-    remainder: Vec<Fragment>,
+    remainder: Vec<ListedFragment>,
     has_missed_holder: bool,
+    /// The attempts since the listing.
+    retry_count: u32,
 }
 
 enum JobState {
@@ -55,7 +66,9 @@ pub async fn rebuild_slots(node: Arc<Node>) {
     let mut maps = node.cluster.watch_map();
     maps.mark_changed();
     let (mut jobs, mut second_passes) = (BTreeMap::new(), BTreeMap::new());
+    let (mut report_time, mut _report) = (node.runtime.now(), None);
     loop {
+        let has_failed_job = jobs.values().any(|job: &Job| job.error.is_some());
         let retry_time = schedule_jobs(&node, &mut jobs);
         let retry = async {
             match retry_time {
@@ -72,9 +85,29 @@ pub async fn rebuild_slots(node: Arc<Node>) {
                 }
             }
             Ok(()) = maps.changed() => update_jobs(&node, &node.cluster.get_map(), &mut jobs),
+            () = node.runtime.sleep_until(report_time), if has_failed_job => {
+                report_time = node.runtime.now() + FAILURE_REPORT_INTERVAL;
+                _report = report_failures(&node, &jobs, report_time);
+            }
             () = retry => {}
         }
     }
+}
+
+fn report_failures(node: &Node, jobs: &BTreeMap<SlotId, Job>, deadline: Instant) -> Option<Task> {
+    let errors: Vec<_> = jobs.values().filter_map(|job| job.error.as_ref()).collect();
+    let report = ReportRebuildFailure {
+        node: node.id,
+        slot_count: errors.len() as u32,
+        is_disk_full: errors.contains(&&Errno::NoSpace.into()),
+        reason: errors.first()?.to_string(),
+    };
+    let cluster = node.cluster.clone();
+    cluster.get_map().is_version_active(4).then(|| {
+        node.runtime.spawn_scoped(async move {
+            drop(cluster.call_leader(RaftGroupId::CONTROLLER, &report, deadline).await);
+        })
+    })
 }
 
 /// A new epoch starts a job again, because only a listing behind its fence completes the slot.
@@ -91,6 +124,7 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
                     group,
                     damage,
                     outcome: None,
+                    error: None,
                     backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
                     state,
                 }
@@ -161,24 +195,28 @@ impl Job {
         slot: SlotId,
         result: Result<Outcome>,
     ) -> Option<Task> {
-        let reason = match result {
+        let error = match result {
             Ok(outcome) if outcome.remainder.is_empty() => {
                 tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
                 node.reports.report_slot(slot, self.group.epoch, true);
-                self.state = JobState::Done;
+                (self.state, self.error) = (JobState::Done, None);
                 let pass = run_second_pass(node.clone(), slot);
                 return outcome.has_missed_holder.then(|| node.runtime.spawn_scoped(pass));
             }
             Ok(outcome) => {
-                let (count, stripe) = (outcome.remainder.len(), outcome.remainder[0].stripe.id);
-                self.outcome = Some(outcome);
-                format!("{count} stripes, such as {stripe}, have too few fragments")
+                let (count, stripe) =
+                    (outcome.remainder.len(), outcome.remainder[0].fragment.stripe.id);
+                self.outcome = (outcome.retry_count + 1 < ATTEMPTS_PER_LISTING).then_some(outcome);
+                Error::Unavailable(format!(
+                    "{count} stripes, such as {stripe}, have too few fragments"
+                ))
             }
-            Err(error) => error.to_string(),
+            Err(error) => error,
         };
         self.state =
             JobState::WaitingUntil(node.runtime.now() + self.backoff.take_delay(&node.runtime));
-        self.backoff.log_failure(format_args!("complete slot {slot:?}"), reason);
+        self.backoff.log_failure(format_args!("complete slot {slot:?}"), &error);
+        self.error = Some(error);
         None
     }
 }
@@ -210,8 +248,9 @@ async fn run_attempt(
     let Some(previous) = previous else { return restore_slot(node, slot, group, true).await };
     let sources = list_sources(&group);
     let remainder = discard_unneeded(&node, previous.remainder).await?.into_iter();
-    let listed = remainder.map(|fragment| ListedFragment { fragment, sources: sources.clone() });
-    Ok(Outcome { remainder: restore_needed(&node, slot, listed.collect()).await?, ..previous })
+    let listed = remainder.map(|listed| ListedFragment { sources: sources.clone(), ..listed });
+    let remainder = restore_needed(&node, slot, listed.collect()).await?;
+    Ok(Outcome { remainder, retry_count: previous.retry_count + 1, ..previous })
 }
 
 async fn restore_slot(
@@ -232,7 +271,11 @@ async fn restore_slot(
             let has_missed_holder = listing.has_missed_holder;
             let restore = restore_needed(node, slot, page);
             Ok(Some((
-                restore.map_ok(move |remainder| Outcome { remainder, has_missed_holder }),
+                restore.map_ok(move |remainder| Outcome {
+                    remainder,
+                    has_missed_holder,
+                    retry_count: 0,
+                }),
                 listing,
             )))
         });
@@ -256,22 +299,30 @@ async fn restore_needed(
     node: &Node,
     slot: SlotId,
     fragments: Vec<ListedFragment>,
-) -> Result<Vec<Fragment>> {
-    let unrestored = restore_fragments(node, slot, fragments).await?;
-    discard_unneeded(node, unrestored.iter().map(|listed| listed.fragment).collect()).await
+) -> Result<Vec<ListedFragment>> {
+    discard_unneeded(node, restore_fragments(node, slot, fragments).await?).await
 }
 
-/// Removes the fragments that a client has written in the meantime, and those of dead stripes.
-async fn discard_unneeded(node: &Node, fragments: Vec<Fragment>) -> Result<Vec<Fragment>> {
-    if fragments.is_empty() {
-        return Ok(fragments);
+/// Removes the fragments that a client has written in the meantime, and those of stripes that are
+/// dead, or partial and uncommitted. A rebuild therefore never waits for a client's session.
+async fn discard_unneeded(
+    node: &Node,
+    mut listing: Vec<ListedFragment>,
+) -> Result<Vec<ListedFragment>> {
+    if listing.is_empty() {
+        return Ok(listing);
     }
-    let mut fragments =
+    let fragments = listing.iter().map(|listed| listed.fragment).collect();
+    let absent =
         node.store.run_reader(|reader: Reader<'_>| reader.select_absent(fragments)).await?;
-    let states =
-        node.query_stripe_states(fragments.iter().map(|fragment| fragment.stripe.id)).await;
-    fragments.retain(|fragment| {
-        !states.get(&fragment.stripe.id).is_some_and(|state| state.is_garbage())
+    let absent_ids: BTreeSet<_> = absent.iter().map(|fragment| fragment.stripe.id).collect();
+    let states = node.query_stripe_states(absent_ids.iter().copied()).await;
+    listing.retain(|listed| {
+        let id = listed.fragment.stripe.id;
+        let is_unneeded = |state: &StripeState| {
+            state.is_garbage() || (listed.is_partial && *state == StripeState::Pending)
+        };
+        absent_ids.contains(&id) && !states.get(&id).is_some_and(is_unneeded)
     });
-    Ok(fragments)
+    Ok(listing)
 }
